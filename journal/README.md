@@ -26,6 +26,8 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [row-path-small-steps](row-path-small-steps.md) | Lingering at middling rates, which halved the CPU but slowed pools of threads; a third less garbage |
 | [block-log](block-log.md) | Replication by blocks, where producers' sockets are read, and the bugs planted in it |
 | [cache-misses](cache-misses.md) | What a small batch costs in the kernel and in Java, why prefetching was removed, and the compiler's flags |
+| [disk-traffic](disk-traffic.md) | Why the burst stalled on one disk, and a shorter ring, late writeback and held merges |
+| [row-path-roofline](row-path-roofline.md) | What stops each CPU target, part by part; less inlining; twelve nodes; costs against 0.4.0 |
 
 ## Overload and outages
 
@@ -101,6 +103,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [history-at-a-billion-rows](history-at-a-billion-rows.md) | Lookups and scans over two years of rows |
 | [two-read-paths](two-read-paths.md) | Why a trip became the general path's first round, and what is still written twice |
 | [decode-once](decode-once.md) | Why shared chunks of hot rows were not built, and what was cut instead |
+| [reads-on-saturated-cores](reads-on-saturated-cores.md) | Why the checker stalls on full cores, slower lookups there, and a warm-up that did not end |
 
 ## SQL
 
@@ -119,6 +122,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [delete](delete.md) | A DELETE as a schema version, and predicates that cannot fail |
 | [erase](erase.md) | Where an ERASE's condition lies, and what the search for a marker found |
 | [resolved](resolved.md) | Lists of dead rows, for scans, views and search |
+| [create-table-as](create-table-as.md) | Why CREATE TABLE AS fills a table that is stored as a dropped one, and what it costs |
 
 ## Views and search
 
@@ -146,6 +150,8 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [hubs-that-pull](hubs-that-pull.md) | Hubs pull once for all mirrors |
 | [roles-by-load](roles-by-load.md) | Each role has as many nodes as its load needs |
 | [spare-nodes](spare-nodes.md) | What a node with no role cost, and how it became idle |
+| [priority-inversion](priority-inversion.md) | Why real-time threads freeze small machines, a wrong guess, and what is left to try |
+| [hub-budgets](hub-budgets.md) | Why hedges fed themselves, and the budgets that stop most of that |
 
 ## Interfaces and security
 
@@ -173,6 +179,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [checker-and-widening](checker-and-widening.md) | Checking widened values, second holders and survivors, and finding their bugs in 0.3.0 |
 | [benchmark-checking](benchmark-checking.md) | Checking every answer at 4M rows a second |
 | [tests-that-fail-by-chance](tests-that-fail-by-chance.md) | Finding flaky tests, and passing on two cores |
+| [names-of-classes](names-of-classes.md) | How the classes were renamed, and the old and new names by which to read earlier entries |
 
 ## Reports of runs
 
@@ -194,3 +201,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [row-path-redesigns](row-path-redesigns.md) | What blocks, two chains of seals and the pacer gained together, and what got worse |
 | [runs-300-nodes](runs-300-nodes.md) | 300 machines from a cold start, and through faults |
 | [row-path-fourth-pass](row-path-fourth-pass.md) | The burst against 0.4.0: cheaper, but every longer run missed its limit |
+| [runs-scenes](runs-scenes.md) | Restarts and floods on cores of their own |
+| [runs-release-figures](runs-release-figures.md) | Five minutes of the burst, against 0.4.0 |
+| [runs-release-peers](runs-release-peers.md) | 0.5.0 beside the peers and the first complete version |
+| [runs-release-checks](runs-release-checks.md) | The independent checks of 0.5.0: the three failures, rolling upgrades and long records |

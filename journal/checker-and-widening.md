@@ -3,7 +3,7 @@
 **Problem.** Testers found wrong answers in 0.3.0 that hours of the checker had missed. It widened columns but put no values in them, gave each producer ID one holder, and
 let no node run on through a restore.
 
-It now has a widener, rivals and witnesses, and the faults `late-news` and `running-survivors`: see [the manual](../docs/guarantees.md#the-fault-checker). A row's value follows from its
+It now has a widener, rivals and witnesses, and the faults `late-news` and `running-survivors`: see [the manual](../docs/internals/checker.md). A row's value follows from its
 number, so a read can be judged before the write that it overtook has been answered.
 
 ## What it finds in 0.3.0

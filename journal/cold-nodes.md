@@ -61,6 +61,9 @@ The peak was 16,315 in both, by steps of 30%. Hot files were not run without the
 
 It is a command, and not a side effect of a first start, which would take a minute of CPU just when the node needs it.
 
+By 0.5.0 the command had stopped working, and no test runs it. The JDK could not archive its table of interned method types, whose array had reached 262,160 bytes, just over 256 KiB.
+It left an empty file, which nodes pass over, and still exited with 0. The cache is now made without linked `invokedynamic` call sites, and takes 112 MiB. A failure leaves no file, and exits with 1. The figures above are from before that.
+
 ## All nodes killed with a backlog
 
 With 1 GB each and the store down, writes went on after 8 s, and view reads were normal after 25 s. Lookups took 5 to 11 s until 45 s, since sorted copies of the backlog were begun only after 30 s. That wait is there to tell an outage from a late seal, so it is now

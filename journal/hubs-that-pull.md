@@ -79,8 +79,8 @@ A question that came meanwhile waited for that and then for its own, which the g
 
 So a late leader's followers do work that grows with the questions, unless many leaders are late. This was not timed on real machines.
 
-**Overload is open.** At 12M rows a second the log's machines were over 80% busy, and rounds stopped: 51 began in 30 s. Hedging made that worse, with 5,700 questions to followers, 17,000 misses and 165 hubs passed by in each second.
-Mirrors then lost their place in the hot tier, and their scans failed. Waiting eight times as long is not enough, since the delay is capped at 150 ms. A budget for hedges would be the next step.
+**Overload.** At 12M rows a second the log's machines were over 80% busy, and rounds stopped: 51 began in 30 s. Hedging made that worse, with 5,700 questions to followers, 17,000 misses and 165 hubs passed by in each second.
+Mirrors then lost their place in the hot tier, and their scans failed. Waiting eight times as long is not enough, since the delay is capped at 150 ms. [A budget for hedges](hub-budgets.md) followed.
 
 `HubSimulation` caught each of twelve planted bugs with its first seed. It also found one of mine: a hub led a question through its buffer into rows that a recovery had lost, and then passed the leader's refusal on to a mirror that never had them.
 

@@ -4,7 +4,6 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 
 | Part | Lead | From |
 |---|---|---|
-| Reads | A saved copy of a backlog is not compared with the log's bytes. Copies that were put into older snapshots of all three disks during an outage gave wrong rows. That is beyond the promised faults | Seen once |
 | Store | A way to the store that leads to an up-to-date copy for just a commit's PUT, and back before its last look, goes unnoticed. A deletion that is under way still lands too | Reading |
 | Store | Only commits and edits are put to the voters. A leader on a copy can raise the epoch ceiling there for some seconds, and views' manifests are not checked | Reading |
 | Store | A leader that dies between seeing a successor's record and committing that leaves the next to serve in an outage | Reading |
@@ -17,7 +16,6 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Store | Two stores that replicate to each other within one request's time pass for one | Reading |
 | Store | While the voters move to a copy of the store, a node that is left running can commit its own table to the old one. The new store is then refused for that table, and named. A `PURGE` on an old copy leaves the table's files in the right store | Seen once; reading |
 | Store | A store that was moved under 0.3.0, and committed to since, can keep manifests that name the old place, so outside readers fail. Backup and restore mends it | Reading |
-| Refusals | On the PostgreSQL port asyncpg cannot prepare `ts - $1 > interval ...`, and is told text for `f * $1` | Seen |
 | Retention | A table whose only floors are from 0.3.0 is read without them while its catalog cannot be read | Reading |
 | Values | On the PostgreSQL port `coalesce($1, day)` with a varchar gives a TIMESTAMP, and `SELECT date($1), $1` describes `$1` as text; 0.3.0 said date | Seen once |
 | Controller | A partition could not be reached for 60 s after a node came back empty. The run kept no logs | Seen once |
@@ -42,20 +40,21 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Kafka | The sink stops, even with a dead-letter queue, if a record among those that create its table has a name that no column can have. A record with 1,500 new fields held its partition for over a minute | Seen |
 | Kafka | Without `topic_id`, a token is for the earlier topic of a name until a sink has seen the new one. A record that gives no row has no token until a later one does | Reading |
 | PostgreSQL | A view's latest rows with nulls first and no start time need a mirror of the whole view, and a search's ranking does not take nulls first. A driver's INSERTs were not tested under overload | Reading |
-| PostgreSQL | A parameter with two different `numeric` uses, or cast to `numeric(12,2)[]`, is described as text, so asyncpg refuses a number for it. `unnest($1::numeric[])` refuses asyncpg's floats | Seen |
+| PostgreSQL | asyncpg is told text for `ts + $1` and for `n > $1::numeric AND n < $1 + 2`. Its floats are refused in `unnest($1::numeric[])`, and as a `numeric` in a set operation | Seen |
+| Upgrades | Each node translates a view from the PostgreSQL port itself, so a change of that translation needs a feature level, and `ViewFormatTest` has few such views. That of JSON changed just before 0.5.0 | Reading |
 | Log | No simulation reaches a block whose record is of an epoch that its own leader has fenced (`Upstream.follow`) | Planted bugs |
 | Reads | Scans and pieces still have page messages of their own. A flood can delay one node's answers to probes, so that it is found slow | Reading; seen once |
-| Hubs | Under overload, hedges to followers and other hubs multiply and rounds stop; they need a budget. A new leader that lacks a mirror's next rows ends it, though a follower may have them | Seen at 12M rows/s; reading |
+| Hubs | If all mirrors miss at once, and reading for each alone takes over a core, they cannot catch up. A leader could read once for all parts of a call. A new leader that lacks a mirror's next rows ends it, though a follower may have them | Simulated; reading |
 | Roles | Partitions move by count, so in an outage the nodes with the heaviest fill first. The ring does not grow for the speed of disks or the network. The Java client routes only whole-number keys that are parameters | Seen; reading |
-| 300 nodes | An untouched node was declared down once in each five minutes. Searches take 4 s as a zone returns. Aggregates scan 26M rows a second, and second copies move 100 MB | Two runs |
-| Reads | A spare node's catalog can be 4 s old. A `stale_ok` read normally gets a newer one while it waits for a lost partition, but only by timing | Reading |
-| Reads | Under `check --tight --producers 1500 --rate 1500` on 8 busy cores, the median lookup took 0.6 s with 0.4.0 and 3.1 s with this release, which stalled. Another such run left five batches unsettled. Compare them on idle cores | One run each, under different load |
+| 300 nodes | [Real-time threads freeze a two-core node](priority-inversion.md); keeping them off one core is untried. Searches take seconds after leaders move. Nodes whose hosts take their CPU keep moving leaderships. Second copies move 100 MB a second | Seen |
+| Reads | On saturated cores lookups are [slower than 0.4.0's](reads-on-saturated-cores.md), for an unknown reason | Four pairs of runs |
+| Log | On 12 nodes the burst's rounds are an eighth as long as on three, and cost 3.7 cores more. At middling rates, ack p99 is [worse than 0.4.0's](row-path-roofline.md#costs-elsewhere-against-040) | One run; three runs |
 | Keys | A read that meets a damaged list of dead rows gets `UNAVAILABLE` until the resolver's next sweep. When a list's file was removed behind the stand-in store, scans timed out for minutes | Seen |
 | Tests | The log's simulation finds `failed-block-acknowledged` only at seed 2,017. Growth of roles by CPU has run only in simulation, and the benchmark's verdict on a growing durable lag has no test | Planted bugs; reading |
 | ERASE | It could make only the pieces in its footprint again, and keep mirrors and the Iceberg catalog while it is pending. Neither it nor `published` is in a simulation, and `check` lacks `published` | Reading |
 | Keys | A scattered backfill's cost to the resolver grows with the square of its size. One node writes all position deletes | Reading |
-| Lake | One pair of runs merged as many rows with the backfill's wait as without. Five minutes should decide whether it stays | Seen once |
-| Log | Copies and checksums of rows take 0.8 cores in the burst. While syncs are slow, `Proofs` takes up to 13% of the log's threads | Seen |
+| Disks | Three steps of 244 to 327 ms in a burst whose disk was quick are unexplained. `Writeback` was not timed at Linux's default expiry of 30 s. A surging log keeps no rows for unsaved views, and no fault was tried on one | Seen; reading |
+| Log | Copies and checksums of rows take 0.4 cores in the burst. While syncs are slow, `Proofs` takes up to 13% of the log's threads | Seen |
 | Split queries | Text and UUID keys split only by hashes, so each part reads all rows. Filters do not pass into UNION ALL. A slow node's part is not hedged | Reading |
 | Warm-up | It could replay peers' recent statements. The Python client does not prefer nodes that are ready | Reading |
 | Loading | One file goes to one partition, and one thread splits a CSV file into fields. The rule for totals refused 6 of 4,000 random small tables | Seen |
@@ -65,5 +64,11 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Warm-up | A node that is killed in it and restarts with `node.warm_up=never` keeps its folder. Its private controller writes to the real node's log. A node that goes on duty takes leaderships, reads and hot files all at once | Seen |
 | DELETE | Of 48 sent twelve at a time, five got `UNAVAILABLE` with `not_written`. Writes' tokens could carry their count of DELETEs, so that `at` need not refuse them | Seen |
 | Reads | A key's `concurrent_queries` is checked only after planning | Reading |
+| Warm-up | A new node gets replicas while it warms up, which may be why `grow` stalls for 10 s. Moves for balance could wait until it is fit to lead | One run; reading |
+| Reads | No node borrows a file from a writer that is off duty, so lookups once stood for 3 s. A flood's refusals share a thread with writes and probes | Seen once; reading |
+| Views | A slow store counts toward the minute after which a handoff runs out | Seen once |
+| CREATE TABLE AS | No test has given it the outcome `unknown`, or erased rows of a source during the copy | Reading |
+| Controller | An ALTER had no success in 400 s of faults on full cores, and for seven minutes the nodes were not seen steadily caught up. Record this again on idle cores | [Seen once](runs-release-checks.md) |
+| Small machines | All three cold starts with the new task queues had a freeze of 0.9 s in their first 45 s, and none of three without | Too few runs |
 
 No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension could not be installed; 48 or more running nodes; the systemd unit; and Parquet files from fastparquet, which could not be installed either.

@@ -13,6 +13,15 @@ One run answers all four. The highest rate, lookups on 12 and 48 nodes, and 1,00
 
 A second run asks the first four again: do rarer moves of leaderships, quicker followers, a longer warm-up and the pieces' second copies shorten the tails that stolen CPU and a returning zone caused?
 
+A third run asks what one machine cannot show. Is an untouched node still declared down [without real-time threads](priority-inversion.md), which took 300 node-minutes to happen once? What do 39 log nodes save, and do they carry a lost zone?
+Do [the hubs' budgets](hub-budgets.md) hold at 12M rows a second? It also records what each slow read waited for. After it, 1,000 machines of one core run the burst for two minutes, since no simulation has their reads.
+
+The third run's hosts were noisier, its lost zone was worse, and its paused node led nothing. So one more asks whether the changes or the hosts did that. It runs both builds on the same machines, and needs only 126 nodes, with 60 for logs.
+
+Nodes froze again in that one, with queues that cannot spin. A last run of that size has a profiler on every node, and asks where they spin. Nodes on one machine have never shown it.
+
+The later builds' cold starts were worse there, once each, and the records do not say why. So the same size asks whether that repeats when the two builds take turns. It needs 60 leaders that each have only two cores.
+
 ## Method
 
 The nodes had default settings, no TLS and three zones, on [virtual machines](runs-separate-machines.md#the-machines) of two cores and 8 GiB. Stand-in stores answered in 50 ms: ten in the first run and six in the second.
@@ -81,6 +90,82 @@ At 12M the mirrors' rounds broke first: hubs missed 11,000 times a second, while
 Four generators of eight cores ran `bench-reads native --producers 60 --threads 6 --warmup 35 --seconds 10` at `a2397282`, with 1,024 readers for each node and no warm-up. Each has its own table, where the earlier runs shared one.
 12 nodes answered 245,000 a second and 48 answered 719,000, which is **0.73 of linear**. None was wrong or failed. Only 32 of the 48 had become readers, and one generator got half of what each other did.
 
+## What the second run's records still held
+
+| Seen | Cause |
+|---|---|
+| An untouched node was declared down | [Its real-time threads spun](priority-inversion.md) |
+| Aggregates scanned 26M rows a second | The expected 7M was wrong. Each generator's statement has its own condition, so all six pass over each new row, and the metric also counts batches that their times rule out. That makes 24M |
+| Nearly a fifth of one table's aggregates left their batch | By reading: any new epoch voids the last answer. Leaders changed somewhere every few seconds |
+
+## The third run
+
+It had short time slices, the first version of [the hubs' budgets](hub-budgets.md), and trades only for a node that had been busy for 15 s. There were eight stores, and the generators had six cores.
+The hosts were busier than in the second run: over five minutes they took up to 0.34 of a log node's core, and unchanged threads cost about 15% more. Mirrors logged each round.
+
+| From the 15th second | 39 log nodes, to the 220th | 60, to the 315th |
+|---|---|---|
+| Server cores; of those on log nodes | About 35; 19 | **41**; 24.5 |
+| Acknowledgment, ms | 67 / 75 | 28 / 30 |
+| Write to answer | **2,441 / 2,753** | **129 / 141** |
+| View | 696 / 733 | 136 / 162 |
+| Raw aggregate | **1,155 / 1,212** | 649 / 676 |
+| Search | 1,016 / 1,327 | 196 / 245 |
+| Write to answer after the cold start | 3 to 9 s, for 25 s | 1.6 s, then 0.3 to 0.8 until the 20th second |
+
+**Fewer log nodes lost.** "Start with an eighth of the nodes for logs, and trade only for lasting load" saved six cores of 41, which still misses 30, and left no room for a cold start. That column has five generators, and ended without an audit.
+The run with 60 wrote 2,205M rows, and had 110,304 right answers and none wrong or failed.
+
+Hosts took CPU from one machine after another, for a minute or two each. Such a node gave its leaderships to its two neighbours, which then often gave some away too. So leaders moved all the time, and each move stalled writes for 0.1 to 0.4 s.
+Replacing such a node by one of the 190 idle ones is the option that has not been tried.
+
+| Fault, with 60 | Longest stall; slowest write-to-answer, s |
+|---|---|
+| A log node is killed | 0.6; 0.8 |
+| The controller's leader | 0.5; 0.2 |
+| A pause, and starving | Void: by their traffic, both nodes had just given their leaderships away |
+| A zone, with the controller's leader | 1.2; 5.1. Write-to-answer stayed at **0.4 to 1.9 s** until it was back. A reader had turned slow 3 s before |
+| It returns | 0.5; 0.7, and **searches 6.9** |
+
+**12M rows a second** followed for 70 s. The generators got about 11.3M through, on 56 to 87 cores, and writes stalled for up to 3.2 s. No read failed and none was wrong, but lookups and views took 16 s at p99.
+The bottleneck is the heaviest leader: it had 610,000 rows a second, three times the mean, and its machine was full. Every mirror must follow it, and after 36 s some had lost their place in the hot tier. The ring did not grow, since under a quarter of it was busy.
+
+## Three builds on the same 126 machines
+
+Each ran the burst for 185 s with `cluster.log_nodes=60`, once, on busy hosts. They ran in the order second, first, third. The later two also have the day's other changes, and trades only after 15 s. No answer was wrong, and none failed.
+
+| | `5a5a387d` | Budgets and short slices, `d051a1b3` | Budgets and other queues, `79c5e298` |
+|---|---|---|---|
+| From the 15th to the 90th second: the median interval's p99 of acknowledgments; of write-to-answer, ms | 28; 79 | 36; 112 | 36; 97 |
+| The slowest search in the first 45 s, in seconds | 1.2 | 6.7 | 4.5 |
+| A pause: longest stall; slowest write-to-answer | 0.2; 0.2, so it probably led nothing | 1.1; 1.0 | 0.9; 0.3 |
+| A starved node | 2.7; 3.3 | 5.6; 4.9 | 1.3; 0.6 |
+| A lost zone | 1.3; 1.3 | 3.2; 7.3 | 1.0; 1.5 |
+| Slowest write-to-answer in the five intervals after that, ms | 451, 285, 1,008, 561, 881 | 5,210, 1,114, 618, 541, 424 | 209, 328, 141, 183, 147 |
+| The slowest search as it returns | 6.2 | 2.6 | 4.2 |
+
+So the lost zone got better. But **both later builds were worse in their first 90 s**, with more moves of leaders, which [did not repeat](#cold-starts-in-turn). Later trades had shown no gain, so they were taken out.
+The profiled run, without them, still had searches of 10 s in its first 20 s.
+
+Searches of seconds nearly always came in half minutes in which `trip_remainder_scans_total` rose. Those scans test rows in DuckDB where no piece covers them, as after a leader's move. Why they take seconds was not traced.
+
+## Cold starts in turn
+
+On another 126 machines the two builds took turns, with the same seed and 60 to 85 s of the burst. No answer was wrong, and none failed. They were stopped before their audits.
+
+| In order; the first 45 s | `5a5a387d` | `79da9524` | `79da9524` | `5a5a387d` |
+|---|---|---|---|---|
+| The slowest search, s | 6.4 | 1.3 | 4.2 | 4.1 |
+| The median generator's write-to-answer p99 in its worst 5 s, s | 6.1 | 1.7 | 1.1 | 1.5 |
+| The same in the median interval from the 15th second, ms | 105 | 86 | 133 | 101 |
+| Server cores; cores that the hosts took | 48; 9.6 | 47; 10.3 | 49; 11.7 | 48; 12.3 |
+| A machine's longest freeze, s | 0.3 | 0.9 | 1.0 | 0.4 |
+
+**Searches of seconds are not new**, so nothing was reverted. The earlier 1.2 s was the old build's best of three, and its hosts had taken 7.8 cores, against 10.5 and 11 from the later builds.
+On both sets of machines the first run had the slowest search, whichever build it was. Two runs each cannot show a small difference.
+
+One doubt remains. All three unprofiled runs with the other queues had [a freeze of 0.9 s](priority-inversion.md) in their first 45 s, at about the time of their slowest search. None of the old build's three had, though it too froze in its warm-up.
+
 ## Not run
 
-1,000 nodes were not run, since 300 do not hold every limit yet.
+A cluster of 1,000 machines was not to be had, so that size is still not run. Nor was the last build run on 300.

@@ -150,7 +150,7 @@ But its gaps kept moving with the newest rows, which `--tight` pushes out of the
 | With the new log rounds and seals, 8 cores | Timed out | Timed out | 3.1 s | Stalled |
 | The same, 32 cores | 90 ms | 237 ms | 56 ms | 7 s, and no violation |
 
-So that load is too much for those cores, and nothing was changed. The other work on the machine differed, so the first three rows do not rank the builds.
+So that load is too much for those cores, and nothing was changed. The other work on the machine differed, so the first three rows do not rank the builds. [Later runs](reads-on-saturated-cores.md) do.
 
 ## A marker that was gone too soon
 

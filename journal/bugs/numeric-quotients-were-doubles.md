@@ -99,4 +99,26 @@ Results called `pg_numeric` twice for each value. Without a parameter, the DECIM
 | `coalesce(p, 0)::text` | 0.18 | 0.76 | 0.44 |
 | `coalesce(p, 0) * (1 - coalesce(r, 0)), greatest(p, 0)` | 0.39 | 2.02 | 0.89 |
 
-Still open: the last zeros in the text of a choice that is added to a `numeric` parameter, of a number in JSON, and of a tie in `greatest` with a quotient.
+## Ties, and numbers in JSON
+
+`greatest(0.5, 1 / 2.0)` chose among sort keys with the digits appended, so a tie went to the longer spelling. PostgreSQL keeps the first, so the operand's rank now follows the key.
+
+`to_json(10.50)` gave 10.5. DuckDB writes a DECIMAL of up to 15 digits as a DOUBLE, and each of its JSON functions parses fractions as DOUBLEs again.
+So `'{"a":0.12345678901234567890123}'::json ->> 'a'` also lost six digits.
+
+| Option | Verdict |
+|---|---|
+| Hand `json_object` the number's text, cast to JSON | It parses that again, and loses digits too |
+| Java functions for `->` and `->>` | Not built. The simplest, but a Java call for each row, and nodes of the same feature level would lack them |
+| Refuse every `numeric` in JSON | Ends `json_build_object('total', sum(price))` |
+| **Build the text, and cast it once** | `JsonNumbers`. The cast only validates. To read, numbers become marked strings first, but only in rows whose result shows a fraction |
+
+Over 500,000 small documents, best of three on a busy machine: `->>` of a whole number went from 0.14 to 0.38 s, of a fraction from 0.15 to 1.23 s, and `json_build_object` from 0.09 to 0.24 s.
+`->>` on a TEXT column, which PostgreSQL lacks, and `json_extract` are still DuckDB's, at its speed.
+
+A row or an array with a `numeric` or JSON in it is refused, as one with times was: its fields' scales are not known there.
+
+The new comparisons found an older wrong answer: `doc -> '1' ->> 'w'` was null. DuckDB's parser reads it as `doc -> ('1' ->> 'w')`, and its binder regroups that, but no longer saw it
+under our check of the key. The translation now regroups it first.
+The first version also regrouped `doc -> (other ->> 'key')`, since the tree has no parentheses, and so gave null; an independent reviewer (a model) found that. Now the type of `other` decides.
+The same review showed that `-0` read as 0, and that a repeated key gave its first value. The latter is refused, by a check that parses each document twice more and is not in the times above.

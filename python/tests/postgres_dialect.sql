@@ -159,3 +159,14 @@ WITH q AS (SELECT min(n), min(big) FROM compared) SELECT * FROM (SELECT * FROM q
 SELECT * FROM (SELECT * FROM compared a JOIN compared b ON a.id = b.id + 1) q ORDER BY 1
 SELECT * FROM (SELECT 1 AS a, 2 AS a UNION ALL SELECT 3, 4) q ORDER BY 1
 REFUSED SELECT to_json(q)::text FROM (SELECT 1 AS a, 2 AS a) q
+
+-- Operands and elements that take another's type
+SELECT {{lag|lead}}(d, 1, {{TIMESTAMP '2027-01-05 10:00'|TIMESTAMPTZ '2027-01-05 10:00+02'|'2027-01-05'|NULL}}) OVER ()::text AS x FROM (SELECT DATE '2027-01-01' AS d) q
+SELECT (lag(ARRAY[1], 1, ARRAY[2.5]) OVER ())[1] AS x
+SELECT age({{DATE|TIMESTAMP|TIMESTAMPTZ|}} '2027-03-02', '2027-03-02 00:00:00+01'), age('2027-03-02 00:00:00+01', {{DATE|TIMESTAMP|TIMESTAMPTZ}} '2020-01-31')
+SELECT n {{+|-|*|/|%}} '2', '9' - n FROM (SELECT 7::{{int|bigint}} AS n) q
+SELECT unnest({{ARRAY['abc', NULL]|'{abc,NULL}' }}::{{varchar(2)|character varying(2)|varchar}}[]) AS x
+SELECT unnest('{2.675,1}'::{{numeric(12,2)|double precision}}[])::text AS x
+REFUSED SELECT unnest({{ARRAY[2::float8]|ARRAY[1, 1.50]|ARRAY[1 / 2.0]|ARRAY[interval '1 month']}}::text[]) AS x
+REFUSED SELECT unnest(ARRAY['abc']::char[]) AS x
+REFUSED SELECT {{array_to_string(a, ',')|a[1]::text|unnest(a)::text|unnest(a::text[])}} AS x FROM (SELECT {{ARRAY[1 / 2.0]|array_agg(1 / 2.0)}} AS a) q

@@ -80,3 +80,16 @@ SELECT coalesce(price, 70) AS x FROM bills ORDER BY {{x|1}}
 SELECT {{x / 3|(x / 3)::text|round(x, 2)::text|avg(x) OVER ()}} FROM ({{SELECT price FROM bills UNION ALL SELECT 7|VALUES (1.25), (7)}}) q(x) ORDER BY x
 REFUSED SELECT {{x::text|x / 3}} FROM ({{SELECT wide FROM bills UNION ALL SELECT 7|VALUES (1.250000000000000001), (7)|SELECT lag(wide, 1, 7) OVER (ORDER BY id) FROM bills|SELECT (ARRAY[7, wide])[1] FROM bills|SELECT max(coalesce(wide, 8)) FROM bills}}) q(x) ORDER BY x
 REFUSED SELECT array_to_string(ARRAY[1, 1.25], ',')
+
+-- Ties, and numbers in JSON
+SELECT {{greatest|least}}({{3.5, n / 2.0|n / 2.0, 3.5|3.50, NULL, n / 2.0, 3.5|price, price / 1|n / 1.0, n|-n, -n / 1.0|0, 0 / 2.0|n, 7.0|7.00, n|s::numeric, wide}})::text FROM bills ORDER BY id
+SELECT to_json({{price|wide|n / 2.0|coalesce(price, 0)|s::numeric|n::numeric(5,0)|0.5::numeric(38,38)|sum(big) OVER ()|avg(n) OVER ()|1e30|f|r|'-Infinity'::float8|'NaN'::float4|to_json(price)}})::text FROM bills ORDER BY id
+SELECT (json_build_object('a"1', s, 'p', price, 'o', json_build_object('q', n / 3.0, 'w', wide), 1.50, NULL, true, f){{| -> 'p'| ->> 'p'| ->> 'a"1'| -> 'o' -> 'q'| -> 'o' ->> 'w'| ->> 'none'| ->> '1.50'}})::text AS j FROM bills ORDER BY id
+SELECT ('[1.50, "2.50\\", "\" 3.0", -0, 1E3, [0.12345678901234567890123,{"7":-1.0e-7}], null, 1e999, "9"]'::json {{->|->>}} i)::text FROM generate_series(-1, 9) i ORDER BY i
+SELECT {{json_extract_path|json_extract_path_text}}(j, 'p')::text FROM (SELECT id, json_build_object('p', price) AS j FROM bills) q ORDER BY id
+SELECT json_build_object('p', price) ->> 'p', json_build_object('t', sum(coalesce(wide, 0)))::text AS t, json_build_object()::text AS e FROM bills GROUP BY 1 ORDER BY 1
+REFUSED SELECT {{row_to_json(q)|to_json(q)|to_json(ARRAY[x])|array_to_json(ARRAY[x])}}::text FROM (SELECT {{1.50|'1.50'::json}} AS x) q
+SELECT j -> '1' ->> 'w', j -> 'a' -> 0 ->> 'w' FROM (SELECT '{"1":{"w":2.0},"a":[{"w":3}]}'::json AS j) q
+REFUSED SELECT '{"a":1}'::json -> 'a' || 'x'
+SELECT '{"a":{"b":1},"k":2}'::json -> ('{"b":"k"}'::json ->> 'b'), '{"k":{"c":2}}'::json -> ('{"b":"k"}'::json ->> 'b') ->> 'c'
+REFUSED SELECT {{'{"a":1,"a":2}'::json|'{"o":{"a":1},"o":{"a":2} }'::json -> 'o'|'[{"a":1,"a":2}]'::json -> 0}} ->> 'a'

@@ -4,6 +4,7 @@ import os
 import re
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from conftest import ROOT
@@ -46,6 +47,22 @@ def test_the_readme_gets_a_row_to_durable(run):
 
     assert re.search(r"42 +1250", printed)
     assert "durable" in printed
+
+
+def test_the_tutorial_prints_the_tables_that_it_shows(run):
+    printed = run("bash", "-euo", "pipefail", "-c", "".join(blocks("docs/tutorial.md", "sh")))
+
+    shown = blocks("docs/tutorial.md", "text")
+    assert shown and re.search(".*".join(map(re.escape, shown)), printed, re.DOTALL), printed
+
+
+def test_the_guides_statements_run(run, client):
+    for page in ("sql", "views-and-search", "operating", "recovery"):
+        statements = re.findall(r"(.+?);[^\n]*", "".join(blocks(f"docs/{page}.md", "sql")), re.DOTALL)
+
+        assert statements
+        for statement in statements:
+            client.query(statement)
 
 
 def test_the_http_guide(run, client):
@@ -91,9 +108,20 @@ def test_the_example_alerts_use_metrics_that_exist(run, cluster):
     assert used and all(f"# TYPE {name} " in served for name in used)
 
 
+def anchors(page: Path) -> set[str]:
+    headings = re.findall(r"^#+ (.+)", page.read_text(), re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+def leads_somewhere(page: Path, link: str) -> bool:
+    path, _, anchor = link.partition("#")
+    target = page.parent / path if path else page
+    return target.exists() and (not anchor or anchor in anchors(target))
+
+
 def test_every_link_between_pages_leads_somewhere():
-    pages = [ROOT / "README.md", *(ROOT / "docs").rglob("*.md")]
-    links = [(page, link) for page in pages for link in re.findall(r"\]\(([^)#:]+)[)#]", page.read_text())]
+    pages = [ROOT / "README.md", ROOT / "CHANGELOG.md", *(ROOT / "docs").rglob("*.md")]
+    links = [(page, link) for page in pages for link in re.findall(r"\]\(([^):]+)\)", page.read_text())]
 
     assert links
-    assert [(page.name, link) for page, link in links if not (page.parent / link).exists()] == []
+    assert [(page.name, link) for page, link in links if not leads_somewhere(page, link)] == []

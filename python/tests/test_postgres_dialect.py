@@ -11,6 +11,7 @@ import subprocess
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from decimal import Decimal
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -362,6 +363,53 @@ def test_floats_that_asyncpg_sends_as_numeric(real: psycopg.Connection, port: ps
         return [list(map(tuple, rows)) for rows in found]
 
     assert asyncio.run(run(port.info)) == asyncio.run(run(real.info))
+
+
+def test_parameters_have_the_types_that_asyncpg_expects(real: psycopg.Connection, port: psycopg.Connection) -> None:
+    noon = datetime(2027, 1, 4, 12)
+    cases = {
+        "ts - $1 > interval '1 hour'": noon,
+        "extract(epoch FROM $1 - ts)": noon,
+        "age(ts, $1)": noon,
+        "ts::date - $1": noon.date(),
+        "$1::numeric, $1::numeric(38,0)": Decimal("2.46"),
+        "$1::numeric, $1::numeric(12,1)": Decimal("2.46"),
+        "d < $1::numeric, d < $1, $1::numeric": Decimal("2.54"),
+        "unnest($1::numeric(12,2)[])": [2.675, 0.1, None],
+        "unnest(CAST($1 AS numeric(12,2)[]))": [Decimal("2.675")],
+        "d = ANY($1::numeric(12,1)[])": [2.46, 0.1],
+    }
+
+    async def run(info: psycopg.ConnectionInfo) -> dict[str, Any]:
+        connection = await asyncpg.connect(host=info.host, port=info.port, user=info.user, database=info.dbname)
+        sql = "SELECT {} FROM (SELECT TIMESTAMP '2027-01-05 10:00' AS ts, 2.5 AS d) q"
+        found = {items: list(map(tuple, await connection.fetch(sql.format(items), cases[items]))) for items in cases}
+        await connection.close()
+        return found
+
+    assert asyncio.run(run(port.info)) == asyncio.run(run(real.info))
+
+
+def test_untyped_parameters(real: psycopg.Connection, port: psycopg.Connection) -> None:
+    early = "2027-01-05 01:00:00+02"
+    for item, text in {
+        "7::bigint * %s": "2",
+        "%s - 7": "2",
+        "7 / %s": "2",
+        "(10.50 * %s)::text": "2",
+        "(%s * 10.50)::text": "2.50",
+        "(10.50 + %s)::text": "0.12345678901234567891",
+        "(10.50 - %s)::text": " 9007199254740993 ",
+        "(7::numeric(9,0) * %s)::text": "1e2",
+        "age(DATE '2027-01-05', %s)": early,
+        "date(%s)": "2027-01-05 10:00:00+02",
+        "date(%s::timestamptz)": early,
+    }.items():
+        want, got = (each.execute(f"SELECT {item}", [text]).fetchall() for each in (real, port))
+        assert got == want, item
+    for text in early, "2020-01-01 24:00:00", "2020-01-01T23:59:59.9999999":
+        with pytest.raises(psycopg.Error, match="the day in UTC"):
+            port.execute("SELECT date(%s)", [text])
 
 
 def statements(file: str) -> Iterator[str]:

@@ -133,7 +133,7 @@ public abstract class BenchCommand implements Callable<Integer> {
         Duration giveUp = giveUpSeconds == null ? null : Duration.ofSeconds(giveUpSeconds);
         Report report;
         long warmupRows = 0;
-        try (Run run = new Run(target(), workload, shard, runSeed, threads, giveUp, log)) {
+        try (BenchRun run = new BenchRun(target(), workload, shard, runSeed, threads, giveUp, log)) {
             log.accept(describe(workload, runSeed));
             run.prepare();
             log.accept("Tables: "

@@ -2,7 +2,7 @@ package io.tidewater.bench;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidewater.bench.check.Verdict;
+import io.tidewater.bench.check.AuditVerdict;
 import io.tidewater.bench.workload.Shard;
 import io.tidewater.bench.workload.TableSpec;
 import io.tidewater.bench.workload.Target;
@@ -53,7 +53,8 @@ public final class Demo {
     public int run() throws InterruptedException {
         Workload wanted = WorkloadFile.read("halyard").scaled(SCALE);
         long seed = ThreadLocalRandom.current().nextLong(1_000_000);
-        try (Run run = new Run(target, wanted, new Shard(0, 1, true), seed, 1, null, line -> say("%s", line))) {
+        try (BenchRun run =
+                new BenchRun(target, wanted, new Shard(0, 1, true), seed, 1, null, line -> say("%s", line))) {
             say("Halyard is a made-up power grid, with sensors, meters and repair crews' notes.");
             run.prepare();
             List<TableSpec> tables = run.workload().tables();
@@ -143,9 +144,9 @@ public final class Demo {
         say("    %s  (%s, %,.0f ms)", String.join(", ", answer), right ? "right" : "WRONG", millis);
     }
 
-    private int conclude(Figures figures, Verdict verdict) {
+    private int conclude(Figures figures, AuditVerdict verdict) {
         long failures = figures.board().latencies().values().stream()
-                .mapToLong(Latency::failures)
+                .mapToLong(LatencyRecorder::failures)
                 .sum();
         long wrong = wrongAnswers + verdict.wrongAnswers();
         say(

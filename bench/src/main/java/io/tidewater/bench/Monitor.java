@@ -1,7 +1,7 @@
 package io.tidewater.bench;
 
+import io.tidewater.bench.check.AuditVerdict;
 import io.tidewater.bench.check.StageLags;
-import io.tidewater.bench.check.Verdict;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.Watermarks;
 import java.util.Locale;
@@ -48,7 +48,7 @@ final class Monitor {
         }
     }
 
-    void reportProgress(Verdict verdict, Consumer<String> out) throws InterruptedException {
+    void reportProgress(AuditVerdict verdict, Consumer<String> out) throws InterruptedException {
         long nanosBefore = board.startNanos;
         long rowsBefore = 0;
         double cpuBefore = 0;

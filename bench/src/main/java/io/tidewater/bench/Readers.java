@@ -2,9 +2,9 @@ package io.tidewater.bench;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidewater.bench.check.Ledger;
 import io.tidewater.bench.check.Question;
 import io.tidewater.bench.check.Reading;
+import io.tidewater.bench.check.WriteLedger;
 import io.tidewater.bench.workload.ReadSpec;
 import io.tidewater.client.Query;
 import io.tidewater.client.QueryResult;
@@ -74,7 +74,7 @@ final class Readers {
      *
      * @return what to do with its acknowledgment
      */
-    Consumer<WriteAck> follow(TableLoad load, Ledger.Receipt receipt, long dueNanos) {
+    Consumer<WriteAck> follow(TableLoad load, WriteLedger.Receipt receipt, long dueNanos) {
         Pace pace = requireNonNull(paces.get(load));
         Consumer<WriteAck> followUp = pace.latest()::set;
         List<Question> questions = load.ledger().questions();

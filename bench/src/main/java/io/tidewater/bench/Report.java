@@ -2,7 +2,7 @@ package io.tidewater.bench;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidewater.bench.check.Verdict;
+import io.tidewater.bench.check.AuditVerdict;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param laterCpuSeconds of the merges that followed the load, if they were waited for
  */
-record Report(Figures figures, @Nullable Double laterCpuSeconds, Verdict verdict) {
+record Report(Figures figures, @Nullable Double laterCpuSeconds, AuditVerdict verdict) {
     private static final String ROW = "%-18s %11s %7s %9s %9s %9s %9s %9s  %s%n";
 
     /** Whether all that was asked was answered, judged and right. */

@@ -45,7 +45,7 @@ final class Scoreboard {
     private final AtomicLong recentStallNanos = new AtomicLong();
     private final Consumer<String> log;
     private volatile @Nullable Steering steering;
-    private final Map<String, Latency> latencies = new LinkedHashMap<>();
+    private final Map<String, LatencyRecorder> latencies = new LinkedHashMap<>();
     /** By the second of the run, since a steered run's thirds are known only at its end. */
     private final Map<Long, Long> worstDurableLagNanos = new ConcurrentHashMap<>();
 
@@ -55,18 +55,18 @@ final class Scoreboard {
         this.log = log;
         for (TableSpec table : workload.tables()) {
             for (StreamSpec stream : table.streams()) {
-                latencies.putIfAbsent(nameOfAcks(stream.level()), new Latency(stream.p99Ms()));
+                latencies.putIfAbsent(nameOfAcks(stream.level()), new LatencyRecorder(stream.p99Ms()));
             }
         }
         for (TableSpec table : workload.tables()) {
             for (ReadSpec read : table.reads()) {
-                latencies.putIfAbsent(read.name(), new Latency(read.p99Ms()));
+                latencies.putIfAbsent(read.name(), new LatencyRecorder(read.p99Ms()));
             }
         }
         for (TableSpec table : workload.tables()) {
             for (String stage : table.laterStages()) {
                 double limitMillis = workload.lagP99Ms().getOrDefault(kindOf(stage), 0.0);
-                latencies.putIfAbsent(kindOf(stage) + "_lag", new Latency(limitMillis));
+                latencies.putIfAbsent(kindOf(stage) + "_lag", new LatencyRecorder(limitMillis));
             }
         }
     }
@@ -90,7 +90,7 @@ final class Scoreboard {
     }
 
     /** In the order of the report. */
-    Map<String, Latency> latencies() {
+    Map<String, LatencyRecorder> latencies() {
         return latencies;
     }
 
@@ -145,7 +145,7 @@ final class Scoreboard {
         }
     }
 
-    private Latency latency(String name) {
+    private LatencyRecorder latency(String name) {
         return requireNonNull(latencies.get(name));
     }
 

@@ -19,8 +19,8 @@ final class Sources {
 
     private Sources() {}
 
-    static List<Source> open(TableLoad load, Shard shard, @Nullable Duration giveUp, SplittableRandom random) {
-        List<Source> sources = new ArrayList<>();
+    static List<BatchSource> open(TableLoad load, Shard shard, @Nullable Duration giveUp, SplittableRandom random) {
+        List<BatchSource> sources = new ArrayList<>();
         for (StreamSpec stream : load.spec().streams()) {
             RowStream rows = new RowStream(load.spec(), stream, shard, load.pool(), random.split());
             double[] rates = stream.producerRates();
@@ -28,7 +28,7 @@ final class Sources {
                     .boxed()
                     .gather(Gatherers.mapConcurrent(OPENED_AT_ONCE, number -> {
                         List<Outlet> outlets = openOutlets(load.table(), stream, shard, number, giveUp);
-                        return new Source(load, stream, rows, number, rates[number], outlets);
+                        return new BatchSource(load, stream, rows, number, rates[number], outlets);
                     }))
                     .forEach(sources::add);
         }

@@ -1,6 +1,6 @@
 package io.tidewater.bench;
 
-import io.tidewater.bench.check.Ledger;
+import io.tidewater.bench.check.WriteLedger;
 import io.tidewater.bench.rows.Rows;
 import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
@@ -24,7 +24,7 @@ final class Writer {
 
     private static final int BULK_BATCH_ROWS = 500;
 
-    private final List<Source> sources;
+    private final List<BatchSource> sources;
     private final Scoreboard board;
     private final Readers readers;
     private final boolean givesUp;
@@ -32,7 +32,7 @@ final class Writer {
     private final IdentityHashMap<TableLoad, Rows> scratch = new IdentityHashMap<>();
 
     /** One that gives up drops the batches that a producer cannot take or deliver, and goes on with new ones. */
-    Writer(List<Source> sources, Scoreboard board, Readers readers, boolean givesUp, SplittableRandom random) {
+    Writer(List<BatchSource> sources, Scoreboard board, Readers readers, boolean givesUp, SplittableRandom random) {
         this.sources = sources;
         this.board = board;
         this.readers = readers;
@@ -43,10 +43,10 @@ final class Writer {
 
     /** Sends each batch when it is due, whatever has become of earlier ones. */
     void runOpenLoop() throws InterruptedException {
-        PriorityQueue<Source> schedule = new PriorityQueue<>(Comparator.comparingLong(Source::dueNanos));
+        PriorityQueue<BatchSource> schedule = new PriorityQueue<>(Comparator.comparingLong(BatchSource::dueNanos));
         schedule.addAll(sources);
         while (schedule.element().dueNanos() < board.endNanos) {
-            Source source = schedule.remove();
+            BatchSource source = schedule.remove();
             long dueNanos = source.dueNanos();
             int count = source.advance();
             schedule.add(source);
@@ -64,10 +64,10 @@ final class Writer {
 
     /** Sends each producer's next batch as soon as its last is acknowledged. */
     void runClosedLoop() throws InterruptedException {
-        BlockingQueue<Source> idle = new ArrayBlockingQueue<>(sources.size(), false, sources);
+        BlockingQueue<BatchSource> idle = new ArrayBlockingQueue<>(sources.size(), false, sources);
         Timeline.sleepUntil(board.startNanos);
         for (long now = Timeline.now(); now < board.endNanos; now = Timeline.now()) {
-            Source source = idle.poll(board.endNanos - now, TimeUnit.NANOSECONDS);
+            BatchSource source = idle.poll(board.endNanos - now, TimeUnit.NANOSECONDS);
             if (source != null) {
                 send(source, source.nextOutlet(), Math.max(1, source.advance()), Timeline.now())
                         .thenRun(() -> idle.add(source));
@@ -78,7 +78,7 @@ final class Writer {
     /** Sends so many rows at once, in large batches from producers picked at random. */
     void sendNow(long rowCount) throws InterruptedException {
         for (long left = rowCount; left > 0; ) {
-            Source source = sources.get(random.nextInt(sources.size()));
+            BatchSource source = sources.get(random.nextInt(sources.size()));
             int count = (int)
                     Math.min(left, Math.min(BULK_BATCH_ROWS, source.load.pool().size()));
             send(source, source.nextOutlet(), count, Timeline.now());
@@ -94,7 +94,7 @@ final class Writer {
         return outlet.makeReady();
     }
 
-    private void settleFailure(TableLoad load, Ledger.Receipt receipt, int count, Level level, Throwable failure) {
+    private void settleFailure(TableLoad load, WriteLedger.Receipt receipt, int count, Level level, Throwable failure) {
         if (givesUp && TidewaterException.from(failure).problem().outcome() == Outcome.NOT_WRITTEN) {
             board.givenUpRows.add(count);
             load.ledger().withdraw(receipt);
@@ -104,13 +104,13 @@ final class Writer {
         }
     }
 
-    private CompletableFuture<WriteAck> send(Source source, Outlet outlet, int count, long dueNanos)
+    private CompletableFuture<WriteAck> send(BatchSource source, Outlet outlet, int count, long dueNanos)
             throws InterruptedException {
         TableLoad load = source.load;
         Rows rows = scratch.computeIfAbsent(
                 load, _ -> new Rows(load.pool(), load.table().newBatch()));
         source.fill(rows, count, dueNanos, random);
-        Ledger.Receipt receipt = load.ledger().record(outlet.partition(), rows);
+        WriteLedger.Receipt receipt = load.ledger().record(outlet.partition(), rows);
         Level level = source.stream.level();
         Consumer<WriteAck> followUp = level == Level.DURABLE ? _ -> {} : readers.follow(load, receipt, dueNanos);
 

@@ -1,5 +1,5 @@
 /**
- * The load generator. A {@link io.tidewater.bench.Run} takes a workload, makes its rows, times its writes and reads
+ * The load generator. A {@link io.tidewater.bench.BenchRun} takes a workload, makes its rows, times its writes and reads
  * from when they were due, and has every answer checked.
  */
 package io.tidewater.bench;

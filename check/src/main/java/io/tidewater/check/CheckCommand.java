@@ -2,7 +2,7 @@ package io.tidewater.check;
 
 import io.tidewater.check.fault.Clocks;
 import io.tidewater.check.fault.FaultKind;
-import io.tidewater.check.fault.Network;
+import io.tidewater.check.fault.NetworkFaults;
 import io.tidewater.check.rule.Judge;
 import io.tidewater.check.rule.Verdict;
 import io.tidewater.check.testbed.Testbed;
@@ -59,8 +59,8 @@ public abstract class CheckCommand implements Callable<Integer> {
         List<FaultKind> kinds = new ArrayList<>(options.faultKinds());
         Path directory = options.directory != null ? options.directory : Files.createTempDirectory("tidewater-check");
         boolean cuts = kinds.stream().anyMatch(CheckCommand::isCut);
-        if (cuts && !Network.isPrivate()) {
-            Optional<String> obstacle = Network.obstacle();
+        if (cuts && !NetworkFaults.isPrivate()) {
+            Optional<String> obstacle = NetworkFaults.obstacle();
             if (obstacle.isEmpty()) {
                 return runInNewNamespace(directory);
             }
@@ -77,7 +77,7 @@ public abstract class CheckCommand implements Callable<Integer> {
         out().printf(
                         "tidewater %s%nThe history and the logs are in %s%n",
                         String.join(" ", options.toArguments()), directory);
-        new Run(options, testbed, cuts ? new Network(testbed) : null, clocks, out()).play(kinds, history);
+        new CheckRun(options, testbed, cuts ? new NetworkFaults(testbed) : null, clocks, out()).play(kinds, history);
         int exitCode = judge(history);
         if (exitCode == 0) {
             testbed.nodes().forEach(testbed::wipe);
@@ -97,7 +97,7 @@ public abstract class CheckCommand implements Callable<Integer> {
 
     private static Function<String, List<String>> launcher(boolean cuts, @Nullable Clocks clocks) {
         return name -> Stream.concat(
-                        cuts ? Network.launcherOf(name).stream() : Stream.empty(),
+                        cuts ? NetworkFaults.launcherOf(name).stream() : Stream.empty(),
                         clocks == null ? Stream.empty() : clocks.launcherOf(name).stream())
                 .toList();
     }
@@ -109,7 +109,7 @@ public abstract class CheckCommand implements Callable<Integer> {
     }
 
     private int runInNewNamespace(Path directory) throws IOException, InterruptedException {
-        List<String> command = new ArrayList<>(Network.inNewNamespace(selfCommand()));
+        List<String> command = new ArrayList<>(NetworkFaults.inNewNamespace(selfCommand()));
         command.addAll(options.toArguments());
         command.addAll(List.of("--dir=" + directory, "--port=" + options.port));
         Process copy = new ProcessBuilder(command).redirectErrorStream(true).start();

@@ -1,6 +1,6 @@
 package io.tidewater.cli;
 
-import io.tidewater.server.PracticeCluster;
+import io.tidewater.server.WarmUpCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -18,7 +18,7 @@ final class AotCacheCommand extends Subcommand {
 
     @Override
     public Integer call() throws IOException {
-        PracticeCluster.practise(Files.createTempDirectory("tidewater-aot-"), TRAINING);
+        WarmUpCluster.warmUp(Files.createTempDirectory("tidewater-aot-"), TRAINING);
         return 0;
     }
 }

@@ -3,8 +3,8 @@ package io.tidewater.cli;
 import io.tidewater.check.CheckCommand;
 import io.tidewater.check.CheckOptions;
 import io.tidewater.check.testbed.Testbed;
+import io.tidewater.cli.local.ClusterSpec;
 import io.tidewater.cli.local.LocalCluster;
-import io.tidewater.cli.local.Plan;
 import io.tidewater.server.Node;
 import io.tidewater.server.auth.Secrets;
 import io.tidewater.spi.node.Settings;
@@ -36,7 +36,7 @@ final class Check extends CheckCommand {
             settings.putIfAbsent("auth.admin_key", Secrets.random());
             settings.putIfAbsent("cluster.secret", Secrets.random());
         }
-        Plan plan = planOf(options.nodes(), options.port(), settings).withVoters(options.voters());
+        ClusterSpec plan = planOf(options.nodes(), options.port(), settings).withVoters(options.voters());
         Set<String> onOtherBuild = ConcurrentHashMap.newKeySet();
         LocalCluster cluster = LocalCluster.create(directory, plan)
                 .launchingWith(name -> name.equals(LocalCluster.STORE)
@@ -47,7 +47,7 @@ final class Check extends CheckCommand {
 
     /** It runs at a low priority, so that the first does not fail for want of processors. */
     private static LocalCluster secondCluster(LocalCluster first, CheckOptions options) {
-        Plan plan = first.plan();
+        ClusterSpec plan = first.plan();
         Map<String, String> settings = new HashMap<>(plan.settings());
         settings.putIfAbsent("store.url", first.urlOf(LocalCluster.STORE).toString());
         settings.putIfAbsent("store.access_key", plan.accessKey());
@@ -56,12 +56,12 @@ final class Check extends CheckCommand {
                 options.port() == 0 ? 0 : first.urlOf(plan.nodeIds().getLast()).getPort() + 4;
         Path directory = first.directory().resolve("second");
         return LocalCluster.find(directory)
-                .orElseGet(() -> LocalCluster.create(directory, planOf(Plan.VOTERS, port, settings)))
+                .orElseGet(() -> LocalCluster.create(directory, planOf(ClusterSpec.VOTERS, port, settings)))
                 .launchingWith(_ -> join(List.of("nice", "-n", "5"), options.buildLauncher(false)));
     }
 
-    private static Plan planOf(int nodes, int port, Map<String, String> settings) {
-        return port == 0 ? Plan.onFreePorts(nodes, settings) : Plan.of(nodes, port, settings);
+    private static ClusterSpec planOf(int nodes, int port, Map<String, String> settings) {
+        return port == 0 ? ClusterSpec.onFreePorts(nodes, settings) : ClusterSpec.of(nodes, port, settings);
     }
 
     private static List<String> join(List<String> first, List<String> second) {
@@ -90,7 +90,7 @@ final class Check extends CheckCommand {
         static LocalTestbed of(LocalCluster cluster, Set<String> onOtherBuild, Supplier<LocalCluster> second) {
             // The cluster reads its plan from disk for each address, which is too slow for every request.
             Map<String, URI> urls = cluster.names().stream().collect(Collectors.toMap(name -> name, cluster::urlOf));
-            Plan plan = cluster.plan();
+            ClusterSpec plan = cluster.plan();
             return new LocalTestbed(
                     cluster, plan.nodeIds(), urls, plan.settings().get("auth.admin_key"), onOtherBuild, second);
         }

@@ -1,7 +1,7 @@
 package io.tidewater.cli;
 
 import io.tidewater.cli.local.LocalCluster;
-import io.tidewater.cli.local.Roster;
+import io.tidewater.cli.local.ProcessList;
 import io.tidewater.cli.output.TextTable;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -17,7 +17,7 @@ final class ClusterReport {
         TextTable table = new TextTable(out, List.of("process", "pid", "http", "native", "postgres", "state"));
         for (String name : cluster.names()) {
             Optional<Long> pid = cluster.pidOf(name);
-            Optional<Roster.NodeEntry> node = cluster.roster().node(name);
+            Optional<ProcessList.NodeEntry> node = cluster.processList().node(name);
             String state = pid.isEmpty()
                     ? "stopped"
                     : cluster.healthOf(name)
@@ -28,8 +28,8 @@ final class ClusterReport {
                     name,
                     pid.map(Object::toString).orElse(""),
                     cluster.urlOf(name).getAuthority(),
-                    node.map(Roster.NodeEntry::nativeAddress).orElse(""),
-                    node.map(Roster.NodeEntry::postgres).orElse(""),
+                    node.map(ProcessList.NodeEntry::nativeAddress).orElse(""),
+                    node.map(ProcessList.NodeEntry::postgres).orElse(""),
                     state));
         }
         table.flush();

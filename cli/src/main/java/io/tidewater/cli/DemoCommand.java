@@ -1,8 +1,8 @@
 package io.tidewater.cli;
 
 import io.tidewater.bench.Demo;
+import io.tidewater.cli.local.ClusterSpec;
 import io.tidewater.cli.local.LocalCluster;
-import io.tidewater.cli.local.Plan;
 import io.tidewater.core.Deadline;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -68,8 +68,10 @@ final class DemoCommand extends Subcommand {
         return failed ? 1 : 0;
     }
 
-    private Plan newPlan() {
-        return port == null ? Plan.preferring(Plan.DEFAULT_PORT, Plan.VOTERS) : Plan.of(Plan.VOTERS, port, Map.of());
+    private ClusterSpec newPlan() {
+        return port == null
+                ? ClusterSpec.preferring(ClusterSpec.DEFAULT_PORT, ClusterSpec.VOTERS)
+                : ClusterSpec.of(ClusterSpec.VOTERS, port, Map.of());
     }
 
     /** It runs as the JVM ends, so also after Ctrl-C. */

@@ -3,7 +3,7 @@ package io.tidewater.cli;
 import io.tidewater.cli.output.TextTable;
 import io.tidewater.server.Node;
 import io.tidewater.server.NodeRuns;
-import io.tidewater.server.PromptThreads;
+import io.tidewater.server.RealTimeThreads;
 import io.tidewater.spi.node.Setting;
 import java.io.IOException;
 import java.util.Comparator;
@@ -37,7 +37,7 @@ final class NodeCommand extends Subcommand {
         }
         Map<String, String> settings = given.values();
         NodeRuns node = NodeRuns.start(settings);
-        PromptThreads.start(settings);
+        RealTimeThreads.start(settings);
         node.whenFailed().thenAccept(cause -> {
             LoggerFactory.getLogger(NodeCommand.class).error("The node cannot go on", cause);
             // A planned stop would use the parts that have failed. A crash is safe, and others fail over at once.

@@ -1,7 +1,7 @@
 package io.tidewater.cli;
 
 import io.tidewater.cli.api.Api;
-import io.tidewater.cli.api.Health;
+import io.tidewater.cli.api.HealthResponse;
 import io.tidewater.cli.output.ResultTable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -52,7 +52,7 @@ final class StatusCommand extends Subcommand {
     private void printWait(Api api) {
         api.nodes().stream()
                 .map(api::healthOf)
-                .filter(Health::answers)
+                .filter(HealthResponse::answers)
                 .findFirst()
                 .map(health -> health.body().path("waiting_for").textValue())
                 .ifPresent(what -> out().printf("Waiting for %s%n%n", what));

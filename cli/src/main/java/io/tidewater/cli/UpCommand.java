@@ -1,7 +1,7 @@
 package io.tidewater.cli;
 
+import io.tidewater.cli.local.ClusterSpec;
 import io.tidewater.cli.local.LocalCluster;
-import io.tidewater.cli.local.Plan;
 import io.tidewater.control.store.RecordStore;
 import io.tidewater.core.Deadline;
 import io.tidewater.objects.s3.StoreSettings;
@@ -73,9 +73,9 @@ final class UpCommand extends Subcommand {
     }
 
     private LocalCluster create() {
-        Plan plan = Plan.of(
-                Objects.requireNonNullElse(nodes, Plan.VOTERS),
-                Objects.requireNonNullElse(port, Plan.DEFAULT_PORT),
+        ClusterSpec plan = ClusterSpec.of(
+                Objects.requireNonNullElse(nodes, ClusterSpec.VOTERS),
+                Objects.requireNonNullElse(port, ClusterSpec.DEFAULT_PORT),
                 changes);
         LocalCluster.verify(plan, secure);
         if (plan.hasOwnStore()) {
@@ -85,7 +85,7 @@ final class UpCommand extends Subcommand {
     }
 
     private LocalCluster amend(LocalCluster cluster) {
-        Plan plan = cluster.plan();
+        ClusterSpec plan = cluster.plan();
         if (port != null && port != plan.port()) {
             throw new IllegalArgumentException(
                     "The cluster in %s keeps its ports from %d on. For others, use a new --dir"

@@ -18,7 +18,8 @@ final class WaitCommand extends Subcommand {
             names = "--stage",
             paramLabel = "S",
             required = true,
-            description = "accepted, replicated, queryable, durable, view:NAME or index:NAME.")
+            description =
+                    "accepted, replicated, queryable, durable, resolved, published, erased, view:NAME or index:NAME.")
     private String stage;
 
     @Option(

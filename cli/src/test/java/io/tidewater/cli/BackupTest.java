@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cli.api.Api;
 import io.tidewater.cli.local.LocalCluster;
-import io.tidewater.cli.local.Roster;
+import io.tidewater.cli.local.ProcessList;
 import io.tidewater.core.Deadline;
 import io.tidewater.objects.s3.StoreClient;
 import io.tidewater.spi.node.Metrics;
@@ -114,7 +114,7 @@ class BackupTest {
                         "SELECT printf('%%016x', table_id) FROM system.tables WHERE name = '%s'".formatted(table))
                 .at("/rows/0/0")
                 .asText();
-        Roster.StoreEntry store = cluster.processes().roster().store();
+        ProcessList.StoreEntry store = cluster.processes().processList().store();
         try (StoreClient client = new StoreClient(
                 new Settings(Map.of(
                         "store.url",

@@ -15,7 +15,7 @@ import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Method;
 import io.tidewater.log.replica.LogRecord;
 import io.tidewater.scan.batch.BatchProtocol;
-import io.tidewater.scan.task.Job;
+import io.tidewater.scan.task.ScanSpec;
 import io.tidewater.spi.node.Codecs;
 import io.tidewater.spi.node.GroupMethod;
 import java.io.IOException;
@@ -46,7 +46,7 @@ class FormatsTest {
             Map.entry("backlog copy's label", "scan.worker.CopyFolder$Label"),
             Map.entry("erasure condition", "spi.lake.ErasureCondition"),
             Map.entry("backup index", "cli.backup.BackupFolder$Index"),
-            Map.entry("controller change", "control.state.Change"),
+            Map.entry("controller change", "control.state.StateDelta"),
             Map.entry("cluster record", "control.store.ClusterRecord"),
             Map.entry("membership", "control.store.MembershipFile$Content"),
             Map.entry("problem", "core.Problem"),
@@ -54,7 +54,7 @@ class FormatsTest {
             Map.entry("piece manifest", "derived.store.Manifest"),
             Map.entry("resolved manifest", "derived.resolved.ResolvedManifest"),
             Map.entry("saved version", "lake.catalog.SavedVersion$Content"),
-            Map.entry("loans", "lake.format.Loans"),
+            Map.entry("loans", "lake.format.ReaderLeases"),
             Map.entry("pointer", "lake.format.Pointer"),
             Map.entry("publication", "lake.format.Publication"),
             Map.entry("root", "lake.format.Root"),
@@ -73,9 +73,9 @@ class FormatsTest {
             "log entry", "log.wal.Segment#descriptor",
             "log record", "log.replica.LogRecord#head",
             "log segment", "log.wal.SegmentHeader#encode",
-            "log snapshot", "log.replica.Snapshot#encode",
+            "log snapshot", "log.replica.ReplicaSnapshot#encode",
             "producer state", "lake.format.StateCodec#encode",
-            "shelf", "log.replica.Shelf#head",
+            "shelf", "log.replica.ProducerPage#head",
             "side file", "lake.format.SideFile#wrap");
 
     /** An earlier build refuses or discards what has a later version. */
@@ -91,11 +91,11 @@ class FormatsTest {
             Map.entry("resolved manifest", "derived.resolved.ResolvedManifest#FORMAT"),
             Map.entry("resolved rows", "derived.resolved.PackedRows#VERSION"),
             Map.entry("token", "core.TokenText#VERSION"),
-            Map.entry("words", "derived.search.Words#RULES_VERSION"));
+            Map.entry("words", "derived.search.WordTokenizer#RULES_VERSION"));
 
     /** Each node makes its own, so no constant holds it. */
-    private static final GroupMethod<BatchProtocol.Request<Job>, BatchProtocol.Task<Long>, BatchProtocol.Response>
-            BATCH = BatchProtocol.method(403, "scan.batch", Job.class, Codecs.listOf(Codecs.LONG));
+    private static final GroupMethod<BatchProtocol.Request<ScanSpec>, BatchProtocol.Task<Long>, BatchProtocol.Response>
+            BATCH = BatchProtocol.method(403, "scan.batch", ScanSpec.class, Codecs.listOf(Codecs.LONG));
 
     private record Before(int count, @Nullable String name) {}
 

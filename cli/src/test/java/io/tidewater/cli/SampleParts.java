@@ -9,8 +9,8 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.derived.piece.Bounds;
-import io.tidewater.reads.mirror.Topic;
+import io.tidewater.derived.piece.RowBounds;
+import io.tidewater.reads.mirror.EncodedSubject;
 import io.tidewater.reads.rows.KeyRows;
 import io.tidewater.reads.rows.Subject;
 import java.lang.foreign.MemorySegment;
@@ -26,14 +26,14 @@ final class SampleParts {
             Token.class, SampleParts::token,
             ColumnType.class, SampleParts::columnType,
             ColumnBatch.class, _ -> batch(),
-            Bounds.class,
-                    _ -> Bounds.CODEC.decode(
+            RowBounds.class,
+                    _ -> RowBounds.CODEC.decode(
                             Unpooled.buffer().writeInt(2).writeLong(3).writeLong(4)),
             MemorySegment.class, samples -> MemorySegment.ofArray(samples.of(byte[].class)),
             BitSet.class, samples -> BitSet.valueOf(samples.of(long[].class)),
             KeyRows.class, _ -> new KeyRows(1, new byte[] {2, 3}, 0, 2),
             QueryPage.class, samples -> new QueryPage(samples.of(QueryPage.Head.class), List.of(batch()), 1),
-            Topic.class, samples -> Topic.of(samples.of(Subject.class)));
+            EncodedSubject.class, samples -> EncodedSubject.of(samples.of(Subject.class)));
 
     private SampleParts() {}
 

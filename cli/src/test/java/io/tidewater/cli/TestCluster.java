@@ -4,11 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.cli.api.Api;
 import io.tidewater.cli.api.ApiException;
-import io.tidewater.cli.api.Health;
+import io.tidewater.cli.api.HealthResponse;
 import io.tidewater.cli.api.Http;
+import io.tidewater.cli.local.ClusterSpec;
 import io.tidewater.cli.local.LocalCluster;
-import io.tidewater.cli.local.Plan;
-import io.tidewater.cli.local.Roster;
+import io.tidewater.cli.local.ProcessList;
 import io.tidewater.core.Deadline;
 import io.tidewater.spi.testing.TestPorts;
 import io.tidewater.spi.testing.Waiting;
@@ -48,7 +48,7 @@ public final class TestCluster implements AutoCloseable {
 
     /** Starts nothing. */
     public static LocalCluster create(Path directory, int nodes, Map<String, String> settings) {
-        return LocalCluster.create(directory, Plan.of(nodes, firstPortFor(nodes), settings));
+        return LocalCluster.create(directory, ClusterSpec.of(nodes, firstPortFor(nodes), settings));
     }
 
     /** The store takes one, and each node four. */
@@ -85,7 +85,7 @@ public final class TestCluster implements AutoCloseable {
         processes.up(Deadline.afterMillis(TIMEOUT_MILLIS), _ -> {});
         for (String node : processes.plan().nodeIds()) {
             Waiting.await(node + " can vote", Deadline.afterMillis(TIMEOUT_MILLIS), () -> {
-                Health health = processes.healthOf(node);
+                HealthResponse health = processes.healthOf(node);
                 return health.serves() && !health.body().hasNonNull("voting_waits_for");
             });
         }
@@ -130,8 +130,8 @@ public final class TestCluster implements AutoCloseable {
 
     /** For the Java client. */
     public List<String> nativeAddresses() {
-        return processes.roster().nodes().stream()
-                .map(Roster.NodeEntry::nativeAddress)
+        return processes.processList().nodes().stream()
+                .map(ProcessList.NodeEntry::nativeAddress)
                 .toList();
     }
 

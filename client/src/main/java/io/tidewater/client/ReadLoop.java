@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.FloodThrottle;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.ClientProtocol;
@@ -245,7 +246,7 @@ final class ReadLoop {
 
         private void end(boolean isAnswered) {
             if (open.remove(this) && throttle != null) {
-                throttle.ended(isAnswered);
+                throttle.ended(isAnswered, System.nanoTime());
             }
         }
 

@@ -108,12 +108,12 @@ final class ReadPace {
         return Math.min(MAX_GATHERING_NANOS, medianNanos / GATHERED_SHARE);
     }
 
-    /** Asks leave to send a read to a further node. */
+    /** Whether it may send a read to a further node. */
     boolean mayCopy(long nowNanos) {
         return copies.tryTake(nowNanos);
     }
 
-    /** Counts a refusal for overload, and asks leave to send the read again. */
+    /** Counts a refusal for overload, and says whether it may send the read again. */
     boolean mayRetry(long nowNanos) {
         recentRefusals++;
         return retries.mayRetry(nowNanos);

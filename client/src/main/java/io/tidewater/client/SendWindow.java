@@ -20,7 +20,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The write protocol of one producer. It does no I/O and reads no clock: events and time come in, and {@link Step}s go
+ * The write protocol of one producer. It does no I/O and reads no clock: events and time come in, and {@link SendStep}s go
  * out. One thread owns it.
  *
  * <p>Batches leave in <em>rounds</em>. A failure is acted on only when its batch has become the oldest, since later
@@ -70,10 +70,10 @@ final class SendWindow {
     /** Consecutive sequences that have been sent at least once, oldest first. */
     private final List<Slot> window = new ArrayList<>();
 
-    private final Allowance allowance = new Allowance();
-    private final Deque<Step> steps = new ArrayDeque<>(4);
+    private final InFlightLimit inFlightLimit = new InFlightLimit();
+    private final Deque<SendStep> steps = new ArrayDeque<>(4);
 
-    private Hold hold;
+    private ProducerClaim hold;
     private int round;
     private int failures;
     private int gaps;
@@ -84,7 +84,7 @@ final class SendWindow {
     private @Nullable Problem settlingAfter;
     private @Nullable Problem stoppedBy;
 
-    SendWindow(Level level, Hold hold, long deliveryNanos, RandomGenerator random) {
+    SendWindow(Level level, ProducerClaim hold, long deliveryNanos, RandomGenerator random) {
         this.firstLevel = level == Level.ACCEPTED ? Level.ACCEPTED : Level.REPLICATED;
         this.hold = hold;
         this.deliveryNanos = deliveryNanos;
@@ -92,14 +92,14 @@ final class SendWindow {
     }
 
     /** What a step's request must carry, when the step is taken. */
-    Hold hold() {
+    ProducerClaim hold() {
         return hold;
     }
 
     /** Takes the batch with the next sequence. */
     void add(HeldBatch batch, long nowNanos) {
         if (stoppedBy != null) {
-            steps.add(new Step.Failed(batch, stoppedBy.withOutcome(Outcome.NOT_WRITTEN)));
+            steps.add(new SendStep.Failed(batch, stoppedBy.withOutcome(Outcome.NOT_WRITTEN)));
             return;
         }
         if (window.isEmpty() && queued.isEmpty()) {
@@ -110,7 +110,7 @@ final class SendWindow {
 
     /** The next thing to do. After each event, and at {@link #wakeNanos}, call it until it gives null. */
     @Nullable
-    Step next(long nowNanos) {
+    SendStep next(long nowNanos) {
         if (steps.isEmpty() && settlingAfter == null) {
             decide(nowNanos);
         }
@@ -127,7 +127,7 @@ final class SendWindow {
         return OptionalLong.of(deadline - wake < 0 ? deadline : wake);
     }
 
-    void onAck(Step.Write write, WriteAck ack, long nowNanos) {
+    void onAck(SendStep.Write write, WriteAck ack, long nowNanos) {
         Slot slot = find(write.batch().sequence());
         if (slot == null) {
             return;
@@ -136,7 +136,7 @@ final class SendWindow {
             slot.state = State.REPLICATED;
         } else if (write.round() == round && slot.state == State.SENT) {
             slot.state = State.ACCEPTED;
-            steps.add(new Step.Accepted(slot.batch, ack));
+            steps.add(new SendStep.Accepted(slot.batch, ack));
         } else {
             return;
         }
@@ -144,7 +144,7 @@ final class SendWindow {
         suspectNanos = nowNanos + SILENCE_NANOS;
     }
 
-    void onFailure(Step.Write write, Problem problem, long nowNanos) {
+    void onFailure(SendStep.Write write, Problem problem, long nowNanos) {
         Slot slot = find(write.batch().sequence());
         if (slot == null) {
             return;
@@ -160,7 +160,7 @@ final class SendWindow {
         }
     }
 
-    void onConfirmed(Step.Confirm confirm, long nowNanos) {
+    void onConfirmed(SendStep.Confirm confirm, long nowNanos) {
         if (confirm.round() != round) {
             return;
         }
@@ -175,7 +175,7 @@ final class SendWindow {
     }
 
     /** Whether the position was lost or its leader has gone, sending the batches again settles it. */
-    void onFailure(Step.Confirm confirm, Problem problem, long nowNanos) {
+    void onFailure(SendStep.Confirm confirm, Problem problem, long nowNanos) {
         if (confirm.round() == round) {
             retry(problem, nowNanos);
         }
@@ -240,8 +240,8 @@ final class SendWindow {
     private void releaseReplicated(long nowNanos) {
         while (!window.isEmpty() && window.getFirst().state == State.REPLICATED) {
             Slot done = window.removeFirst();
-            steps.add(new Step.Replicated(done.batch, requireNonNull(done.ack)));
-            allowance.onReplicated(done.sentNanos, nowNanos, window.size() + 1, done.batch.sizeBytes());
+            steps.add(new SendStep.Replicated(done.batch, requireNonNull(done.ack)));
+            inFlightLimit.onReplicated(done.sentNanos, nowNanos, window.size() + 1, done.batch.sizeBytes());
             failures = 0;
             gaps = 0;
         }
@@ -272,7 +272,7 @@ final class SendWindow {
         }
         if (!paused && nowNanos - suspectNanos >= 0) {
             suspectNanos = nowNanos + SILENCE_NANOS / 2;
-            steps.add(new Step.FindLeader(true));
+            steps.add(new SendStep.FindLeader(true));
         }
         return true;
     }
@@ -290,12 +290,12 @@ final class SendWindow {
             last = slot;
         }
         confirming = true;
-        steps.add(new Step.Confirm(last.batch.sequence(), requireNonNull(last.ack), round));
+        steps.add(new SendStep.Confirm(last.batch.sequence(), requireNonNull(last.ack), round));
     }
 
     private void send(long nowNanos) {
         long bytes = 0;
-        for (int index = 0; index < allowance.batches() && bytes < allowance.bytes(); index++) {
+        for (int index = 0; index < inFlightLimit.batches() && bytes < inFlightLimit.bytes(); index++) {
             boolean first = index == window.size();
             if (first && queued.isEmpty()) {
                 return;
@@ -312,7 +312,7 @@ final class SendWindow {
                 slot.state = State.SENT;
                 slot.sentNanos = nowNanos;
                 slot.doubts++;
-                steps.add(new Step.Write(slot.batch, first ? firstLevel : Level.REPLICATED, round));
+                steps.add(new SendStep.Write(slot.batch, first ? firstLevel : Level.REPLICATED, round));
             }
         }
     }
@@ -322,13 +322,13 @@ final class SendWindow {
         paused = true;
         resumeNanos = nowNanos + Backoff.delayNanos(problem, failures++, random);
         if (problem.code() != ErrorCode.OVERLOADED) {
-            steps.add(new Step.FindLeader(false));
+            steps.add(new SendStep.FindLeader(false));
         }
     }
 
     private void startRound(long nowNanos) {
         round++;
-        allowance.restart();
+        inFlightLimit.restart();
         paused = false;
         confirming = false;
         suspectNanos = nowNanos + SILENCE_NANOS;
@@ -347,7 +347,7 @@ final class SendWindow {
             stop(problem, nowNanos);
         } else {
             settlingAfter = problem;
-            steps.add(new Step.Settle(window.getFirst().batch.sequence()));
+            steps.add(new SendStep.Settle(window.getFirst().batch.sequence()));
         }
     }
 
@@ -373,7 +373,7 @@ final class SendWindow {
         queued.clear();
         for (Slot slot : window) {
             Outcome outcome = slot.doubts > 0 ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN;
-            steps.add(new Step.Failed(slot.batch, problem.withOutcome(outcome)));
+            steps.add(new SendStep.Failed(slot.batch, problem.withOutcome(outcome)));
         }
         window.clear();
     }

@@ -60,7 +60,7 @@ final class Sender implements Router.Follower {
     private @Nullable Future<?> alarm;
     private long alarmNanos;
 
-    Sender(Table table, ProducerOptions options, Hold hold, Session session, Router router) {
+    Sender(Table table, ProducerOptions options, ProducerClaim hold, Session session, Router router) {
         this.table = table;
         this.options = options;
         this.partition = table.partitionOf(options.id());
@@ -91,7 +91,7 @@ final class Sender implements Router.Follower {
     }
 
     /** What the last attempts carried. Any thread may call once {@link #stoppedBy} is set, since it then changes no more. */
-    Hold lastHold() {
+    ProducerClaim lastHold() {
         return window.hold();
     }
 
@@ -143,7 +143,7 @@ final class Sender implements Router.Follower {
         }
         advancing = true;
         try {
-            for (Step step = window.next(System.nanoTime()); step != null; step = window.next(System.nanoTime())) {
+            for (SendStep step = window.next(System.nanoTime()); step != null; step = window.next(System.nanoTime())) {
                 perform(step);
             }
         } finally {
@@ -170,12 +170,12 @@ final class Sender implements Router.Follower {
                 NANOSECONDS);
     }
 
-    private void perform(Step step) {
+    private void perform(SendStep step) {
         switch (step) {
-            case Step.Write write -> write(write);
-            case Step.Confirm confirm -> confirm(confirm);
-            case Step.Settle(long sequence) -> settle(sequence);
-            case Step.FindLeader(boolean silent) -> {
+            case SendStep.Write write -> write(write);
+            case SendStep.Confirm confirm -> confirm(confirm);
+            case SendStep.Settle(long sequence) -> settle(sequence);
+            case SendStep.FindLeader(boolean silent) -> {
                 if (silent && leader != null) {
                     router.refreshAvoiding(leader);
                     if (NANOSECONDS.toMillis(System.nanoTime() - answeredNanos) > ATTEMPT_MILLIS) {
@@ -185,13 +185,13 @@ final class Sender implements Router.Follower {
                     router.refresh();
                 }
             }
-            case Step.Accepted(HeldBatch batch, WriteAck ack) ->
+            case SendStep.Accepted(HeldBatch batch, WriteAck ack) ->
                 batch.acknowledged().complete(ack);
-            case Step.Replicated(HeldBatch batch, WriteAck ack) -> finish(batch, ack);
-            case Step.Failed(HeldBatch batch, Problem problem) -> {
+            case SendStep.Replicated(HeldBatch batch, WriteAck ack) -> finish(batch, ack);
+            case SendStep.Failed(HeldBatch batch, Problem problem) -> {
                 stoppedBy = problem;
                 if (problem.outcome() == Outcome.UNKNOWN) {
-                    session.doubts().add(table.id(), options.id(), batch.sequence(), window.hold());
+                    session.unknownOutcomes().add(table.id(), options.id(), batch.sequence(), window.hold());
                 }
                 session.memory().release(batch.sizeBytes());
                 batch.fail(problem);
@@ -199,7 +199,7 @@ final class Sender implements Router.Follower {
         }
     }
 
-    private void write(Step.Write write) {
+    private void write(SendStep.Write write) {
         WriteRequest request = new WriteRequest(
                 table.id(),
                 partition,
@@ -221,7 +221,7 @@ final class Sender implements Router.Follower {
         });
     }
 
-    private void confirm(Step.Confirm confirm) {
+    private void confirm(SendStep.Confirm confirm) {
         callLeader(
                 ClientProtocol.WAIT,
                 new WaitRequest(List.of(confirm.accepted().token()), Level.REPLICATED.label(), ATTEMPT_MILLIS),

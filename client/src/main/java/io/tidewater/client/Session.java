@@ -23,7 +23,7 @@ final class Session implements AutoCloseable {
     private final NodeHealth health = new NodeHealth();
     private final Map<Long, Router> routers = new ConcurrentHashMap<>();
     private final Set<Producer> producers = ConcurrentHashMap.newKeySet();
-    private final Doubts doubts = new Doubts();
+    private final UnknownOutcomes unknownOutcomes = new UnknownOutcomes();
     private final Nodes nodes;
     private final MemoryBudget memory;
 
@@ -58,8 +58,8 @@ final class Session implements AutoCloseable {
         return producers;
     }
 
-    Doubts doubts() {
-        return doubts;
+    UnknownOutcomes unknownOutcomes() {
+        return unknownOutcomes;
     }
 
     Links nextLinks() {

@@ -71,7 +71,7 @@ public final class Table {
      */
     public Producer producer(ProducerOptions options) {
         // Each call names a generation. One that did not could arrive late, after a retry, and fence a later holder.
-        Hold hold = Hold.draw(HOLDERS);
+        ProducerClaim hold = ProducerClaim.draw(HOLDERS);
         WriteStatus taken;
         do {
             taken = Blocking.await(status(options.id(), StatusRequest.UNUSED_SEQUENCE, hold, Level.REPLICATED));
@@ -102,11 +102,11 @@ public final class Table {
 
     /** The same, but answers only once the batch, or else its fence, has reached a level. */
     public CompletableFuture<WriteStatus> status(String producerId, long sequence, int generation, Level level) {
-        return session.doubts().holdsOf(id(), producerId, sequence).stream()
+        return session.unknownOutcomes().holdsOf(id(), producerId, sequence).stream()
                 .filter(hold -> generation == 0 || generation == hold.generation())
                 .map(hold -> status(producerId, sequence, hold, level))
                 .reduce((earlier, later) -> earlier.thenCombine(later, Table::requireAlike))
-                .orElseGet(() -> status(producerId, sequence, new Hold(0, generation, 0), level));
+                .orElseGet(() -> status(producerId, sequence, new ProducerClaim(0, generation, 0), level));
     }
 
     /** Asks about whichever batch has the sequence. If none has, it fences the ID's present holder. */
@@ -128,7 +128,7 @@ public final class Table {
                         Nodes.Retry.ALWAYS);
     }
 
-    CompletableFuture<WriteStatus> status(String producerId, long sequence, Hold hold, Level level) {
+    CompletableFuture<WriteStatus> status(String producerId, long sequence, ProducerClaim hold, Level level) {
         return askStatus(millis -> hold.ask(id(), producerId, sequence, millis).at(level));
     }
 

@@ -45,7 +45,7 @@ final class ModelPartition {
             throw refusal(ErrorCode.FENCED);
         } else if (sequence > log.size()) {
             throw refusal(ErrorCode.SEQUENCE_GAP);
-        } else if (sequence < log.size() - Allowance.MAX_BATCHES) {
+        } else if (sequence < log.size() - InFlightLimit.MAX_BATCHES) {
             throw refusal(ErrorCode.ALREADY_WRITTEN);
         } else if (duplicate && log.get((int) sequence).batch().checksum() != batch.checksum()) {
             throw refusal(ErrorCode.SEQUENCE_REUSED);

@@ -199,10 +199,10 @@ class ProducerTest {
     @Test
     void openingFencesAHolderThatOpensMeanwhile() {
         ModelPartition partition = cluster.of("p");
-        List<Hold> rivals = new CopyOnWriteArrayList<>(List.of(new Hold(1, 0, 1)));
+        List<ProducerClaim> rivals = new CopyOnWriteArrayList<>(List.of(new ProducerClaim(1, 0, 1)));
         cluster.beforeStatus = () -> {
             if (rivals.size() < 4) {
-                Hold rival = rivals.getLast();
+                ProducerClaim rival = rivals.getLast();
                 rivals.add(rival.after(partition.status(rival.ask(0, "p", StatusRequest.UNUSED_SEQUENCE, 0))));
             }
         };

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class SendWindowSimulationTest {
     private static final int SEEDS = 400;
     private static final int BATCHES = 150;
-    private static final Hold HOLD = new Hold(1, 0, 1);
+    private static final ProducerClaim HOLD = new ProducerClaim(1, 0, 1);
 
     @ParameterizedTest
     @EnumSource(names = {"ACCEPTED", "REPLICATED"})
@@ -119,7 +119,7 @@ class SendWindowSimulationTest {
 
         /** Its batches hold -1. */
         private void takeOver() {
-            Hold rival = new Hold(2, 0, 1);
+            ProducerClaim rival = new ProducerClaim(2, 0, 1);
             WriteStatus status;
             do {
                 status = partition.status(rival.ask(0, "p", StatusRequest.UNUSED_SEQUENCE, 0));
@@ -158,7 +158,7 @@ class SendWindowSimulationTest {
                 Event event = events.remove();
                 now = event.nanos();
                 event.action().run();
-                for (Step step = window.next(now); step != null; step = window.next(now)) {
+                for (SendStep step = window.next(now); step != null; step = window.next(now)) {
                     perform(step);
                 }
                 window.wakeNanos().ifPresent(wake -> {
@@ -171,18 +171,18 @@ class SendWindowSimulationTest {
             }
         }
 
-        private void perform(Step step) {
+        private void perform(SendStep step) {
             switch (step) {
-                case Step.Write write -> {
+                case SendStep.Write write -> {
                     long sequence = write.batch().sequence();
-                    assertThat(sequence).isLessThan(replicated.size() + (long) Allowance.MAX_BATCHES);
+                    assertThat(sequence).isLessThan(replicated.size() + (long) InFlightLimit.MAX_BATCHES);
                     call(
                             () -> partition.append(
                                     sequence, 0, 1, write.level(), write.batch().rows()),
                             ack -> window.onAck(write, ack, now),
                             problem -> window.onFailure(write, problem, now));
                 }
-                case Step.Confirm confirm ->
+                case SendStep.Confirm confirm ->
                     call(
                             () -> {
                                 partition.awaitReplicated(confirm.accepted().position());
@@ -190,17 +190,17 @@ class SendWindowSimulationTest {
                             },
                             _ -> window.onConfirmed(confirm, now),
                             problem -> window.onFailure(confirm, problem, now));
-                case Step.Settle(long sequence) ->
+                case SendStep.Settle(long sequence) ->
                     call(
                             () -> partition.status(HOLD.ask(0, "p", sequence, 0)),
                             status -> window.onStatus(status, now),
                             _ -> window.onStatusFailed(now));
-                case Step.Replicated(HeldBatch batch, WriteAck ack) -> {
+                case SendStep.Replicated(HeldBatch batch, WriteAck ack) -> {
                     assertThat(batch.sequence()).as("seed %d", seed).isEqualTo(replicated.size());
                     replicated.add(ack);
                 }
-                case Step.Failed(HeldBatch batch, Problem problem) -> failed.put(batch.sequence(), problem);
-                case Step.FindLeader _, Step.Accepted _ -> {}
+                case SendStep.Failed(HeldBatch batch, Problem problem) -> failed.put(batch.sequence(), problem);
+                case SendStep.FindLeader _, SendStep.Accepted _ -> {}
             }
         }
 

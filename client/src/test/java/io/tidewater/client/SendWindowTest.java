@@ -22,32 +22,35 @@ class SendWindowTest {
             Problem.of(ErrorCode.UNAVAILABLE, "Cut off").withOutcome(Outcome.UNKNOWN);
 
     private final SendWindow window = new SendWindow(
-            Level.REPLICATED, new Hold(1, 0, 1), MILLISECONDS.toNanos(DELIVERY_MILLIS), new SplittableRandom(1));
+            Level.REPLICATED,
+            new ProducerClaim(1, 0, 1),
+            MILLISECONDS.toNanos(DELIVERY_MILLIS),
+            new SplittableRandom(1));
 
     @Test
     void aRefusedBatchWaitsOutItsHintAndThenGoesAlone() {
-        Step.Write first = send(5).getFirst();
+        SendStep.Write first = send(5).getFirst();
         window.onFailure(first, refusal(ErrorCode.OVERLOADED).withRetryAfterMillis(800), 0);
 
         assertThat(stepsAt(0)).isEmpty();
         assertThat(stepsAt(799)).isEmpty();
-        assertThat(writesAt(1_000)).extracting(Step.Write::batch).containsExactly(first.batch());
+        assertThat(writesAt(1_000)).extracting(SendStep.Write::batch).containsExactly(first.batch());
     }
 
     @Test
     void aSilentLeaderIsQuestionedAndItsSuccessorGetsTheBatchAtOnce() {
-        Step.Write first = send(1).getFirst();
+        SendStep.Write first = send(1).getFirst();
 
-        assertThat(stepsAt(250)).containsExactly(new Step.FindLeader(true));
+        assertThat(stepsAt(250)).containsExactly(new SendStep.FindLeader(true));
         window.onLeaderChanged(MILLISECONDS.toNanos(260));
-        assertThat(writesAt(260)).extracting(Step.Write::batch).containsExactly(first.batch());
+        assertThat(writesAt(260)).extracting(SendStep.Write::batch).containsExactly(first.batch());
     }
 
     @Test
     void alreadyWrittenIsSuccessOnARetry() {
         window.onFailure(retryOfFirst(), alreadyWritten(1), MILLISECONDS.toNanos(100));
 
-        assertThat(stepsAt(100)).singleElement().isInstanceOf(Step.Replicated.class);
+        assertThat(stepsAt(100)).singleElement().isInstanceOf(SendStep.Replicated.class);
     }
 
     @Test
@@ -69,7 +72,7 @@ class SendWindowTest {
     @Test
     void rowsWrittenByASuccessorAreNotTakenForOurs() {
         send(1);
-        assertThat(stepsAt(DELIVERY_MILLIS)).containsExactly(new Step.Settle(0));
+        assertThat(stepsAt(DELIVERY_MILLIS)).containsExactly(new SendStep.Settle(0));
         window.onStatus(
                 new WriteStatus(false, Level.REPLICATED, null, 1, 1, 1, false, null),
                 MILLISECONDS.toNanos(DELIVERY_MILLIS));
@@ -80,20 +83,20 @@ class SendWindowTest {
     @Test
     void aBatchThatWasWrittenBeforeItsProducerWasFencedSucceeds() {
         window.onFailure(retryOfFirst(), refusal(ErrorCode.FENCED).withGeneration(1), MILLISECONDS.toNanos(100));
-        assertThat(stepsAt(100)).containsExactly(new Step.Settle(0));
+        assertThat(stepsAt(100)).containsExactly(new SendStep.Settle(0));
         window.onStatus(
                 new WriteStatus(true, Level.REPLICATED, TOKEN, 90, 1, 1, false, null), MILLISECONDS.toNanos(100));
 
-        assertThat(stepsAt(100)).singleElement().isInstanceOf(Step.Replicated.class);
+        assertThat(stepsAt(100)).singleElement().isInstanceOf(SendStep.Replicated.class);
     }
 
-    private Step.Write retryOfFirst() {
+    private SendStep.Write retryOfFirst() {
         window.onFailure(send(1).getFirst(), CUT_OFF, 0);
         stepsAt(0);
         return writesAt(100).getFirst();
     }
 
-    private List<Step.Write> send(int batches) {
+    private List<SendStep.Write> send(int batches) {
         for (int sequence = 0; sequence < batches; sequence++) {
             window.add(
                     new HeldBatch(
@@ -107,20 +110,20 @@ class SendWindowTest {
         return writesAt(0);
     }
 
-    private List<Step.Write> writesAt(long millis) {
-        return stepsAt(millis).stream().map(Step.Write.class::cast).toList();
+    private List<SendStep.Write> writesAt(long millis) {
+        return stepsAt(millis).stream().map(SendStep.Write.class::cast).toList();
     }
 
     private List<Problem> failuresAt(long millis) {
         return stepsAt(millis).stream()
-                .map(step -> ((Step.Failed) step).problem())
+                .map(step -> ((SendStep.Failed) step).problem())
                 .toList();
     }
 
-    private List<Step> stepsAt(long millis) {
-        List<Step> steps = new ArrayList<>();
+    private List<SendStep> stepsAt(long millis) {
+        List<SendStep> steps = new ArrayList<>();
         long nanos = MILLISECONDS.toNanos(millis);
-        for (Step step = window.next(nanos); step != null; step = window.next(nanos)) {
+        for (SendStep step = window.next(nanos); step != null; step = window.next(nanos)) {
             steps.add(step);
         }
         return steps;

@@ -2,11 +2,11 @@ package io.tidewater.control;
 
 import io.tidewater.control.link.ControllerLink;
 import io.tidewater.control.plan.Duties;
-import io.tidewater.control.plan.Load;
+import io.tidewater.control.plan.LeaderLoad;
+import io.tidewater.control.state.ClusterIdentity;
 import io.tidewater.control.state.Command;
-import io.tidewater.control.state.Identity;
-import io.tidewater.control.store.Joining;
-import io.tidewater.control.store.Place;
+import io.tidewater.control.store.JoinCheck;
+import io.tidewater.control.store.ListenerIdentity;
 import io.tidewater.control.store.RecordCheck;
 import io.tidewater.control.store.RecordKeeper;
 import io.tidewater.core.Deadline;
@@ -28,7 +28,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's link to the controller, and its seat in it if {@code cluster.voters} names the node.
+ * A node's client of the controller. If {@code cluster.voters} names the node, it also runs one of the controller's
+ * voters.
  *
  * <p>The calls that return a future may be made on any node and repeated safely. They complete once this node's state
  * shows their effect.
@@ -42,7 +43,10 @@ public final class ControlPart implements AutoCloseable {
             ControlSettings.LOG_NODES,
             ControlSettings.SNAPSHOT_EVERY);
 
-    /** What a restore waits for, if its only fault is that the store's cluster may be running elsewhere. */
+    /**
+     * The reason that a restore gives for waiting, if the only obstacle is that the store's cluster may still be
+     * running elsewhere.
+     */
     public static final String UNPROVED_RESTORE = RecordKeeper.UNPROVED;
 
     /** The name of a metric. */
@@ -79,24 +83,24 @@ public final class ControlPart implements AutoCloseable {
             boolean cutOff) {}
 
     private final List<String> voters;
-    private final Joining joining;
+    private final JoinCheck joinCheck;
     private final ControllerLink link;
     private final RecordCheck recordCheck;
-    private final OwnStore ownStore;
+    private final StoreIdentityMonitor storeMonitor;
     private final @Nullable ControllerService service;
 
     private ControlPart(
             List<String> voters,
-            Joining joining,
+            JoinCheck joinCheck,
             ControllerLink link,
             RecordCheck recordCheck,
-            OwnStore ownStore,
+            StoreIdentityMonitor storeMonitor,
             @Nullable ControllerService service) {
         this.voters = voters;
-        this.joining = joining;
+        this.joinCheck = joinCheck;
         this.link = link;
         this.recordCheck = recordCheck;
-        this.ownStore = ownStore;
+        this.storeMonitor = storeMonitor;
         this.service = service;
     }
 
@@ -113,7 +117,7 @@ public final class ControlPart implements AutoCloseable {
             LongSupplier logIncarnation) {
         return start(
                 context,
-                self.at(Place.of(listening)),
+                self.at(ListenerIdentity.of(listening)),
                 store,
                 tables,
                 logIncarnation,
@@ -131,18 +135,18 @@ public final class ControlPart implements AutoCloseable {
         addresses.forEach(context.peers()::locate);
         List<String> voters = List.copyOf(addresses.keySet());
         ControllerService service = null;
-        Joining joining = new Joining(context, store, tables, voters);
-        CompletableFuture<Identity> seated = joining.proved();
+        JoinCheck joinCheck = new JoinCheck(context, store, tables, voters);
+        CompletableFuture<ClusterIdentity> seated = joinCheck.proved();
         RecordCheck recordCheck = new RecordCheck(store, self);
         Member member = voters.contains(self.id()) ? self : Duties.without(self, Member.Role.CONTROLLER);
         ControllerLink link = new ControllerLink(
-                member.from(joining.folderId()),
+                member.from(joinCheck.folderId()),
                 context.peers(),
                 voters,
                 logIncarnation,
                 recordCheck,
-                joining::isInDoubt);
-        OwnStore ownStore = new OwnStore(context, store, link, recordCheck);
+                joinCheck::isInDoubt);
+        StoreIdentityMonitor storeMonitor = new StoreIdentityMonitor(context, store, link, recordCheck);
         if (voters.contains(self.id())) {
             if (!self.roles().contains(Member.Role.CONTROLLER)) {
                 throw new IllegalArgumentException(
@@ -152,25 +156,25 @@ public final class ControlPart implements AutoCloseable {
                     context,
                     voters,
                     store,
-                    ownStore,
+                    storeMonitor,
                     tables,
                     times,
                     self.place(),
                     link::holdsLease,
                     () -> link.leader() != null,
                     () -> link.state().version(),
-                    joining);
-            seated = service.start(seated).thenCompose(_ -> joining.proved());
+                    joinCheck);
+            seated = service.start(seated).thenCompose(_ -> joinCheck.proved());
         }
-        link.awaitProof(joining::waitingFor);
+        link.awaitProof(joinCheck::waitingFor);
         link.reportMemory(context.memoryBytes());
         link.reportCold(self.cold());
-        // The first listener, so the folder has its ID before any log takes a row.
-        link.subscribe(state -> joining.joined(link.clusterId(), link.requiredLevel(), state));
+        // Subscribed first, so that the folder records the cluster's ID before any log takes a row.
+        link.subscribe(state -> joinCheck.joined(link.clusterId(), link.requiredLevel(), state));
         // A voter registers only once it can vote, so a rolling restart that waits for that keeps the quorum.
-        link.start(seated, joining.folder());
-        joining.disproved().thenRun(link::abandon);
-        joining.start(link::hearsController);
+        link.start(seated, joinCheck.folder());
+        joinCheck.disproved().thenRun(link::abandon);
+        joinCheck.start(link::hearsController);
         context.metrics()
                 .gauge(
                         "controller_leader",
@@ -181,7 +185,7 @@ public final class ControlPart implements AutoCloseable {
                         "definitions_lease",
                         "1 if this node can prove its tables and keys current, and so serves clients",
                         () -> link.holdsLease() ? 1 : 0);
-        ControlPart part = new ControlPart(voters, joining, link, recordCheck, ownStore, service);
+        ControlPart part = new ControlPart(voters, joinCheck, link, recordCheck, storeMonitor, service);
         context.metrics()
                 .gauge(
                         VOTER_BEHIND,
@@ -198,24 +202,27 @@ public final class ControlPart implements AutoCloseable {
         return link;
     }
 
-    /** Completes when a restore has replaced this run's incarnation, another run has taken its ID, or the cluster has left its store. The run cannot go on. */
+    /**
+     * Completes when this run of the node must end: the cluster was restored, another process has taken the node's ID,
+     * or the cluster has moved to another store.
+     */
     public CompletableFuture<Void> whenReplaced() {
         return link.whenReplaced();
     }
 
     /** Takes the rows a second in the partitions that this node leads, by which leaders are balanced. */
     public void reportLoad(Map<PartitionId, Long> rowsPerSecond) {
-        link.reportLoad(Load.of(rowsPerSecond));
+        link.reportLoad(LeaderLoad.of(rowsPerSecond));
     }
 
     /** Whether this node's store answers, but no longer holds its cluster. It does not block. */
     public boolean hasWrongStore() {
-        return ownStore.isLost();
+        return storeMonitor.isLost();
     }
 
     /** Whether other nodes have lately read the cluster's record while this one could not reach the store. It does not block. */
     public boolean isCutFromStore() {
-        return ownStore.isCutOff();
+        return storeMonitor.isCutOff();
     }
 
     /** Says whether this node cannot do a leader's work. While most others can, they take its leaderships and committing. */
@@ -233,7 +240,7 @@ public final class ControlPart implements AutoCloseable {
         link.reportCpu(percent);
     }
 
-    /** Says that this node, which registered as cold, has warmed up. Its duties then come by steps. */
+    /** Reports that this node, which registered as cold, has warmed up. The controller then gives it work gradually. */
     public void reportWarm() {
         link.reportCold(false);
     }
@@ -307,9 +314,12 @@ public final class ControlPart implements AutoCloseable {
         link.leave(deadline);
     }
 
-    /** Whether this node is a voter, and has applied a leader's finding that the store holds the cluster's successor. */
+    /**
+     * Whether this node is a voter whose Raft log records that the store now belongs to a later incarnation or another
+     * cluster.
+     */
     boolean hasLoggedSuccessor() {
-        return service != null && service.applied().ledger().replaced();
+        return service != null && service.applied().metadata().replaced();
     }
 
     /** The first step of {@link #close}, while the node still answers the next leader. */
@@ -322,8 +332,8 @@ public final class ControlPart implements AutoCloseable {
     @Override
     public void close() {
         retire();
-        ownStore.close();
-        joining.close();
+        storeMonitor.close();
+        joinCheck.close();
         link.close();
         if (service != null) {
             service.close();

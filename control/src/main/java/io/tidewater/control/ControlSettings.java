@@ -1,7 +1,7 @@
 package io.tidewater.control;
 
-import io.tidewater.control.leader.Timing;
-import io.tidewater.control.plan.Planner;
+import io.tidewater.control.leader.ControllerTimeouts;
+import io.tidewater.control.plan.PlacementPlanner;
 import io.tidewater.core.wire.Network;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.node.Settings;
@@ -17,7 +17,7 @@ final class ControlSettings {
             ControlSettings::parseVoters);
     static final Setting<Long> FAILURE_TIMEOUT = Setting.millis(
             "cluster.failure_timeout",
-            Timing.DEFAULT_FAILURE_TIMEOUT_MILLIS / 1_000 + "s",
+            ControllerTimeouts.DEFAULT_FAILURE_TIMEOUT_MILLIS / 1_000 + "s",
             "How long a node may leave the controller unanswered before its leaderships move. A node whose process has"
                     + " died is found out sooner, and one that has been answering late gets up to eight times as long.");
     static final Setting<Long> REPLACE_AFTER = Setting.millis(
@@ -43,11 +43,12 @@ final class ControlSettings {
     /** With one beyond the replicas, any of them can be drained. */
     static int logNodes(Settings settings) {
         int given = settings.get(LOG_NODES);
-        return given == 0 ? 0 : Math.max(Planner.REPLICAS + 1, given);
+        return given == 0 ? 0 : Math.max(PlacementPlanner.REPLICAS + 1, given);
     }
 
-    static Timing timing(Settings settings) {
-        return new Timing(settings.get(FAILURE_TIMEOUT), settings.get(REPLACE_AFTER), settings.get(STEADY_AFTER));
+    static ControllerTimeouts timeouts(Settings settings) {
+        return new ControllerTimeouts(
+                settings.get(FAILURE_TIMEOUT), settings.get(REPLACE_AFTER), settings.get(STEADY_AFTER));
     }
 
     /** By ID, each voter's native address, whose port follows its first. */

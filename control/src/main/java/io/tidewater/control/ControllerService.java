@@ -1,14 +1,14 @@
 package io.tidewater.control;
 
 import io.tidewater.control.leader.Controller;
-import io.tidewater.control.leader.Rehearsal;
-import io.tidewater.control.leader.Timing;
-import io.tidewater.control.protocol.Answer;
+import io.tidewater.control.leader.ControllerTimeouts;
+import io.tidewater.control.leader.FailoverWarmUp;
 import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.protocol.VoterResponse;
 import io.tidewater.control.raft.Voter;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
-import io.tidewater.control.store.LastRaise;
+import io.tidewater.control.store.PendingIncarnation;
 import io.tidewater.control.store.RecordKeeper;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -19,7 +19,7 @@ import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.task.Background;
-import io.tidewater.spi.task.Trouble;
+import io.tidewater.spi.task.FailureTracker;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
@@ -32,7 +32,10 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A voter's service to the nodes: it runs a {@link ControllerTerm} whenever Raft makes it leader, and else points to one. */
+/**
+ * Answers the nodes' calls on a voter. While Raft makes this voter the leader it runs a {@link ControllerTerm}, and
+ * otherwise it redirects callers to the leader.
+ */
 final class ControllerService implements AutoCloseable {
     /** Waking a thread is most of what an idle controller costs. */
     private static final long QUIET_TICK_MILLIS = 100;
@@ -42,13 +45,13 @@ final class ControllerService implements AutoCloseable {
 
     private final NodeContext context;
     private final List<String> voters;
-    private final Timing timing;
+    private final ControllerTimeouts timeouts;
     private final Voter voter;
-    private final Acquaintances acquaintances;
+    private final StandbyConnections standbyConnections;
     private final BooleanSupplier hearsLeader;
     private final LongSupplier heardVersion;
-    private final Trouble lagging;
-    private final ControllerTerm.Surroundings surroundings;
+    private final FailureTracker lagging;
+    private final ControllerTerm.Dependencies dependencies;
     /** Its queue is bounded by its callers: each node has one sync, nudge and registration outstanding. */
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("controller").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
@@ -56,14 +59,14 @@ final class ControllerService implements AutoCloseable {
     // Owned by the thread.
     private final VoterLag lag = new VoterLag();
     private @Nullable ControllerTerm leadership;
-    private boolean rehearsed;
+    private boolean warmedUp;
     private @Nullable ScheduledFuture<?> nextTick;
 
     ControllerService(
             NodeContext context,
             List<String> voters,
             ObjectStore store,
-            OwnStore ownStore,
+            StoreIdentityMonitor storeMonitor,
             Supplier<DurableTables> tables,
             RecordKeeper.Times times,
             String place,
@@ -73,10 +76,10 @@ final class ControllerService implements AutoCloseable {
             Voter.Voucher voucher) {
         this.hearsLeader = hearsLeader;
         this.heardVersion = heardVersion;
-        lagging = context.background().trouble("Following the controller's log", Background.NO_TABLE);
+        lagging = context.background().failureTracker("Following the controller's log", Background.NO_TABLE);
         this.context = context;
         this.voters = voters;
-        timing = ControlSettings.timing(context.settings());
+        timeouts = ControlSettings.timeouts(context.settings());
         voter = new Voter(
                 context,
                 voters,
@@ -84,18 +87,18 @@ final class ControllerService implements AutoCloseable {
                 () -> thread.execute(this::tick),
                 state -> !ControllerTerm.isAway(state, context.nodeId(), place),
                 voucher);
-        acquaintances = new Acquaintances(context.peers(), voters);
-        LastRaise lastRaise = new LastRaise(Deadline::nowMillis);
-        surroundings = new ControllerTerm.Surroundings(
+        standbyConnections = new StandbyConnections(context.peers(), voters);
+        PendingIncarnation pendingIncarnation = new PendingIncarnation(Deadline::nowMillis);
+        dependencies = new ControllerTerm.Dependencies(
                 context,
                 voter,
-                acquaintances,
+                standbyConnections,
                 store,
-                ownStore,
+                storeMonitor,
                 tables,
                 times,
-                lastRaise,
-                new RaiseCalls(context.peers(), voters, lastRaise),
+                pendingIncarnation,
+                new PendingIncarnationCalls(context.peers(), voters, pendingIncarnation),
                 place,
                 holdsLease,
                 thread,
@@ -103,7 +106,7 @@ final class ControllerService implements AutoCloseable {
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
-    /** The voter takes its seat once it may. For the future, see {@link Voter#start}. */
+    /** Joins the Raft group once {@code mayVote} completes. For the result, see {@link Voter#start}. */
     CompletableFuture<Void> start(CompletableFuture<?> mayVote) {
         Peers peers = context.peers();
         peers.serve(
@@ -111,8 +114,8 @@ final class ControllerService implements AutoCloseable {
                 (registration, _) ->
                         answer(controller -> CompletableFuture.completedFuture(controller.register(registration))));
         peers.serve(ControlProtocol.REQUEST, (request, _) -> {
-            // A lost voter may be what keeps the others from having a leader, so this cannot wait for one.
-            // While there is one it decides, and may refuse.
+            // A lost voter may be the reason why there is no leader, so declaring it gone must work without one. If
+            // there is a leader, the leader decides, and may refuse.
             if (request.command() instanceof Command.DeclareGone(String nodeId) && !hearsLeader.getAsBoolean()) {
                 voter.excuse(nodeId);
             }
@@ -172,23 +175,23 @@ final class ControllerService implements AutoCloseable {
     private void tick() {
         boolean elected = context.nodeId().equals(voter.leader());
         tickWithin(leadership != null ? QUIET_TICK_MILLIS : elected ? Controller.TICK_MILLIS : FOLLOWER_TICK_MILLIS);
-        acquaintances.follow(voter.state(), Deadline.nowMillis());
+        standbyConnections.follow(voter.state(), Deadline.nowMillis());
         checkLag();
         Voter.Term term = voter.leadingTerm();
         if (leadership != null && !leadership.continuesIn(term)) {
             resign();
         }
         if (leadership == null && term != null && !thread.isShutdown()) {
-            leadership = new ControllerTerm(surroundings, term, voters, timing);
+            leadership = new ControllerTerm(dependencies, term, voters, timeouts);
             leadership.start();
         }
         if (leadership != null) {
             leadership.handle(_ -> {});
             leadership.yieldIfCutOff();
-        } else if (!rehearsed && !voter.state().tables().isEmpty()) {
-            rehearsed = true;
+        } else if (!warmedUp && !voter.state().tables().isEmpty()) {
+            warmedUp = true;
             ControlState state = voter.state();
-            Thread.startVirtualThread(() -> Rehearsal.play(state, voters, timing));
+            Thread.startVirtualThread(() -> FailoverWarmUp.play(state, voters, timeouts));
         }
     }
 
@@ -218,7 +221,7 @@ final class ControllerService implements AutoCloseable {
         });
     }
 
-    private CompletableFuture<Answer> answer(Function<Controller, CompletableFuture<Answer>> question) {
+    private CompletableFuture<VoterResponse> answer(Function<Controller, CompletableFuture<VoterResponse>> question) {
         return CompletableFuture.supplyAsync(
                         () -> leadership == null
                                 ? CompletableFuture.completedFuture(voter.redirect())

@@ -3,14 +3,14 @@ package io.tidewater.control;
 import static io.tidewater.core.Deadline.nowMillis;
 
 import io.tidewater.control.leader.Controller;
-import io.tidewater.control.leader.Timing;
-import io.tidewater.control.protocol.Answer;
+import io.tidewater.control.leader.ControllerTimeouts;
 import io.tidewater.control.protocol.ControlProtocol;
-import io.tidewater.control.raft.LeaderWatch;
+import io.tidewater.control.protocol.VoterResponse;
+import io.tidewater.control.raft.LeaderFailureDetector;
 import io.tidewater.control.raft.Voter;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.store.ClusterRecord;
-import io.tidewater.control.store.LastRaise;
+import io.tidewater.control.store.PendingIncarnation;
 import io.tidewater.control.store.RecordKeeper;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Problem;
@@ -22,7 +22,7 @@ import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.task.Background;
-import io.tidewater.spi.task.Trouble;
+import io.tidewater.spi.task.FailureTracker;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.List;
@@ -55,28 +55,28 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     private static final long YIELD_INTERVAL_MILLIS = 2_000;
 
     /** What a leadership works with. {@code thread} is the one that owns the controller, and {@code hurry} asks it for a tick. */
-    record Surroundings(
+    record Dependencies(
             NodeContext context,
             Voter voter,
-            Acquaintances acquaintances,
+            StandbyConnections standbyConnections,
             ObjectStore store,
-            OwnStore ownStore,
+            StoreIdentityMonitor storeMonitor,
             Supplier<DurableTables> tables,
             RecordKeeper.Times times,
-            LastRaise lastRaise,
-            RaiseCalls raiseCalls,
+            PendingIncarnation pendingIncarnation,
+            PendingIncarnationCalls incarnationCalls,
             String place,
             BooleanSupplier holdsLease,
             Executor thread,
             Runnable hurry) {}
 
-    private final Surroundings around;
+    private final Dependencies dependencies;
     private final SyncCalls calls;
     private final Voter.Term term;
 
     private final Controller controller;
     private final Thread keeper;
-    private final Trouble keeping;
+    private final FailureTracker keeping;
 
     private final LongAdder changes;
     private final LongAdder syncs;
@@ -86,7 +86,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     private volatile ControlState state;
     private volatile boolean inDoubt;
 
-    /** When the keeper last began a look at the record that has ended, with an answer or without. */
+    /** The start time of the keeper's last finished read of the record, whether or not it succeeded. */
     private volatile long lookedAtMillis = nowMillis() - DefinitionsLease.MILLIS;
 
     private volatile Map<String, String> forgottenPlaces = Map.of();
@@ -96,14 +96,14 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     /** Owned by the keeper. */
     private boolean hasSeenOwnRecord;
 
-    ControllerTerm(Surroundings around, Voter.Term term, List<String> voters, Timing timing) {
+    ControllerTerm(Dependencies dependencies, Voter.Term term, List<String> voters, ControllerTimeouts timeouts) {
 
-        this.around = around;
-        this.calls = new SyncCalls(around.context().peers(), timing.failureTimeoutMillis());
+        this.dependencies = dependencies;
+        this.calls = new SyncCalls(dependencies.context().peers(), timeouts.failureTimeoutMillis());
         this.term = term;
         state = term.state();
         inDoubt = term.inDoubt();
-        Metrics metrics = around.context().metrics();
+        Metrics metrics = dependencies.context().metrics();
         changes = metrics.counter(
                 "controller_changes_total", "Changes that this node proposed as the controller's leader");
         syncs = metrics.counter(
@@ -112,28 +112,31 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         controller = new Controller(
                 state,
                 voters,
-                timing,
-                ControlSettings.logNodes(around.context().settings()),
+                timeouts,
+                ControlSettings.logNodes(dependencies.context().settings()),
                 inDoubt,
                 this,
                 nowMillis());
-        controller.noteVoterAddresses(around.context().settings().get(ControlSettings.VOTERS));
-        around.acquaintances().downSinceMillis().forEach(controller::noteDownSince);
-        LeaderWatch.Loss predecessor = term.predecessor();
+        controller.noteVoterAddresses(dependencies.context().settings().get(ControlSettings.VOTERS));
+        dependencies.standbyConnections().downSinceMillis().forEach(controller::noteDownSince);
+        LeaderFailureDetector.Loss predecessor = term.predecessor();
         if (predecessor != null) {
             // It gets a short chance to answer, in case only the other voters could not reach it.
-            long latestMillis = nowMillis() - timing.failureTimeoutMillis() * 4 / 5;
+            long latestMillis = nowMillis() - timeouts.failureTimeoutMillis() * 4 / 5;
             controller.noteSilence(
                     predecessor.leader(),
                     Math.max(predecessor.silentSinceMillis(), latestMillis),
                     predecessor.refused());
         }
-        keeping = around.context().background().trouble("Keeping the cluster record", Background.NO_TABLE);
+        keeping = dependencies.context().background().failureTracker("Keeping the cluster record", Background.NO_TABLE);
         keeper = Thread.ofVirtual().name("cluster-record").unstarted(this::keepRecord);
     }
 
     void start() {
-        LOG.info("Node {} leads the controller in term {}", around.context().nodeId(), term.number());
+        LOG.info(
+                "Node {} leads the controller in term {}",
+                dependencies.context().nodeId(),
+                term.number());
         keeper.start();
     }
 
@@ -152,7 +155,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
             event.accept(controller);
             controller.act();
             if (!controller.isQuiet()) {
-                around.hurry().run();
+                dependencies.hurry().run();
             }
         } catch (RuntimeException e) {
             LOG.error("The controller failed, and starts over from its replicated state", e);
@@ -168,27 +171,31 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         return Objects.requireNonNull(answer.get());
     }
 
-    /** Definitions and the epoch ceiling go through the leader to the store, so one that alone cannot reach it gives way. So does one that cannot serve without it. */
+    /**
+     * Definitions and the epoch ceiling reach the store only through the leader. So a leader hands over if it alone
+     * cannot reach the store, or if it needs the store before it can serve and cannot reach it.
+     */
     void yieldIfCutOff() {
-        boolean isCutOff = around.store().isKnownDown()
-                && isIn(Member.State.LEAVING, around.context().nodeId());
+        boolean isCutOff = dependencies.store().isKnownDown()
+                && isIn(Member.State.LEAVING, dependencies.context().nodeId());
         if (nowMillis() - yieldedAtMillis < YIELD_INTERVAL_MILLIS) {
             return;
         }
         if (isCutOff || invitesRestore()) {
             yieldedAtMillis = nowMillis();
-            Thread.startVirtualThread(around.voter()::yieldLead);
-        } else if (around.ownStore().isLost()) {
+            Thread.startVirtualThread(dependencies.voter()::yieldLead);
+        } else if (dependencies.storeMonitor().isLost()) {
             yieldedAtMillis = nowMillis();
-            // A new leader grants leases before it reads the record, so taking turns would keep a replaced cluster
-            // serving.
-            Thread.startVirtualThread(
-                    () -> around.voter().yieldLeadTo(voter -> around.ownStore().isReachedBy(voter) && !ended));
+            // A new leader grants leases before it reads the record. Handing over to just any voter could therefore
+            // keep a cluster serving after a restore has replaced it.
+            Thread.startVirtualThread(() -> dependencies
+                    .voter()
+                    .yieldLeadTo(voter -> dependencies.storeMonitor().isReachedBy(voter) && !ended));
         }
     }
 
     /** Adds why the store is not answering, if it is not. */
-    Answer explain(Answer answer) {
+    VoterResponse explain(VoterResponse answer) {
         String trouble = storeTrouble;
         String waitingFor = answer.waitingFor();
         return waitingFor == null || trouble == null
@@ -206,7 +213,8 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     @Override
     public void propose(byte[] change) {
         changes.increment();
-        around.voter()
+        dependencies
+                .voter()
                 .propose(change)
                 .thenAcceptAsync(
                         applied -> {
@@ -216,14 +224,14 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                                 end();
                             }
                         },
-                        around.thread());
+                        dependencies.thread());
     }
 
     @Override
     public void sync(Member member, ControlProtocol.Sync sync) {
         syncs.increment();
         sync.changes().forEach(change -> syncBytes.add(change.length));
-        around.acquaintances().locate(member);
+        dependencies.standbyConnections().locate(member);
         calls.send(member, sync)
                 .whenCompleteAsync(
                         (report, failure) -> handle(current -> {
@@ -233,12 +241,12 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                                 current.failed(member, ControlProtocol.isRefusal(failure));
                             }
                         }),
-                        around.thread());
+                        dependencies.thread());
     }
 
     @Override
     public boolean isStoreKnownDown() {
-        return around.store().isKnownDown();
+        return dependencies.store().isKnownDown();
     }
 
     @Override
@@ -264,7 +272,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     @Override
     public boolean hasLeftPlaces(ControlState current) {
         return isAway(current)
-                || current.ledger().places().entrySet().stream().anyMatch(vouched -> {
+                || current.metadata().places().entrySet().stream().anyMatch(vouched -> {
                     Member voter = current.members().get(vouched.getKey());
                     return voter != null && !voter.place().equals(vouched.getValue());
                 });
@@ -273,12 +281,12 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     @Override
     public void placesForgotten(Map<String, String> places) {
         forgottenPlaces = places;
-        around.thread().execute(() -> handle(current -> current.placesForgotten(places)));
+        dependencies.thread().execute(() -> handle(current -> current.placesForgotten(places)));
     }
 
     @Override
-    public long prepareFounding(ClusterRecord stored, @Nullable String objection) {
-        return call(current -> CompletableFuture.completedFuture(current.prepareFounding(stored, objection)));
+    public long prepareBootstrap(ClusterRecord stored, @Nullable String objection) {
+        return call(current -> CompletableFuture.completedFuture(current.prepareBootstrap(stored, objection)));
     }
 
     @Override
@@ -295,27 +303,27 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     public void notReplacedAt(long millis) {
         lookedAtMillis = millis;
         hasSeenOwnRecord = true;
-        around.thread().execute(() -> handle(current -> current.noteReplaced(false)));
+        dependencies.thread().execute(() -> handle(current -> current.noteReplaced(false)));
     }
 
     @Override
     public void foundSuccessor() {
-        around.thread().execute(() -> handle(current -> current.noteReplaced(true)));
+        dependencies.thread().execute(() -> handle(current -> current.noteReplaced(true)));
     }
 
     @Override
     public void recordStored(ClusterRecord record) {
-        around.thread().execute(() -> handle(current -> current.recordStored(record)));
+        dependencies.thread().execute(() -> handle(current -> current.recordStored(record)));
     }
 
     @Override
     public void requireShared(long version) {
-        around.ownStore().requireShared(version);
+        dependencies.storeMonitor().requireShared(version);
     }
 
     @Override
     public void editStored(long requestId, @Nullable Problem refusal) {
-        around.thread().execute(() -> handle(current -> current.editStored(requestId, refusal)));
+        dependencies.thread().execute(() -> handle(current -> current.editStored(requestId, refusal)));
     }
 
     private boolean isIn(Member.State wanted, String nodeId) {
@@ -361,7 +369,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
 
     private <T> T call(Function<Controller, CompletableFuture<T>> question) {
         return Deadline.afterMillis(Long.MAX_VALUE)
-                .await(CompletableFuture.supplyAsync(() -> ask(question), around.thread())
+                .await(CompletableFuture.supplyAsync(() -> ask(question), dependencies.thread())
                         .thenCompose(answer -> answer));
     }
 
@@ -371,33 +379,36 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
      */
     private boolean mayBeReplaced() {
         return nowMillis() - lookedAtMillis >= DefinitionsLease.MILLIS
-                && !around.holdsLease().getAsBoolean()
-                && !around.store().isKnownDown();
+                && !dependencies.holdsLease().getAsBoolean()
+                && !dependencies.store().isKnownDown();
     }
 
-    /** Empty voters restore unasked if they hold all the places that the store vouches for, so a leader must hold one. */
+    /**
+     * Voters with empty disks restore without an operator if they run at all the places that the record lists. So a
+     * leader that has left its listed place must not serve until the record has dropped them.
+     */
     private boolean invitesRestore() {
-        return isAway(state) && !forgottenPlaces.equals(state.ledger().places());
+        return isAway(state) && !forgottenPlaces.equals(state.metadata().places());
     }
 
     private boolean isAway(ControlState current) {
-        return isAway(current, around.context().nodeId(), around.place());
+        return isAway(current, dependencies.context().nodeId(), dependencies.place());
     }
 
     static boolean isAway(ControlState state, String voter, String place) {
-        Map<String, String> vouched = state.ledger().places();
+        Map<String, String> vouched = state.metadata().places();
         return !vouched.isEmpty() && !place.equals(vouched.get(voter));
     }
 
     private void keepRecord() {
-        RecordKeeper records = new RecordKeeper(new RecordKeeper.Surroundings(
-                around.store(),
-                around.tables(),
+        RecordKeeper records = new RecordKeeper(new RecordKeeper.Dependencies(
+                dependencies.store(),
+                dependencies.tables(),
                 this,
-                around.context().settings().get(ControlSettings.VOTERS),
-                around.times(),
-                around.lastRaise(),
-                around.raiseCalls(),
+                dependencies.context().settings().get(ControlSettings.VOTERS),
+                dependencies.times(),
+                dependencies.pendingIncarnation(),
+                dependencies.incarnationCalls(),
                 Deadline::nowMillis,
                 InstantSource.system(),
                 new SecureRandom()));
@@ -422,7 +433,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                 storeTrouble = e.getMessage();
                 lookedAtMillis = beganMillis;
                 // The disks may be from before a restore. Until the store can say, another voter's word counts.
-                if (!hasSeenOwnRecord && around.voter().hearsOfLaterIncarnation()) {
+                if (!hasSeenOwnRecord && dependencies.voter().hearsOfLaterIncarnation()) {
                     foundSuccessor();
                 }
                 pause(STORE_RETRY_MILLIS);

@@ -1,7 +1,7 @@
 package io.tidewater.control;
 
 import io.tidewater.control.protocol.ControlProtocol;
-import io.tidewater.control.protocol.Report;
+import io.tidewater.control.protocol.SyncReport;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.Peers;
@@ -10,8 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Sends one leadership's syncs. They go directly, where they queue behind nothing. But nodes that only this leader cannot reach
- * may be a partition's quorum, so those to a node that is down may take a detour, until it answers directly again.
+ * Sends the controller leader's syncs, which are its heartbeats. They use a direct connection, on which they wait
+ * behind no other traffic. Syncs to a node that is marked down may go through a third node until it answers directly
+ * again, because nodes that only this leader cannot reach may be a partition's quorum.
  */
 final class SyncCalls {
     private final Peers peers;
@@ -23,7 +24,7 @@ final class SyncCalls {
         this.timeoutMillis = timeoutMillis;
     }
 
-    CompletableFuture<Report> send(Member member, ControlProtocol.Sync sync) {
+    CompletableFuture<SyncReport> send(Member member, ControlProtocol.Sync sync) {
         String nodeId = member.id();
         if (member.state() == Member.State.DOWN) {
             unreached.add(nodeId);

@@ -1,6 +1,9 @@
 package io.tidewater.control;
 
-/** Whether a voter lacks a change that its node has long heard of as committed. It reads no clock, and is not thread-safe. */
+/**
+ * Detects a lagging voter: its Raft log lacks a change that its own node learned long ago was committed. It reads no
+ * clock, and is not thread-safe.
+ */
 final class VoterLag {
     /** A follower learns of a commit with the next heartbeat at the latest. */
     static final long PATIENCE_MILLIS = 3_000;

@@ -6,7 +6,7 @@ import static io.tidewater.control.TestCluster.soon;
 import static io.tidewater.spi.testing.Waiting.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.control.raft.CheckedFile;
+import io.tidewater.control.raft.ChecksummedFile;
 import io.tidewater.control.store.RecordStore;
 import io.tidewater.core.wire.Records;
 import io.tidewater.spi.testing.MemoryObjectStore;
@@ -81,7 +81,7 @@ class IdentityTest extends ClusterFixture {
         nodes.killAll();
         record MembershipOfRelease030(long clusterId, String storeAddress) {}
         for (String id : VOTERS) {
-            CheckedFile.write(
+            ChecksummedFile.write(
                     root.resolve(id + "/membership"),
                     Records.toBytes(new MembershipOfRelease030(nodes.record().clusterId(), nodes.storeNames.get(id))));
         }

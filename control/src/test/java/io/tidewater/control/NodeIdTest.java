@@ -5,8 +5,8 @@ import static io.tidewater.control.TestCluster.soon;
 import static io.tidewater.spi.testing.Waiting.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.control.leader.Timing;
-import io.tidewater.control.raft.CheckedFile;
+import io.tidewater.control.leader.ControllerTimeouts;
+import io.tidewater.control.raft.ChecksummedFile;
 import io.tidewater.core.Build;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.wire.Records;
@@ -46,14 +46,14 @@ class NodeIdTest extends ClusterFixture {
         byte[] old = Records.toBytes(new MembershipOfRelease030(nodes.record().clusterId(), nodes.store.address()));
         for (String boot : List.of("first boot", "second boot")) {
             nodes.kill(List.of("n4"));
-            CheckedFile.write(file, old);
+            ChecksummedFile.write(file, old);
             nodes.machines.put("n4", boot);
             join("n4");
         }
         long successor = replace("n4");
 
         nodes.machines.put("n4", "third boot");
-        CheckedFile.write(file, old);
+        ChecksummedFile.write(file, old);
         nodes.start("n4");
 
         assertStaysOut("n4", successor, "has a later folder");
@@ -147,7 +147,7 @@ class NodeIdTest extends ClusterFixture {
         join("n4");
         Member before = nodes.current().members().get("n4");
         nodes.kill("n4");
-        CheckedFile.write(
+        ChecksummedFile.write(
                 root.resolve("n4/membership"),
                 Records.toBytes(new MembershipOfRelease040(
                         nodes.record().clusterId(),
@@ -229,7 +229,7 @@ class NodeIdTest extends ClusterFixture {
             assertThat(old.cluster().holdsLease()).isFalse();
 
             get(nodes.part("n1").putCredential("key", "hash", soon()));
-            Deadline end = Deadline.afterMillis(3 * Timing.STORE_POLL_MILLIS);
+            Deadline end = Deadline.afterMillis(3 * ControllerTimeouts.STORE_POLL_MILLIS);
             await(
                     "it has asked the store again",
                     () -> end.hasPassed() || old.cluster().holdsLease());

@@ -3,7 +3,7 @@ package io.tidewater.control;
 import static io.tidewater.spi.testing.Waiting.await;
 
 import io.tidewater.control.protocol.ControlProtocol;
-import io.tidewater.control.state.Identity;
+import io.tidewater.control.state.ClusterIdentity;
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.control.store.RecordKeeper;
 import io.tidewater.control.store.RecordStore;
@@ -151,7 +151,8 @@ final class TestCluster implements AutoCloseable {
 
     /** Asks every voter, through a running node, to register a run that does not exist. */
     void register(String through, Member member) {
-        ControlProtocol.Registration registration = new ControlProtocol.Registration(member, 0, Identity.UNKNOWN);
+        ControlProtocol.Registration registration =
+                new ControlProtocol.Registration(member, 0, ClusterIdentity.UNKNOWN);
         VOTERS.forEach(voter -> get(running.get(through)
                 .node()
                 .context()

@@ -7,7 +7,7 @@ import static io.tidewater.spi.testing.Waiting.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.control.raft.CheckedFile;
+import io.tidewater.control.raft.ChecksummedFile;
 import io.tidewater.core.Build;
 import io.tidewater.core.Checksums;
 import io.tidewater.core.Deadline;
@@ -105,7 +105,7 @@ class VoterDiskTest extends ClusterFixture {
         byte[] state = Records.toBytes(Map.of(
                 "ledger", Map.of("featureLevel", Build.THIS.newestLevel() + 1, "pending", Map.of("edit", edit))));
         for (Path snapshot : raftFiles("n1", SNAPSHOT)) {
-            CheckedFile.write(
+            ChecksummedFile.write(
                     snapshot,
                     ByteBuffer.allocate(1 + state.length)
                             .put((byte) 1)

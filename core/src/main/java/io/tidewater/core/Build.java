@@ -7,7 +7,7 @@ package io.tidewater.core;
  * @param newestLevel the highest feature level that it knows. It knows all from {@link #FIRST_LEVEL} up to that
  */
 public record Build(String release, int newestLevel) {
-    public static final String RELEASE = "0.4.0";
+    public static final String RELEASE = "0.5.0";
 
     /** Releases before it had formats of their own, which a cluster leaves when all its nodes restart on a later one. */
     public static final int FIRST_LEVEL = 5;

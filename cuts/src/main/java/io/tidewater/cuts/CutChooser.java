@@ -10,9 +10,9 @@ import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.core.wire.Empty;
+import io.tidewater.cuts.route.LeaderRound;
 import io.tidewater.cuts.route.LeaderRouter;
-import io.tidewater.cuts.route.Round;
-import io.tidewater.cuts.route.Tables;
+import io.tidewater.cuts.route.TableLookup;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.Catalog;
@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -42,20 +43,20 @@ final class CutChooser {
     private final Fanout fanout;
     private final LeaderRouter router;
     private final Catalog catalog;
-    private final Tables tables;
+    private final TableLookup tables;
     private final FloorsInForce floors;
     private final StartRecords starts;
-    private final Isolation isolation;
+    private final IsolationDetector isolation;
     private final ScheduledExecutorService timer;
 
     CutChooser(
             Fanout fanout,
             LeaderRouter router,
             Catalog catalog,
-            Tables tables,
+            TableLookup tables,
             FloorsInForce floors,
             StartRecords starts,
-            Isolation isolation,
+            IsolationDetector isolation,
             ScheduledExecutorService timer) {
         this.fanout = fanout;
         this.router = router;
@@ -69,7 +70,7 @@ final class CutChooser {
 
     /** All that was replicated before this call, and at least the tokens. */
     CompletableFuture<Cuts.Chosen> latest(
-            TablePlacement table, TableMemory memory, List<Token> after, boolean staleOk, Deadline deadline) {
+            TablePlacement table, TableCutState memory, List<Token> after, boolean staleOk, Deadline deadline) {
         List<Token.Mark> marks = TokenMarks.in(table.definition(), after);
         List<Token.Mark> doubted =
                 unproved(marks, catalog.knownBoundary(table.definition().id()));
@@ -91,23 +92,26 @@ final class CutChooser {
     }
 
     private CompletableFuture<Cuts.Chosen> gather(
-            TablePlacement table, TableMemory memory, List<Token.Mark> marks, boolean staleOk, Deadline deadline) {
+            TablePlacement table, TableCutState memory, List<Token.Mark> marks, boolean staleOk, Deadline deadline) {
         TableDefinition definition = table.definition();
         return durable(definition.id(), deadline).thenCompose(start -> {
             // A partition that does not answer is read at the boundary, unless a token reaches beyond it.
             List<Token.Mark> doubted = unproved(marks, start.positions());
             Set<Integer> required = doubted.stream().map(Token.Mark::partition).collect(Collectors.toSet());
             Gathering gathering = new Gathering(table, doubted, deadline);
-            Round<Integer> round = gathering.hedged();
+            LeaderRound<Integer> round = gathering.hedged();
+            Deadline patience = deadline.atMostMillis(Math.min(STALE_PATIENCE_MILLIS, deadline.remainingMillis() / 2));
+            CompletableFuture<?> following =
+                    staleOk ? catalog.whenFollowing(definition.id()) : CompletableFuture.completedFuture(null);
             CompletableFuture<List<Integer>> skipped = !staleOk
                     ? CompletableFuture.completedFuture(List.of())
-                    : memory.silence.ask(
+                    : memory.silentPartitions.ask(
                             router,
                             definition.id(),
                             memory.allPartitions.stream()
                                     .filter(partition -> !required.contains(partition))
                                     .toList(),
-                            deadline.atMostMillis(Math.min(STALE_PATIENCE_MILLIS, deadline.remainingMillis() / 2)),
+                            patience,
                             round);
             CompletableFuture<List<Integer>> unanswered = staleOk
                     ? router.askInRounds(definition.id(), List.copyOf(required), Integer::intValue, deadline, round)
@@ -122,12 +126,16 @@ final class CutChooser {
                 }
                 List<Laggard> laggards = behind.stream()
                         .sorted()
-                        .map(partition -> memory.silence.laggard(table, partition))
+                        .map(partition -> memory.silentPartitions.laggard(table, partition))
                         .toList();
                 Cut given = gathering.cut();
                 CompletableFuture<Cut> whole = behind.isEmpty()
                         ? CompletableFuture.completedFuture(given)
-                        : withDurable(given, start, deadline);
+                        : following
+                                .handle((_, _) -> null)
+                                .completeOnTimeout(null, patience.remainingMillis(), TimeUnit.MILLISECONDS)
+                                .thenCompose(_ -> durable(definition.id(), deadline))
+                                .thenCompose(durable -> withDurable(given, durable, deadline));
                 return whole.thenCompose(cut -> finish(cut, deadline)).thenApply(cut -> new Cuts.Chosen(cut, laggards));
             }));
         });
@@ -256,7 +264,7 @@ final class CutChooser {
     }
 
     /** The positions of one cut, as the leaders' answers come in. */
-    private final class Gathering implements Round<Integer> {
+    private final class Gathering implements LeaderRound<Integer> {
         private final TablePlacement table;
         private final long tableId;
         private final long[] positions;
@@ -282,17 +290,17 @@ final class CutChooser {
             this.givenBy = new int[positions.length];
         }
 
-        Round<Integer> hedged() {
+        LeaderRound<Integer> hedged() {
             return new HedgedRound<>(this, this::askFollowers, fanout.lateNodes(), timer);
         }
 
         @Override
         public Map<String, CompletableFuture<List<Integer>>> ask(Map<String, List<Integer>> asked) {
-            return Round.each(
+            return LeaderRound.each(
                     fanout.ask(
                             StageProtocol.CUT,
                             tableId,
-                            Round.each(asked, (_, partitions) -> after(partitions)),
+                            LeaderRound.each(asked, (_, partitions) -> after(partitions)),
                             deadline),
                     (leader, answer) ->
                             answer.thenApply(given -> take(leader, given, asked.getOrDefault(leader, List.of()))));
@@ -318,7 +326,7 @@ final class CutChooser {
             }
             var led = new StageProtocol.Led(tableId, leader);
             return fanout
-                    .ask(StageProtocol.VOUCH, led, Round.each(byFollower, (_, _) -> Empty.VALUE), deadline)
+                    .ask(StageProtocol.VOUCH, led, LeaderRound.each(byFollower, (_, _) -> Empty.VALUE), deadline)
                     .entrySet()
                     .stream()
                     .map(answer -> answer.getValue()

@@ -1,7 +1,7 @@
 package io.tidewater.cuts;
 
 import io.tidewater.core.TidewaterException;
-import io.tidewater.cuts.route.Round;
+import io.tidewater.cuts.route.LeaderRound;
 import io.tidewater.spi.node.LateNodes;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * A round in which others stand in for the leaders that fail or are late. Late is measured against the same round's other
  * leaders, since asking more nodes does not help when all are busy.
  */
-final class HedgedRound<T> implements Round<T> {
+final class HedgedRound<T> implements LeaderRound<T> {
     private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
     private static final long MOST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -30,12 +30,12 @@ final class HedgedRound<T> implements Round<T> {
         CompletableFuture<Boolean> ask(String leader, List<T> items);
     }
 
-    private final Round<T> leaders;
+    private final LeaderRound<T> leaders;
     private final StandIns<T> standIns;
     private final LateNodes lateNodes;
     private final ScheduledExecutorService timer;
 
-    HedgedRound(Round<T> leaders, StandIns<T> standIns, LateNodes lateNodes, ScheduledExecutorService timer) {
+    HedgedRound(LeaderRound<T> leaders, StandIns<T> standIns, LateNodes lateNodes, ScheduledExecutorService timer) {
         this.leaders = leaders;
         this.standIns = standIns;
         this.lateNodes = lateNodes;
@@ -79,7 +79,7 @@ final class HedgedRound<T> implements Round<T> {
                 }
             });
             watch();
-            return Round.each(parts, (_, part) -> part.rest);
+            return LeaderRound.each(parts, (_, part) -> part.rest);
         }
 
         private synchronized void countAnswer() {

@@ -20,7 +20,7 @@ public final class LagGauges {
     /** Null while it cannot be measured. */
     private volatile @Nullable Map<String, Integer> worstMillis;
 
-    LagGauges(NodeContext node, Cluster cluster, LeaderFigures figures, Executor executor) {
+    LagGauges(NodeContext node, Cluster cluster, LeaderWatermarks figures, Executor executor) {
         KINDS.forEach(kind -> node.metrics()
                 .gauge(
                         nameOf(kind),
@@ -43,7 +43,7 @@ public final class LagGauges {
         return worst == null ? Double.NaN : worst.getOrDefault(kind, 0) / 1e3;
     }
 
-    private void measure(String self, Cluster cluster, LeaderFigures figures, Executor executor) {
+    private void measure(String self, Cluster cluster, LeaderWatermarks figures, Executor executor) {
         List<CompletableFuture<StageProtocol.Figures>> tables = cluster.state()
                 .liveTables()
                 .filter(table -> table.assignments().stream().anyMatch(assignment -> self.equals(assignment.leader())))

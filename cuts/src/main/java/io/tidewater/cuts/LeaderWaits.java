@@ -31,7 +31,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Waits on the partitions that this node leads. They are woken by the stages' own news, never by polling. */
+/** Waits on the partitions that this node leads. They are woken by the stages' own progress, never by polling. */
 final class LeaderWaits {
     private static final int MAX_WAITERS = 200_000;
     private static final long REFRESH_MILLIS = 1_000;

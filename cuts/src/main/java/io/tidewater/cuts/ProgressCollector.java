@@ -5,8 +5,8 @@ import io.tidewater.core.Floors;
 import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.core.wire.Empty;
+import io.tidewater.cuts.route.LeaderRound;
 import io.tidewater.cuts.route.LeaderRouter;
-import io.tidewater.cuts.route.Round;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.Fanout;
 import java.util.Arrays;
@@ -46,7 +46,7 @@ final class ProgressCollector {
             Fanout fanout,
             LeaderRouter router,
             TablePlacement table,
-            TableMemory memory,
+            TableCutState memory,
             FloorsInForce floors,
             StartRecords starts,
             Deadline deadline) {
@@ -54,21 +54,21 @@ final class ProgressCollector {
         long tableId = table.definition().id();
         CompletableFuture<Floors> inForce =
                 floors.orLastKnown(table.definition(), deadline.atMostMillis(PATIENCE_MILLIS));
-        return memory.silence
+        return memory.silentPartitions
                 .ask(
                         router,
                         tableId,
                         memory.allPartitions,
                         deadline.atMostMillis(PATIENCE_MILLIS),
-                        asked -> Round.each(
+                        asked -> LeaderRound.each(
                                 fanout.ask(
                                         StageProtocol.FIGURES,
                                         tableId,
-                                        Round.each(asked, (_, _) -> Empty.VALUE),
+                                        LeaderRound.each(asked, (_, _) -> Empty.VALUE),
                                         Deadline.afterMillis(PATIENCE_MILLIS)),
                                 (nodeId, answer) -> answer.thenApply(figures ->
                                         collector.take(nodeId, figures, asked.getOrDefault(nodeId, List.of())))))
-                .thenCombine(inForce, (_, known) -> collector.finish(memory.silence, known));
+                .thenCombine(inForce, (_, known) -> collector.finish(memory.silentPartitions, known));
     }
 
     private synchronized List<Integer> take(String nodeId, StageProtocol.Figures figures, List<Integer> asked) {
@@ -92,12 +92,12 @@ final class ProgressCollector {
         return asked.stream().filter(partition -> !given.get(partition)).toList();
     }
 
-    private synchronized TableProgress finish(Silence silence, Floors floors) {
+    private synchronized TableProgress finish(SilentPartitions silentPartitions, Floors floors) {
         finished = true;
         for (int partition = answered.nextClearBit(0);
                 partition < table.definition().partitionCount();
                 partition = answered.nextClearBit(partition + 1)) {
-            Laggard laggard = silence.laggard(table, partition);
+            Laggard laggard = silentPartitions.laggard(table, partition);
             for (TableProgress.OfStage stage : stages.values()) {
                 stage.lagMillis()[partition] = (int) Math.min(laggard.lagMillis(), Integer.MAX_VALUE);
                 stage.reasons()[partition] = laggard.reason();

@@ -47,8 +47,8 @@ final class SharedRounds<T> {
         if (!batch.isEmpty()) {
             start(batch, timer);
         } else if (!callers.isEmpty()) {
-            // The running rounds may be more patient, and only a round of its own can tell a caller which leader is
-            // missing.
+            // The running rounds may have later deadlines, and only a round of its own can tell a caller which leader
+            // is missing.
             Caller<T> soonest = soonestOf(callers);
             Future<?> alarm = timer.schedule(
                     () -> start(take(queue), timer), soonest.deadline().remainingMillis() / 2, TimeUnit.MILLISECONDS);
@@ -92,7 +92,7 @@ final class SharedRounds<T> {
         synchronized (this) {
             running--;
         }
-        // A round that gave up early would have done so for the more patient callers too.
+        // A round that failed before its deadline would have failed for the callers with later deadlines too.
         boolean ranOut = limit.remainingMillis() <= 1;
         List<Caller<T>> again = new ArrayList<>();
         for (Caller<T> caller : batch) {

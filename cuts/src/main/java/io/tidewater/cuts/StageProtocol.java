@@ -5,7 +5,7 @@ import io.tidewater.core.Token;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
-import io.tidewater.cuts.route.Round;
+import io.tidewater.cuts.route.LeaderRound;
 import io.tidewater.spi.node.Codecs;
 import io.tidewater.spi.node.Fanout;
 import io.tidewater.spi.node.GroupMethod;
@@ -131,7 +131,7 @@ final class StageProtocol {
             706, "last rows", Method.Lane.CONTROL, Codecs.NOTHING, MARKS, Codecs.listOf(Codecs.LONG), false);
 
     /** Asks the leaders of some marks to wait until a stage has passed them. */
-    static Round<Token.Mark> awaiting(Fanout fanout, long tableId, Supplier<Stage> stage, Deadline deadline) {
+    static LeaderRound<Token.Mark> awaiting(Fanout fanout, long tableId, Supplier<Stage> stage, Deadline deadline) {
         return marks -> fanout.ask(AWAIT, new Await(tableId, stage.get(), deadline.remainingMillis()), marks, deadline);
     }
 

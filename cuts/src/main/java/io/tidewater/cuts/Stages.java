@@ -8,9 +8,9 @@ import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Watermarks;
+import io.tidewater.cuts.route.LeaderRound;
 import io.tidewater.cuts.route.LeaderRouter;
-import io.tidewater.cuts.route.Round;
-import io.tidewater.cuts.route.Tables;
+import io.tidewater.cuts.route.TableLookup;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.Catalog;
@@ -47,19 +47,19 @@ public final class Stages implements Cuts {
 
     private final Fanout fanout;
     private final Cluster cluster;
-    private final Tables tables;
+    private final TableLookup tables;
     private final LeaderRouter router;
     private final CutChooser chooser;
     private final FloorsInForce floors;
     private final StartRecords starts;
     private final Catalog catalog;
     private final Executor executor;
-    private final Map<Long, TableMemory> memories = new ConcurrentHashMap<>();
+    private final Map<Long, TableCutState> memories = new ConcurrentHashMap<>();
 
     public Stages(
             NodeContext node,
             Cluster cluster,
-            Tables tables,
+            TableLookup tables,
             LeaderRouter router,
             StageSources sources,
             ScheduledExecutorService timer) {
@@ -72,10 +72,18 @@ public final class Stages implements Cuts {
         this.floors = new FloorsInForce(cluster, catalog);
         this.starts = new StartRecords(fanout, cluster, sources.hotTier(), catalog);
         this.chooser = new CutChooser(
-                fanout, router, catalog, tables, floors, starts, new Isolation(node.nodeId(), cluster, timer), timer);
+                fanout,
+                router,
+                catalog,
+                tables,
+                floors,
+                starts,
+                new IsolationDetector(node.nodeId(), cluster, timer),
+                timer);
         cluster.subscribe(state -> memories.keySet().retainAll(state.tables().keySet()));
 
-        LeaderFigures figures = new LeaderFigures(node.nodeId(), cluster, sources, starts, node.background(), timer);
+        LeaderWatermarks figures =
+                new LeaderWatermarks(node.nodeId(), cluster, sources, starts, node.background(), timer);
         new LagGauges(node, cluster, figures, timer);
         LeaderWaits waits = new LeaderWaits(node.nodeId(), cluster, sources, timer);
 
@@ -240,7 +248,8 @@ public final class Stages implements Cuts {
                             }
                             // A figure can become provable without any stage moving.
                             return awaitChange(
-                                    seen, wait.atMostMillis(cut == null ? LeaderFigures.TICK_MILLIS : FOLLOW_MILLIS));
+                                    seen,
+                                    wait.atMostMillis(cut == null ? LeaderWatermarks.TICK_MILLIS : FOLLOW_MILLIS));
                         },
                         executor)
                 .thenRun(() -> {
@@ -308,6 +317,11 @@ public final class Stages implements Cuts {
         return all;
     }
 
+    /** Like {@link #await}, for the tokens of writes to a table that clients need not be able to reach. */
+    public CompletableFuture<Void> awaitDurable(TableDefinition table, List<Token> tokens, Deadline deadline) {
+        return await(table, admit(tokens, table.id()), Stage.DURABLE.name(), deadline);
+    }
+
     /** Says how far the tokens have got, without waiting for any stage or hurrying one. */
     public List<CompletableFuture<TokenProgress>> progressOf(List<Token> tokens, Access access, Deadline deadline) {
         return TokenMarks.tablesOf(tokens).stream()
@@ -362,7 +376,7 @@ public final class Stages implements Cuts {
         List<Token.Mark> marks = TokenMarks.in(table, tokens);
         Stage stage = stageOf(table, stageName);
         // A view that is dropped meanwhile ends the wait.
-        Round<Token.Mark> round = StageProtocol.awaiting(
+        LeaderRound<Token.Mark> round = StageProtocol.awaiting(
                 fanout,
                 table.id(),
                 () -> stageOf(cluster.state().table(table.id()).definition(), stageName),
@@ -410,8 +424,9 @@ public final class Stages implements Cuts {
         return table.definition();
     }
 
-    private TableMemory memoryOf(TablePlacement table) {
+    private TableCutState memoryOf(TablePlacement table) {
         return memories.computeIfAbsent(
-                table.definition().id(), _ -> new TableMemory(table.definition().partitionCount()));
+                table.definition().id(),
+                _ -> new TableCutState(table.definition().partitionCount()));
     }
 }

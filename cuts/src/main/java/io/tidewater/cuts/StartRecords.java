@@ -6,7 +6,7 @@ import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.wire.Empty;
-import io.tidewater.cuts.route.Round;
+import io.tidewater.cuts.route.LeaderRound;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
@@ -32,9 +32,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps tokens good through a restore that loses start records and none of their rows. Tokens leave with the last row before
- * each start record, and are checked by those rows if the records are gone. What precedes a start record never changes, so it
- * is remembered.
+ * Keeps tokens valid through a restore that loses a <em>start record</em>, the empty first record of an epoch, but none
+ * of the rows before it. A token that names a start record is given the position of the last row before it too, and is
+ * checked by that row if the record is gone. What precedes a start record never changes, so it is cached.
  *
  * <p>A node that proves a position for a cut or a watermark has the log, and gives the last row in the same answer. For a start
  * record that came by another way, in a short read or from the catalog, the replicas are asked once, and then the catalog.
@@ -256,7 +256,7 @@ final class StartRecords {
         fanout.ask(
                         StageProtocol.LAST_ROWS,
                         Empty.VALUE,
-                        Round.each(
+                        LeaderRound.each(
                                 byNode,
                                 (_, some) ->
                                         some.stream().map(start -> start.mark).toList()),

@@ -12,7 +12,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.cuts.route.LeaderRouter;
-import io.tidewater.cuts.route.Tables;
+import io.tidewater.cuts.route.TableLookup;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Cluster;
@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -43,7 +44,9 @@ class CutChooserTest {
             1);
     private final ClusterState state = new ClusterState(1, 1, Map.of(), Map.of(1L, table));
 
-    private final TableMemory memory = new TableMemory(2);
+    private final TableCutState memory = new TableCutState(2);
+    private final long[] boundary = new long[2];
+    private CompletableFuture<?> following = CompletableFuture.completedFuture(null);
     private int catalogSchema = 1;
     private StartRecords starts;
 
@@ -109,6 +112,22 @@ class CutChooserTest {
             assertThat(staleOk(stale, CompletableFuture.completedFuture(state)).schemaVersion())
                     .as("the controller has not published it, so no row has it")
                     .isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aSilentPartitionIsReadAtTheBoundaryThatASpareNodeHasYetToLearn(@TempDir Path directory) {
+        try (LoopbackNode stale = new LoopbackNode("stale", directory, Map.of())) {
+            answerCuts(stale, new StageProtocol.Replicated(1, new int[] {0}, new long[] {5}));
+            assertThat(staleOk(stale, CompletableFuture.completedFuture(state)).positions())
+                    .containsExactly(5, 0);
+
+            following = CompletableFuture.runAsync(
+                    () -> boundary[1] = 9,
+                    CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS, Runnable::run));
+
+            assertThat(staleOk(stale, CompletableFuture.completedFuture(state)).positions())
+                    .containsExactly(5, 9);
         }
     }
 
@@ -244,18 +263,19 @@ class CutChooserTest {
         Cluster cluster = answering(Cluster.class, Map.of("state", state, "refresh", refreshed));
         TableVersion empty = answering(
                 TableVersion.class,
-                Map.of("boundary", new long[2], "schemaVersion", catalogSchema, "floors", Floors.of(1, new long[] {5, 5
+                Map.of("boundary", boundary, "schemaVersion", catalogSchema, "floors", Floors.of(1, new long[] {5, 5
                 })));
-        Catalog catalog = answering(Catalog.class, Map.of("pin", CompletableFuture.completedFuture(empty)));
+        Catalog catalog = answering(
+                Catalog.class, Map.of("pin", CompletableFuture.completedFuture(empty), "whenFollowing", following));
         starts = new StartRecords(node.context().peers().fanout(), cluster, null, catalog);
         return new CutChooser(
                 node.context().peers().fanout(),
                 new LeaderRouter(cluster, timer),
                 catalog,
-                new Tables(cluster),
+                new TableLookup(cluster),
                 new FloorsInForce(cluster, catalog),
                 starts,
-                new Isolation(node.context().nodeId(), cluster, timer),
+                new IsolationDetector(node.context().nodeId(), cluster, timer),
                 timer);
     }
 

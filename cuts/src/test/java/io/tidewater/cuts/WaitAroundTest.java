@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Token;
-import io.tidewater.cuts.route.Round;
+import io.tidewater.cuts.route.LeaderRound;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.spi.node.Peers;
 import java.nio.file.Path;
@@ -30,7 +30,7 @@ class WaitAroundTest {
                 return CompletableFuture.completedFuture(marks.subList(1, 2));
             });
             Deadline deadline = Deadline.afterMillis(30_000);
-            Round<Token.Mark> round = StageProtocol.awaiting(asker.fanout(), 1, () -> Stage.DURABLE, deadline);
+            LeaderRound<Token.Mark> round = StageProtocol.awaiting(asker.fanout(), 1, () -> Stage.DURABLE, deadline);
             List<Token.Mark> marks = List.of(new Token.Mark(1, 0, 5), new Token.Mark(1, 1, 7));
 
             List<Token.Mark> left = null;

@@ -3,26 +3,25 @@ package io.tidewater.derived;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
-import io.tidewater.core.wire.Progress;
 import io.tidewater.derived.build.Derivation;
-import io.tidewater.derived.build.Keeper;
-import io.tidewater.derived.build.Loan;
-import io.tidewater.derived.build.Prover;
-import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.build.Handoff;
+import io.tidewater.derived.build.PieceMaintenance;
+import io.tidewater.derived.build.SurvivalChecker;
+import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.node.StageSettings;
-import io.tidewater.derived.node.Workers;
+import io.tidewater.derived.node.StageThreads;
 import io.tidewater.derived.piece.PieceKind;
-import io.tidewater.derived.piece.Slabs;
+import io.tidewater.derived.piece.SlabAllocator;
 import io.tidewater.derived.read.PieceReader;
 import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.derived.read.PieceServer;
-import io.tidewater.derived.store.Listing;
+import io.tidewater.derived.store.DroppedStageSweeper;
 import io.tidewater.derived.store.ManifestFiles;
-import io.tidewater.derived.store.Manifests;
-import io.tidewater.derived.store.Owners;
+import io.tidewater.derived.store.ManifestStore;
+import io.tidewater.derived.store.PieceOwners;
 import io.tidewater.derived.store.SavedPieces;
 import io.tidewater.derived.store.StageId;
-import io.tidewater.derived.store.Sweeper;
+import io.tidewater.derived.store.StageObjects;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.MemoryShare;
@@ -55,14 +54,14 @@ public final class StageService implements DerivedStages, AutoCloseable {
     /** @param stages by the ID of their definition */
     private record Table(TablePlacement placement, Map<Long, Derivation> stages) {}
 
-    private final Neighbours parts;
+    private final StageDependencies parts;
     private final Function<TableDefinition, List<PieceKind.Binding>> bindings;
     private final Function<TableDefinition, StageId> otherFolder;
-    private final Workers workers;
-    private final Keeper.Shared shared;
+    private final StageThreads workers;
+    private final PieceMaintenance.Shared shared;
     private final PieceReader reader;
     private final PieceRoute route;
-    private final Sweeper sweeper;
+    private final DroppedStageSweeper sweeper;
     private final ManifestFiles files;
     private final Task sweeping;
     private final Task trimming;
@@ -82,17 +81,18 @@ public final class StageService implements DerivedStages, AutoCloseable {
      * @param otherFolder names a folder of the table that lies among theirs, and must not be swept
      */
     public StageService(
-            Neighbours parts,
+            StageDependencies parts,
             Function<TableDefinition, List<PieceKind.Binding>> bindings,
             Function<TableDefinition, StageId> otherFolder) {
         this.otherFolder = otherFolder;
         this.parts = parts;
         this.bindings = bindings;
-        this.workers = new Workers(parts.node());
+        this.workers = new StageThreads(parts.node());
         Background background = parts.node().background();
 
-        Slabs slabs = new Slabs(parts.node().bytesFor(MemoryShare.UNSAVED_PIECES));
-        this.shared = new Keeper.Shared(parts, new SavedPieces(parts, workers), slabs, workers, () -> stageCount);
+        SlabAllocator slabs = new SlabAllocator(parts.node().bytesFor(MemoryShare.UNSAVED_PIECES));
+        this.shared =
+                new PieceMaintenance.Shared(parts, new SavedPieces(parts, workers), slabs, workers, () -> stageCount);
         this.trimming = background
                 .task(
                         "Freeing the memory of pieces",
@@ -103,7 +103,8 @@ public final class StageService implements DerivedStages, AutoCloseable {
         this.reader = new PieceReader(parts, this::find);
         this.route = new PieceRoute(parts, this::find, shared.saved());
         long deleteAfterMillis = parts.node().settings().get(StageSettings.DELETE_AFTER);
-        this.sweeper = new Sweeper(parts.cluster(), new Listing(parts.store()), this::isDefined, deleteAfterMillis);
+        this.sweeper = new DroppedStageSweeper(
+                parts.cluster(), new StageObjects(parts.store()), this::isDefined, deleteAfterMillis);
         this.sweeping =
                 background.task("Deleting dropped views and indexes", Background.NO_TABLE, workers.waiting, sweeper);
         this.files = new ManifestFiles(parts.node().directory(), parts.cluster());
@@ -120,21 +121,21 @@ public final class StageService implements DerivedStages, AutoCloseable {
     public void start() {
         Peers peers = parts.node().peers();
         peers.serve(
-                Manifests.COMMIT,
+                ManifestStore.COMMIT,
                 (commit, _) -> require(commit.stage()).manifests().accept(commit));
         peers.serve(
-                Manifests.KNOWN,
+                ManifestStore.KNOWN,
                 (question, _) -> CompletableFuture.completedFuture(
                         require(question.stage()).manifests().answer(question)));
-        peers.serve(Manifests.EMPTIED, (stage, _) -> {
+        peers.serve(ManifestStore.EMPTIED, (stage, _) -> {
             require(stage).refreshSoon();
             return CompletableFuture.completedFuture(Empty.VALUE);
         });
         peers.serve(
-                Loan.ASK,
-                (inquiry, _) -> CompletableFuture.completedFuture(
-                        new Loan.Answer(require(inquiry.stage()).state().lend(inquiry.epochs(), inquiry.asker()))));
-        peers.serve(Prover.ASK, (question, _) -> Prover.answer(question, parts));
+                Handoff.ASK,
+                (inquiry, _) -> CompletableFuture.completedFuture(new Handoff.Answer(
+                        require(inquiry.stage()).state().giveHandoff(inquiry.epochs(), inquiry.asker()))));
+        peers.serve(SurvivalChecker.ASK, (question, _) -> SurvivalChecker.answer(question, parts));
         new PieceServer(parts, this::require, shared.saved(), workers).serve();
         parts.hotTier().onProgress(tableId -> eachStage(tableId, Derivation::wake));
         parts.catalog().onVersion(tableId -> eachStage(tableId, Derivation::catalogChanged));
@@ -145,7 +146,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
         return reader;
     }
 
-    public Keeper.Shared shared() {
+    public PieceMaintenance.Shared shared() {
         return shared;
     }
 
@@ -288,7 +289,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
     private void sweepIfDue(ClusterState state, boolean dropped) {
         String self = parts.node().nodeId();
         boolean wasSweeper = isSweeper;
-        isSweeper = Owners.of(state, Set.of(), self).running().stream()
+        isSweeper = PieceOwners.of(state, Set.of(), self).running().stream()
                 .min(String::compareTo)
                 .equals(Optional.of(self));
         if (isSweeper && (dropped || !wasSweeper)) {

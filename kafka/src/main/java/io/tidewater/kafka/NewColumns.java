@@ -2,6 +2,8 @@ package io.tidewater.kafka;
 
 import static java.util.stream.Collectors.joining;
 
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnNames;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.core.schema.Schema;
@@ -31,14 +33,13 @@ final class NewColumns {
      */
     static List<String> statements(
             String table, @Nullable Schema schema, SinkRecord record, List<SinkRecord> sample, SinkConfig config) {
-        Map<String, Wanted> wanted = new LinkedHashMap<>();
-        collect(record, true, schema, config, wanted);
+        Map<String, Wanted> wanted = collect(record, true, schema, config, Map.of());
         if (wanted.isEmpty()) {
             throw new DataException("It has no value from which to make a column");
         }
         for (SinkRecord other : sample) {
             try {
-                collect(other, schema == null, schema, config, wanted);
+                wanted = collect(other, schema == null, schema, config, wanted);
             } catch (DataException _) {
                 // It is reported when its turn comes.
             }
@@ -54,11 +55,13 @@ final class NewColumns {
                 .formatted(name, columns.collect(joining(", ")), options.isEmpty() ? "" : " WITH (" + options + ")"));
     }
 
-    private static void collect(
-            SinkRecord record, boolean mayAdd, @Nullable Schema schema, SinkConfig config, Map<String, Wanted> wanted) {
-        Fields.ofRecord(record, config.getString(SinkConfig.KEY_COLUMN), (name, ofValue, value) -> {
-            ColumnType type =
-                    Values.typeOf(ofValue, value, config.epochUnitOf(name).orElse(null));
+    /** The columns so far, and those of this record. */
+    private static Map<String, Wanted> collect(
+            SinkRecord record, boolean mayAdd, @Nullable Schema schema, SinkConfig config, Map<String, Wanted> soFar) {
+        Map<String, Wanted> wanted = new LinkedHashMap<>(soFar);
+        RecordFields.ofRecord(record, config.getString(SinkConfig.KEY_COLUMN), (name, ofValue, value) -> {
+            ColumnType type = ConnectValues.typeOf(
+                    ofValue, value, config.epochUnitOf(name).orElse(null));
             if (type == null || (schema != null && schema.find(name).isPresent())) {
                 return;
             }
@@ -69,5 +72,16 @@ final class NewColumns {
                 wanted.put(Identifiers.fold(name), new Wanted(earlier.name(), type));
             }
         });
+        if (wanted.size() > soFar.size()) {
+            Stream<String> existing =
+                    schema == null ? Stream.empty() : schema.columns().stream().map(Column::name);
+            List<String> names = Stream.concat(
+                            existing, wanted.values().stream().map(Wanted::name))
+                    .toList();
+            ColumnNames.refusal(names).ifPresent(reason -> {
+                throw new DataException(reason);
+            });
+        }
+        return wanted;
     }
 }

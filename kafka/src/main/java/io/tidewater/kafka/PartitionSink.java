@@ -227,8 +227,13 @@ final class PartitionSink {
                 && outbox != null
                 && config.unknownFields() == UnknownFields.ADD) {
             var schema = outbox.writer().shape().schema();
-            drainFor(new Change(offset, NewColumns.statements(table, schema, record, sample(polled), config), false));
-            return;
+            try {
+                drainFor(new Change(
+                        offset, NewColumns.statements(table, schema, record, sample(polled), config), false));
+                return;
+            } catch (DataException e) {
+                reason = e.getMessage();
+            }
         }
         var bad = new DataException(
                 "The record at offset %d of %s does not fit the table %s. %s"

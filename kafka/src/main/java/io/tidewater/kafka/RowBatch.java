@@ -34,7 +34,7 @@ final class RowBatch {
     private final String keyColumn;
     private final boolean ignoresUnknown;
     private final Map<String, Target> targets = new HashMap<>();
-    private final Fields.Visitor adder = this::addField;
+    private final RecordFields.Visitor adder = this::addField;
     private BatchBuilder builder;
     private int rows;
     private long sizeBytes;
@@ -55,7 +55,7 @@ final class RowBatch {
     /** @throws DataException if the record is bad; nothing is added then */
     void add(SinkRecord record) {
         try {
-            Fields.ofRecord(record, keyColumn, adder);
+            RecordFields.ofRecord(record, keyColumn, adder);
             fillWithNulls();
             long grown = builder.sizeBytes();
             if (grown > ColumnBatch.MAX_WRITE_BYTES) {
@@ -96,7 +96,7 @@ final class RowBatch {
                     "It has two values for the column " + column.column().name());
         }
         try {
-            Values.add(column, ofValue, value, target.epochUnit());
+            ConnectValues.add(column, ofValue, value, target.epochUnit());
         } catch (IllegalArgumentException e) {
             throw new DataException("Column %s: %s".formatted(column.column().name(), e.getMessage()), e);
         }

@@ -17,6 +17,8 @@ import java.util.Arrays;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.connect.data.Decimal;
 import org.apache.kafka.connect.data.Schema;
@@ -154,6 +156,24 @@ class RowBatchTest {
                 .singleElement()
                 .asString()
                 .contains("\"v\" DOUBLE");
+    }
+
+    @Test
+    void aRecordWhoseNamesNoTableCanHaveIsBadAndAddsNothingToANewTable() {
+        SinkRecord good = record(Map.of("id", 1L));
+        Stream.of(
+                        Map.of("_position", 1L, "other", 1L),
+                        Map.of("LocalTime", 1L),
+                        Map.of("", 1L, "id", 0.5),
+                        Map.of("Ä", 1L, "ä", 2L),
+                        IntStream.range(0, 1_500).boxed().collect(Collectors.toMap(n -> "c" + n, n -> n)))
+                .map(RowBatchTest::record)
+                .forEach(bad -> {
+                    assertThat(NewColumns.statements("t", null, good, List.of(good, bad), CONFIG))
+                            .containsExactly("CREATE TABLE IF NOT EXISTS \"t\" (\"id\" BIGINT) WITH (partitions = 4)");
+                    assertThatThrownBy(() -> NewColumns.statements("t", null, bad, List.of(good, bad), CONFIG))
+                            .isInstanceOf(DataException.class);
+                });
     }
 
     private static Object fromJson(ColumnType type, String json) {

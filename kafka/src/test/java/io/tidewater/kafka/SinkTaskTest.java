@@ -306,11 +306,12 @@ class SinkTaskTest {
         worker.deadLetter = completedFuture(null);
         topic.append(BAD);
         topic.append(Map.of("id", 1L, "_position", 7L));
+        topic.append(Map.of("id", 2L, "_sign", 7L));
         topic.appendRows(1);
         settle(worker);
 
-        assertThat(worker.reported).containsExactly(0L, 1L);
-        assertThat(cluster.ids()).containsExactly(2L);
+        assertThat(worker.reported).containsExactly(0L, 1L, 2L);
+        assertThat(cluster.ids()).containsExactly(3L);
     }
 
     @Test

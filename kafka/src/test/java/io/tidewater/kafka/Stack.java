@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import io.tidewater.cli.local.ClusterSpec;
 import io.tidewater.cli.local.LocalCluster;
-import io.tidewater.cli.local.Plan;
-import io.tidewater.cli.local.Roster;
+import io.tidewater.cli.local.ProcessList;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Token;
@@ -63,7 +63,8 @@ final class Stack implements AutoCloseable {
         this.workerSettings = String.join("\n", workerSettings);
         port = Objects.requireNonNullElseGet(
                 Integer.getInteger("kafka.test.port"), () -> TestPorts.take(CLUSTER_PORTS + 4));
-        cluster = LocalCluster.create(directory.resolve("tidewater"), Plan.of(3, port, Map.of("node.memory", "2GiB")));
+        cluster = LocalCluster.create(
+                directory.resolve("tidewater"), ClusterSpec.of(3, port, Map.of("node.memory", "2GiB")));
         cluster.secure();
         Runtime.getRuntime().addShutdownHook(reaper);
         packPlugin();
@@ -228,8 +229,8 @@ final class Stack implements AutoCloseable {
     }
 
     private List<String> addresses() {
-        return cluster.roster().nodes().stream()
-                .map(Roster.NodeEntry::nativeAddress)
+        return cluster.processList().nodes().stream()
+                .map(ProcessList.NodeEntry::nativeAddress)
                 .toList();
     }
 

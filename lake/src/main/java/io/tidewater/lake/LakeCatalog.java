@@ -72,6 +72,11 @@ final class LakeCatalog implements Catalog {
         return known != null ? CompletableFuture.completedFuture(known) : pinCurrent(tableId, deadline);
     }
 
+    @Override
+    public CompletableFuture<?> whenFollowing(long tableId) {
+        return roles.whenFollowing(tableId);
+    }
+
     /** Reads stop testing rows against an ERASE once their definition has it as removed. */
     private boolean mayHaveRemovedRows(PinnedVersion version) {
         TableDefinition own = version.root().table();

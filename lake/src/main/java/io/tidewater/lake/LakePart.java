@@ -3,30 +3,30 @@ package io.tidewater.lake;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.lake.catalog.Incarnation;
+import io.tidewater.lake.catalog.CatalogIncarnation;
+import io.tidewater.lake.catalog.CommitHighWaterMark;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PeerPlanners;
 import io.tidewater.lake.catalog.PinnedVersion;
-import io.tidewater.lake.catalog.SeenRecords;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.catalog.VersionTracker;
-import io.tidewater.lake.commit.Lender;
+import io.tidewater.lake.commit.ReaderLeaseStore;
+import io.tidewater.lake.commit.StoreRollbackDetector;
 import io.tidewater.lake.commit.StoredTables;
 import io.tidewater.lake.commit.Uploader;
-import io.tidewater.lake.commit.Witnesses;
-import io.tidewater.lake.format.Damage;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.CorruptObjects;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.MetadataJson;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.publish.PublishCalls;
 import io.tidewater.lake.publish.Publishers;
 import io.tidewater.lake.seal.SealWriter;
 import io.tidewater.lake.seal.TableSealer;
 import io.tidewater.lake.settings.LakeSettings;
-import io.tidewater.lake.upkeep.Clocks;
+import io.tidewater.lake.upkeep.ClusterClock;
+import io.tidewater.lake.upkeep.DroppedTableCleaner;
 import io.tidewater.lake.upkeep.ErasingMerge;
-import io.tidewater.lake.upkeep.Janitor;
 import io.tidewater.lake.upkeep.MergeWorker;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
@@ -63,7 +63,7 @@ public final class LakePart implements AutoCloseable {
     private final Cluster cluster;
     private final ObjectStore store;
     private final NodeCatalog versions;
-    private final Lender lender;
+    private final ReaderLeaseStore leaseStore;
     private final LakeSettings settings;
     private final PublishCalls publishing;
     private final Semaphore publishWaits = new Semaphore(MAX_PUBLISH_WAITS);
@@ -72,7 +72,7 @@ public final class LakePart implements AutoCloseable {
     private final boolean compacting;
     private final long graceMillis;
     private final TableRoles roles;
-    private final Janitor janitor;
+    private final DroppedTableCleaner cleaner;
     private final LakeCatalog catalog;
     private final StoredTables durableTables;
     private final List<SystemTable> systemTables;
@@ -98,11 +98,11 @@ public final class LakePart implements AutoCloseable {
                 threads,
                 settings.manifestCacheBytes(),
                 new PeerPlanners(node, cluster),
-                new Incarnation(() -> cluster.state().incarnation(), cluster::noteIncarnation));
+                new CatalogIncarnation(() -> cluster.state().incarnation(), cluster::noteIncarnation));
         this.publishing = new PublishCalls(node.peers(), cluster, versions);
-        this.lender = new Lender(store, settings.snapshotRetentionMillis());
+        this.leaseStore = new ReaderLeaseStore(store, settings.snapshotRetentionMillis());
         this.sealWriter = new SealWriter(node, parquet, cache, uploader);
-        Clocks.serve(node.peers());
+        ClusterClock.serve(node.peers());
         this.mergeWorker = new MergeWorker(
                 node,
                 cache,
@@ -113,15 +113,15 @@ public final class LakePart implements AutoCloseable {
                 sealWriter::isBehind);
         this.roles = new TableRoles(
                 new TableSealer.Services(node, cluster, versions, source, sealWriter, settings, threads));
-        this.janitor = new Janitor(node, cluster, store, settings, threads);
+        this.cleaner = new DroppedTableCleaner(node, cluster, store, settings, threads);
         this.catalog = new LakeCatalog(
                 versions,
                 roles,
                 threads,
-                () -> Clocks.nowMillis(node.peers(), cluster),
+                () -> ClusterClock.nowMillis(node.peers(), cluster),
                 cluster,
                 versions.erasureConditions());
-        this.durableTables = new StoredTables(cluster, node, versions, settings, janitor::onDrop);
+        this.durableTables = new StoredTables(cluster, node, versions, settings, cleaner::onDrop);
         this.systemTables = List.of(new FilesTable(cluster, catalog, store));
     }
 
@@ -136,7 +136,7 @@ public final class LakePart implements AutoCloseable {
             ErasedRowFinder finder) {
         LakePart part = new LakePart(node, cluster, store, cache, source, parquet, finder);
         VersionTracker.serve(node.peers(), part.versions);
-        Witnesses.serve(node, part.versions, part.threads);
+        StoreRollbackDetector.serve(node, part.versions, part.threads);
         PeerPlanners.serve(node, part.versions, part.threads);
         node.peers()
                 .fanout()
@@ -157,7 +157,7 @@ public final class LakePart implements AutoCloseable {
         return new Publishers(node, cluster, versions, settings, deletes);
     }
 
-    /** Completes once {@link #lend} has a version at hand with every commit made before this call. */
+    /** Completes once {@link #lease} has a version at hand with every commit made before this call. */
     public CompletableFuture<?> whenPublished(long tableId, Deadline deadline, CompletableFuture<?> abandoned) {
         if (!publishWaits.tryAcquire()) {
             return CompletableFuture.failedFuture(
@@ -195,27 +195,28 @@ public final class LakePart implements AutoCloseable {
      * Blocks for the metadata of a version with every commit made before this call, whose objects then stay for {@code
      * catalog.snapshot_retention}. Position deletes hide its dead rows.
      */
-    public Metadata lend(long tableId, Deadline deadline) {
-        // Asked first, so that no commit in between makes the version look old.
-        long leastRecords = new Witnesses(tableId, versions.incarnation().number(), node, cluster)
-                .hear(deadline)
+    public Metadata lease(long tableId, Deadline deadline) {
+        // Asked before the version is read, so that a commit in between is not mistaken for a rollback of the store.
+        long leastRecords = new StoreRollbackDetector(
+                        tableId, versions.incarnation().number(), node, cluster)
+                .highestSeenCommit(deadline)
                 .records();
         try (PinnedVersion current = versions.pinCurrent(tableId, deadline)) {
-            if (SeenRecords.countIn(current.root()) < leastRecords || catalog.lacksDurableRows(tableId)) {
-                throw Damage.ofOldCopy(store.address());
+            if (CommitHighWaterMark.countIn(current.root()) < leastRecords || catalog.lacksDurableRows(tableId)) {
+                throw CorruptObjects.ofOldCopy(store.address());
             }
             String obstacle = publishing.obstacleTo(current.root());
             if (!obstacle.isEmpty()) {
                 throw PublishCalls.notPublished(ErrorCode.UNAVAILABLE, current.root(), obstacle);
             }
             if (PublishCalls.needsDeletes(current.root().table())) {
-                String key = publishing.borrow(current.root());
+                String key = publishing.lease(current.root());
                 byte[] json = versions.store().read(key, Deadline.afterMillis(METADATA_MILLIS));
                 return new Metadata(store.locationOf(key), new String(json, StandardCharsets.UTF_8));
             }
-            lender.lend(tableId, current.root().version(), deadline);
-            String key = Keys.metadata(tableId, current.root().snapshot().commit());
-            return new Metadata(store.locationOf(key), MetadataJson.renderLent(current.root(), store::locationOf));
+            leaseStore.lease(tableId, current.root().version(), deadline);
+            String key = ObjectKeys.metadata(tableId, current.root().snapshot().commit());
+            return new Metadata(store.locationOf(key), MetadataJson.renderLeased(current.root(), store::locationOf));
         }
     }
 
@@ -236,7 +237,7 @@ public final class LakePart implements AutoCloseable {
 
     @Override
     public void close() {
-        janitor.close();
+        cleaner.close();
         roles.close();
         threads.close();
         sealWriter.close();

@@ -5,7 +5,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.VersionTracker;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.upkeep.MergeWorker;
 import io.tidewater.spi.lake.Scrubbing;
 import java.io.IOException;
@@ -20,12 +20,12 @@ record LakeScrubbing(Path nodeDirectory, NodeCatalog versions, TableRoles roles,
 
     @Override
     public int rewrittenErasure(long tableId) {
-        return roles.upkeep(tableId).rewrittenErasure();
+        return roles.maintenance(tableId).rewrittenErasure();
     }
 
     @Override
     public Supplier<String> newStoreScrub(long tableId) {
-        return roles.upkeep(tableId).newScrub();
+        return roles.maintenance(tableId).newScrub();
     }
 
     @Override
@@ -36,12 +36,12 @@ record LakeScrubbing(Path nodeDirectory, NodeCatalog versions, TableRoles roles,
     @Override
     public boolean isGone(long tableId) {
         Deadline deadline = Deadline.afterMillis(TIMEOUT_MILLIS);
-        if (!versions.store().isBuried(tableId, deadline)) {
+        if (!versions.store().hasTombstone(tableId, deadline)) {
             throw new TidewaterException(
                     ErrorCode.NOT_FOUND, "The token is of no table that this cluster has, or has purged");
         }
-        return versions.store().objects().list(Keys.table(tableId), "", deadline).stream()
-                .allMatch(object -> object.key().equals(Keys.pointer(tableId)));
+        return versions.store().objects().list(ObjectKeys.table(tableId), "", deadline).stream()
+                .allMatch(object -> object.key().equals(ObjectKeys.pointer(tableId)));
     }
 
     @Override

@@ -4,17 +4,17 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.lake.catalog.VersionTracker;
-import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.Committer;
+import io.tidewater.lake.commit.StoreRollbackDetector;
+import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.commit.TableWriter;
-import io.tidewater.lake.commit.Witnesses;
 import io.tidewater.lake.seal.PendingSeals;
 import io.tidewater.lake.seal.TableSealer;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.lake.upkeep.CommitterTerm;
 import io.tidewater.lake.upkeep.Garbage;
 import io.tidewater.lake.upkeep.ReadSamples;
-import io.tidewater.lake.upkeep.Upkeep;
+import io.tidewater.lake.upkeep.TableMaintenance;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.NodeContext;
@@ -27,25 +27,25 @@ import java.util.function.ToLongFunction;
 
 /** Starts and stops this node's work for each table as the controller's decisions change. */
 final class TableRoles implements AutoCloseable {
-    /** Every node follows every table, and seals whichever partitions it leads. */
-    private record Attendance(VersionTracker follower, TableSealer sealer) {
+    /** What every node runs for a table: it tracks the table's versions, and seals whichever partitions it leads. */
+    private record FollowerRole(VersionTracker follower, TableSealer sealer) {
         void close() {
             follower.close();
             sealer.close();
         }
     }
 
-    private record Office(long term, Committer committer, Upkeep upkeep) {
+    private record CommitterRole(long term, Committer committer, TableMaintenance maintenance) {
         void close() {
-            upkeep.close();
+            maintenance.close();
             committer.close();
         }
     }
 
     private final TableSealer.Services services;
     private final NodeContext node;
-    private final Map<Long, Attendance> tables = new ConcurrentHashMap<>();
-    private final Map<Long, Office> offices = new ConcurrentHashMap<>();
+    private final Map<Long, FollowerRole> tables = new ConcurrentHashMap<>();
+    private final Map<Long, CommitterRole> committerRoles = new ConcurrentHashMap<>();
     private boolean closed;
 
     TableRoles(TableSealer.Services services) {
@@ -67,27 +67,30 @@ final class TableRoles implements AutoCloseable {
                 .serve(
                         Committer.DEFINE,
                         (request, _) -> committer(request.table().id())
-                                .submit(new Change.Define(request.table()), request.incarnation()));
+                                .submit(new TableUpdate.Define(request.table()), request.incarnation()));
         node.peers().serve(ReadSamples.REPORT, (sample, _) -> {
-            Office office = offices.get(sample.tableId());
-            if (office != null) {
-                office.upkeep().readSamples().add(sample);
+            CommitterRole committerRole = committerRoles.get(sample.tableId());
+            if (committerRole != null) {
+                committerRole.maintenance().readSamples().add(sample);
             }
             return CompletableFuture.completedFuture(Empty.VALUE);
         });
         PendingSeals.serve(node.peers(), tableId -> {
-            Attendance table = tables.get(tableId);
+            FollowerRole table = tables.get(tableId);
             return table == null ? Long.MAX_VALUE : table.sealer().oldestBasis();
         });
         gauge(
                 "lake_compaction_debt_bytes",
                 "Bytes in the merges that are due or running, for the tables that this node commits to",
-                Upkeep::compactionDebtBytes);
-        gauge("lake_garbage_objects", "Objects of those tables that wait to be deleted", Upkeep::garbageObjects);
+                TableMaintenance::compactionDebtBytes);
+        gauge(
+                "lake_garbage_objects",
+                "Objects of those tables that wait to be deleted",
+                TableMaintenance::garbageObjects);
     }
 
     void withSealer(long tableId, Consumer<TableSealer> action) {
-        Attendance table = tables.get(tableId);
+        FollowerRole table = tables.get(tableId);
         if (table != null) {
             action.accept(table.sealer());
         }
@@ -102,31 +105,38 @@ final class TableRoles implements AutoCloseable {
 
     void onVersion(long tableId) {
         withSealer(tableId, TableSealer::wake);
-        Office office = offices.get(tableId);
-        if (office != null) {
-            office.upkeep().onVersion();
+        CommitterRole committerRole = committerRoles.get(tableId);
+        if (committerRole != null) {
+            committerRole.maintenance().onVersion();
         }
     }
 
     /** What keeps this node's rows of a table from becoming durable, or empty. */
     String sealingError(long tableId) {
-        Attendance table = tables.get(tableId);
+        FollowerRole table = tables.get(tableId);
         return table == null ? "" : table.sealer().error();
     }
 
     /** Fails unless this node is the table's committer. */
-    Upkeep upkeep(long tableId) {
-        return office(tableId).upkeep();
+    TableMaintenance maintenance(long tableId) {
+        return committerRole(tableId).maintenance();
     }
 
     /** See {@link VersionTracker#scrub}. */
     boolean scrubVersions(long tableId, int erasure) throws IOException {
-        Attendance table = tables.get(tableId);
+        FollowerRole table = tables.get(tableId);
         return table != null && table.follower().scrub(erasure);
     }
 
+    CompletableFuture<?> whenFollowing(long tableId) {
+        FollowerRole table = tables.get(tableId);
+        return table == null
+                ? CompletableFuture.completedFuture(null)
+                : table.follower().whenFollowing();
+    }
+
     boolean hasGap(long tableId) {
-        Attendance table = tables.get(tableId);
+        FollowerRole table = tables.get(tableId);
         return table != null && table.sealer().hasGap();
     }
 
@@ -142,23 +152,25 @@ final class TableRoles implements AutoCloseable {
                 services.catalog().forget(tableId);
             }
         });
-        offices.forEach((tableId, office) -> {
+        committerRoles.forEach((tableId, committerRole) -> {
             TablePlacement placement = state.tables().get(tableId);
             if (placement == null
                     || !placement.committer().equals(node.nodeId())
-                    || placement.committerTerm() != office.term()) {
-                offices.remove(tableId);
-                office.close();
+                    || placement.committerTerm() != committerRole.term()) {
+                committerRoles.remove(tableId);
+                committerRole.close();
             }
         });
         state.tables().forEach((tableId, placement) -> {
-            Attendance table = tables.computeIfAbsent(
+            FollowerRole table = tables.computeIfAbsent(
                     tableId,
-                    _ -> new Attendance(
+                    _ -> new FollowerRole(
                             new VersionTracker(tableId, node, services.catalog(), state, services.threads()),
                             new TableSealer(services, tableId, state.incarnation())));
             if (placement.committer().equals(node.nodeId())) {
-                offices.computeIfAbsent(tableId, _ -> takeOffice(placement, state.incarnation(), table.follower()))
+                committerRoles
+                        .computeIfAbsent(
+                                tableId, _ -> becomeCommitter(placement, state.incarnation(), table.follower()))
                         .committer()
                         .update(placement.definition());
             }
@@ -167,7 +179,7 @@ final class TableRoles implements AutoCloseable {
         });
     }
 
-    private Office takeOffice(TablePlacement placement, long incarnation, VersionTracker follower) {
+    private CommitterRole becomeCommitter(TablePlacement placement, long incarnation, VersionTracker follower) {
         long tableId = placement.definition().id();
         LakeSettings settings = services.settings();
         Garbage garbage = new Garbage(settings.graceMillis());
@@ -180,7 +192,7 @@ final class TableRoles implements AutoCloseable {
                         settings,
                         incarnation,
                         placement.committerTerm(),
-                        new Witnesses(tableId, incarnation, node, services.cluster())),
+                        new StoreRollbackDetector(tableId, incarnation, node, services.cluster())),
                 result -> {
                     garbage.add(result.retired(), result.version());
                     follower.onCommit();
@@ -190,31 +202,33 @@ final class TableRoles implements AutoCloseable {
                 services.threads());
         CommitterTerm duty = new CommitterTerm(
                 tableId, node, services.cluster(), services.catalog(), committer, settings, services.threads());
-        return new Office(placement.committerTerm(), committer, new Upkeep(duty, garbage));
+        return new CommitterRole(placement.committerTerm(), committer, new TableMaintenance(duty, garbage));
     }
 
     private Committer committer(long tableId) {
-        return office(tableId).committer();
+        return committerRole(tableId).committer();
     }
 
-    private Office office(long tableId) {
-        Office office = offices.get(tableId);
-        if (office == null) {
+    private CommitterRole committerRole(long tableId) {
+        CommitterRole committerRole = committerRoles.get(tableId);
+        if (committerRole == null) {
             throw new TidewaterException(
                     ErrorCode.UNAVAILABLE, "Node %s does not commit to table %d".formatted(node.nodeId(), tableId));
         }
-        return office;
+        return committerRole;
     }
 
-    private void gauge(String name, String help, ToLongFunction<Upkeep> value) {
-        node.metrics().gauge(name, help, () -> (double)
-                offices.values().stream().map(Office::upkeep).mapToLong(value).sum());
+    private void gauge(String name, String help, ToLongFunction<TableMaintenance> value) {
+        node.metrics().gauge(name, help, () -> (double) committerRoles.values().stream()
+                .map(CommitterRole::maintenance)
+                .mapToLong(value)
+                .sum());
     }
 
     @Override
     public synchronized void close() {
         closed = true;
-        offices.values().forEach(Office::close);
-        tables.values().forEach(Attendance::close);
+        committerRoles.values().forEach(CommitterRole::close);
+        tables.values().forEach(FollowerRole::close);
     }
 }

@@ -7,7 +7,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.format.CommitId;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
@@ -125,7 +125,7 @@ public final class CatalogMeasurements {
         Random random = ThreadLocalRandom.current();
         IntStream.range(5, 5 + EXTRA_COLUMNS)
                 .forEach(id -> bounds.add(Tables.bounds(id, random.nextInt(1_000), 1_000_000 + random.nextInt(1_000))));
-        return Keys.describe(file.key(), file.sizeBytes(), file.rowCount(), bounds);
+        return ObjectKeys.describe(file.key(), file.sizeBytes(), file.rowCount(), bounds);
     }
 
     private static void commits(Path directory, int count) {
@@ -162,8 +162,8 @@ public final class CatalogMeasurements {
             return "version %d: metadata %d B, manifest list %d B, root %d B, %d data files, %d objects"
                     .formatted(
                             root.version(),
-                            cluster.store.bytes(Keys.metadata(Tables.ID, commit)).length,
-                            cluster.store.bytes(Keys.manifestList(Tables.ID, commit)).length,
+                            cluster.store.bytes(ObjectKeys.metadata(Tables.ID, commit)).length,
+                            cluster.store.bytes(ObjectKeys.manifestList(Tables.ID, commit)).length,
                             root.toBytes().length,
                             root.snapshot().totalFiles(),
                             cluster.store.keys("").size());

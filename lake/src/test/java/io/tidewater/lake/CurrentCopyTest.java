@@ -5,7 +5,7 @@ import static io.tidewater.lake.testing.LakeCluster.deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.task.Background;
@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node of three reaches an up-to-date copy of the store. Node 0 leads the only partition, and commits. */
 class CurrentCopyTest {
-    private static final String POINTER = Keys.pointer(Tables.ID);
+    private static final String POINTER = ObjectKeys.pointer(Tables.ID);
 
     @TempDir
     Path directory;

@@ -4,10 +4,10 @@ import static io.tidewater.lake.testing.LakeCluster.deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.lake.catalog.TableStore;
-import io.tidewater.lake.commit.Lender;
+import io.tidewater.lake.commit.ReaderLeaseStore;
 import io.tidewater.lake.commit.StoredTables;
 import io.tidewater.lake.format.CommitId;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.testing.FakeCluster;
 import io.tidewater.lake.testing.FaultyStore;
@@ -59,7 +59,7 @@ class DamagedTableTest {
         for (int bit = 0; bit < 8 * whole.length; bit++) {
             byte[] damaged = whole.clone();
             damaged[bit / 8] ^= (byte) (1 << bit % 8);
-            store.put(Keys.pointer(Tables.ID), damaged, deadline());
+            store.put(ObjectKeys.pointer(Tables.ID), damaged, deadline());
             assertThat(new TableStore(store)
                             .readablePointer(Tables.ID, deadline())
                             .orElse(written))
@@ -68,15 +68,15 @@ class DamagedTableTest {
     }
 
     @Test
-    void damagedLoansAreReplacedByALoanOfEveryVersion() {
+    void damagedLeasesAreReplacedByALeaseOfEveryVersion() {
         FaultyStore store = new FaultyStore();
-        store.put(Keys.loans(Tables.ID), new byte[20], deadline());
-        Lender lender = new Lender(store, 3_600_000);
+        store.put(ObjectKeys.loans(Tables.ID), new byte[20], deadline());
+        ReaderLeaseStore leaseStore = new ReaderLeaseStore(store, 3_600_000);
 
-        lender.lend(Tables.ID, 7, deadline());
+        leaseStore.lease(Tables.ID, 7, deadline());
 
-        assertThat(lender.loans(Tables.ID, deadline()).all())
-                .map(loan -> List.of(loan.first(), loan.last()))
+        assertThat(leaseStore.leases(Tables.ID, deadline()).all())
+                .map(lease -> List.of(lease.first(), lease.last()))
                 .containsExactly(List.of(0L, 7L));
     }
 }

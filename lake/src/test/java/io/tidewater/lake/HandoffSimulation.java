@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * The lake's deciding classes on one thread, in an order drawn from a seed. Every upload, message and conditional PUT
  * is an event that may wait any time or be lost. Two committers compete throughout, and deposed leaders go on sealing.
  */
-final class HandoffSimulation implements SimulatedTable.Surroundings {
+final class HandoffSimulation implements SimulatedTable.Dependencies {
     private static final int PARTITIONS = 3;
     private static final LakeSettings SETTINGS = Tables.settings(
             "seal.max_bytes",
@@ -56,7 +56,7 @@ final class HandoffSimulation implements SimulatedTable.Surroundings {
     private final SimulatedTable table;
     private final List<Runnable> events = new ArrayList<>();
     private final List<Node> nodes;
-    private final SimulatedCommitter[] offices;
+    private final SimulatedCommitter[] committerRoles;
 
     private long nowMillis;
 
@@ -67,7 +67,7 @@ final class HandoffSimulation implements SimulatedTable.Surroundings {
 
         table = new SimulatedTable(PARTITIONS, SETTINGS, bug, random, this);
         nodes = List.of(new Node(), new Node());
-        offices = new SimulatedCommitter[] {new SimulatedCommitter(table), new SimulatedCommitter(table)};
+        committerRoles = new SimulatedCommitter[] {new SimulatedCommitter(table), new SimulatedCommitter(table)};
         IntStream.range(0, PARTITIONS)
                 .forEach(partition -> nodes.get(partition % 2).leader.led.add(partition));
     }
@@ -102,7 +102,7 @@ final class HandoffSimulation implements SimulatedTable.Surroundings {
         } else if (roll < 70) {
             tick(node);
         } else if (roll < 78) {
-            offices[which].commit();
+            committerRoles[which].commit();
         } else if (roll < 85) {
             node.known = table.laterVersion(node.known);
         } else {
@@ -132,13 +132,13 @@ final class HandoffSimulation implements SimulatedTable.Surroundings {
             case 3 -> node.pins.add(node.known);
             case 4 -> node.pins.removeIf(_ -> random.nextBoolean());
             case 5 -> {
-                offices[which] = new SimulatedCommitter(table);
+                committerRoles[which] = new SimulatedCommitter(table);
                 nodes.forEach(any -> any.sealer.onPlacement(true));
             }
-            case 6 -> offices[which].checkpoint();
-            case 7, 8 -> offices[which].compact();
-            case 9 -> offices[which].sweep();
-            default -> offices[which].collect();
+            case 6 -> committerRoles[which].checkpoint();
+            case 7, 8 -> committerRoles[which].compact();
+            case 9 -> committerRoles[which].sweep();
+            default -> committerRoles[which].collect();
         }
     }
 
@@ -148,7 +148,7 @@ final class HandoffSimulation implements SimulatedTable.Surroundings {
     }
 
     private void tick(Node node) {
-        node.sealer.tick(node.known, () -> offices[fails() ? 1 : 0]);
+        node.sealer.tick(node.known, () -> committerRoles[fails() ? 1 : 0]);
     }
 
     @Override
@@ -195,8 +195,8 @@ final class HandoffSimulation implements SimulatedTable.Surroundings {
                 node.known = table.head();
                 tick(node);
             }
-            for (SimulatedCommitter office : offices) {
-                office.commit();
+            for (SimulatedCommitter committerRole : committerRoles) {
+                committerRole.commit();
                 while (!events.isEmpty()) {
                     events.removeFirst().run();
                 }

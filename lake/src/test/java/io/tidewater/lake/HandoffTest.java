@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.lake.catalog.Incarnation;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.catalog.CatalogIncarnation;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.testing.FakeLeader;
 import io.tidewater.lake.testing.FaultyStore;
@@ -230,7 +230,7 @@ class HandoffTest {
         cluster.sealNow();
         await("the old committer has tried several times", () -> pointerReads.get() >= 4);
         try (Threads threads = Threads.virtual("lake");
-                TableVersion restored = LoneTable.newCatalog(cluster.store, threads, Incarnation.fixed(2))
+                TableVersion restored = LoneTable.newCatalog(cluster.store, threads, CatalogIncarnation.fixed(2))
                         .pinCurrent(Tables.ID, deadline())) {
             assertThat(cluster.files(restored)).hasSize(1);
         }
@@ -253,7 +253,7 @@ class HandoffTest {
         cluster.writeDurably(1, 5);
         cluster.kill(0);
         cluster.kill(1);
-        String key = Keys.pointer(Tables.ID);
+        String key = ObjectKeys.pointer(Tables.ID);
         byte[] pointer = cluster.store.get(key, deadline()).orElseThrow().bytes();
         cluster.store.delete(List.of(key), deadline());
         cluster.launch(0);
@@ -339,7 +339,7 @@ class HandoffTest {
                         "6 note decimal(9, 2)",
                         "1 _tidewater_partition int",
                         "2 _position long");
-        LakePart.Metadata metadata = cluster.node(1).lake().lend(Tables.ID, deadline());
+        LakePart.Metadata metadata = cluster.node(1).lake().lease(Tables.ID, deadline());
         // The two differ only in the snapshot that the stable tag names.
         String stableTag = "\"snapshot-id\":\\d+,\"type\":\"tag\"";
         try (InputStream stored =

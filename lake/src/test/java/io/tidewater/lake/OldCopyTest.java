@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.lake.catalog.SavedVersion;
 import io.tidewater.lake.commit.TableImages;
 import io.tidewater.lake.format.CommitId;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The old copy lacks rows of partition 0, whose leader commits. The other node's partition is whole in it. */
 class OldCopyTest {
-    private static final String POINTER = Keys.pointer(Tables.ID);
+    private static final String POINTER = ObjectKeys.pointer(Tables.ID);
 
     @TempDir
     Path directory;
@@ -131,7 +131,7 @@ class OldCopyTest {
     @Test
     void aCommitterWaitsForASilentNodeThatTheControllerCountsAsRunning() throws IOException {
         cluster.store.put(POINTER, old, deadline());
-        AtomicInteger waits = restartWithASilentWitness(true);
+        AtomicInteger waits = restartWithASilentNode(true);
         cluster.write(0, 7);
         cluster.sealNow();
 
@@ -146,7 +146,7 @@ class OldCopyTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aNodeThatNeverAnswersDoesNotStopCommits(boolean hearsController) throws IOException {
-        restartWithASilentWitness(hearsController);
+        restartWithASilentNode(hearsController);
         cluster.write(0, 7);
         cluster.sealNow();
 
@@ -154,7 +154,7 @@ class OldCopyTest {
     }
 
     /** Only the other node knows how far the table had got. Returns how often the committer has asked whether to wait for it. */
-    private AtomicInteger restartWithASilentWitness(boolean hearsController) throws IOException {
+    private AtomicInteger restartWithASilentNode(boolean hearsController) throws IOException {
         cluster.kill(0);
         cluster.kill(1);
         Files.delete(cluster.directoryOf(0).resolve("seen-records").resolve(Long.toString(Tables.ID)));
@@ -182,7 +182,7 @@ class OldCopyTest {
         cluster.node(1).cluster().hearsController = () -> true;
         cluster.publish();
 
-        assertThatThrownBy(() -> cluster.node(1).lake().lend(Tables.ID, deadline()))
+        assertThatThrownBy(() -> cluster.node(1).lake().lease(Tables.ID, deadline()))
                 .hasMessageContaining("old copy");
     }
 
@@ -200,7 +200,7 @@ class OldCopyTest {
         cluster.node(1).cluster().hearsController = () -> true;
         cluster.publish();
 
-        assertThatThrownBy(() -> cluster.node(1).lake().lend(Tables.ID, deadline()))
+        assertThatThrownBy(() -> cluster.node(1).lake().lease(Tables.ID, deadline()))
                 .hasMessageContaining("old copy");
     }
 
@@ -296,10 +296,10 @@ class OldCopyTest {
             table.writer.commit(Tables.readings(1).withPlainViews(List.of()), List.of(), deadline());
             store.put(POINTER, first, deadline());
 
-            assertThatThrownBy(() -> table.writer.confirmStanding(deadline())).hasMessageContaining("old copy");
+            assertThatThrownBy(() -> table.writer.confirmNotFenced(deadline())).hasMessageContaining("old copy");
 
             store.put(POINTER, Pointer.to(new CommitId(2, 7), 1, 0, "").toBytes(), deadline());
-            assertThatThrownBy(() -> table.writer.confirmStanding(deadline())).hasMessageContaining("old copy");
+            assertThatThrownBy(() -> table.writer.confirmNotFenced(deadline())).hasMessageContaining("old copy");
         }
     }
 
@@ -309,7 +309,7 @@ class OldCopyTest {
         cluster.kill(0);
         cluster.kill(1);
         TableImages images = new TableImages(cluster.store, new Settings(Map.of()));
-        images.install(images.borrow(Tables.ID), 2, () -> {});
+        images.install(images.lease(Tables.ID), 2, () -> {});
         byte[] restored = cluster.store.bytes(POINTER);
         launchBoth();
         cluster.write(1, 7);
@@ -330,7 +330,7 @@ class OldCopyTest {
         String file = cluster.currentFiles().getFirst().key();
         byte[] live = cluster.store.bytes(POINTER);
         AtomicInteger rounds = new AtomicInteger();
-        cluster.store.beforeListing = prefix -> rounds.addAndGet(prefix.equals(Keys.DROPPED) ? 1 : 0);
+        cluster.store.beforeListing = prefix -> rounds.addAndGet(prefix.equals(ObjectKeys.DROPPED) ? 1 : 0);
         Runnable awaitRounds = () -> {
             int before = rounds.get();
             await("the janitor has been round", () -> rounds.get() > before + 4);
@@ -339,7 +339,7 @@ class OldCopyTest {
         try (TableVersion _ = cluster.pinCurrent(0)) {
             cluster.drop();
             awaitRounds.run();
-            cluster.store.delete(List.of(Keys.dropped(Tables.ID), POINTER), deadline());
+            cluster.store.delete(List.of(ObjectKeys.dropped(Tables.ID), POINTER), deadline());
             if (withPointer) {
                 cluster.store.put(POINTER, live, deadline());
             }

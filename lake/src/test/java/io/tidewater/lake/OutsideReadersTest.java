@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.lake.commit.TableImages;
-import io.tidewater.lake.format.Keys;
-import io.tidewater.lake.format.Loans;
 import io.tidewater.lake.format.MetadataJson;
+import io.tidewater.lake.format.ObjectKeys;
+import io.tidewater.lake.format.ReaderLeases;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.LoneTable;
@@ -37,11 +37,11 @@ class OutsideReadersTest {
     Path directory;
 
     @Test
-    void aLentSnapshotOutlastsCompactionAndTheNodeThatLentIt() {
+    void aLeasedSnapshotOutlastsCompactionAndTheNodeThatLeasedIt() {
         try (LakeCluster cluster =
                 new LakeCluster(directory, 3, Tables.readings(1), "gc.grace", "0ms", "gc.sweep_interval", "50ms")) {
             IntStream.range(0, 3).forEach(row -> cluster.writeDurably(0, row));
-            Table lent = cluster.outside.open(cluster.node(2).lake().lend(Tables.ID, deadline()));
+            Table leased = cluster.outside.open(cluster.node(2).lake().lease(Tables.ID, deadline()));
             cluster.kill(2);
             cluster.setState(2, Member.State.GONE);
             cluster.setCommitter(1);
@@ -49,7 +49,8 @@ class OutsideReadersTest {
             cluster.writeDurably(0, 3);
             List<String> later = cluster.currentFiles().stream()
                     .map(DataFile::key)
-                    .filter(key -> Keys.version(key) >= lent.currentSnapshot().snapshotId())
+                    .filter(key ->
+                            ObjectKeys.version(key) >= leased.currentSnapshot().snapshotId())
                     .toList();
             IntStream.range(4, 8).forEach(row -> cluster.writeDurably(0, row));
 
@@ -58,8 +59,8 @@ class OutsideReadersTest {
                     () -> cluster.currentFiles().size() == 1
                             && cluster.store.keys("tables/").stream().noneMatch(later::contains));
 
-            assertThat(cluster.outside.rows(lent.newScan())).hasSize(3);
-            assertThat(cluster.outside.rows(lent.newScan().useRef(MetadataJson.STABLE_TAG)))
+            assertThat(cluster.outside.rows(leased.newScan())).hasSize(3);
+            assertThat(cluster.outside.rows(leased.newScan().useRef(MetadataJson.STABLE_TAG)))
                     .hasSize(3);
         }
     }
@@ -76,7 +77,7 @@ class OutsideReadersTest {
         try (LakeCluster cluster = new LakeCluster(directory, 1, Tables.readings(1), "compaction.enabled", "false")) {
             IntStream.range(0, 3).forEach(row -> cluster.writeDurably(0, row));
             TableImages images = new TableImages(cluster.store, settings);
-            TableImages.Image image = images.borrow(Tables.ID);
+            TableImages.Image image = images.lease(Tables.ID);
             images.partsOf(image, _ -> {})
                     .map(TableImages.Part::key)
                     .forEach(key -> elsewhere.put(key, cluster.store.bytes(key), deadline()));
@@ -116,41 +117,41 @@ class OutsideReadersTest {
     }
 
     @Test
-    void aLoanRunsForTheRetentionTimeAndAtMostAQuarterMore() {
-        Loans loans = Loans.NONE;
+    void aLeaseRunsForTheRetentionTimeAndAtMostAQuarterMore() {
+        ReaderLeases leases = ReaderLeases.NONE;
         for (long minute = 1; minute < 500; minute++) {
-            loans = loans.with(minute, minute, 60);
-            assertThat(loans.with(minute, minute, 60)).isEqualTo(loans);
-            List<Loans.Loan> running = loans.running(minute, 60);
+            leases = leases.with(minute, minute, 60);
+            assertThat(leases.with(minute, minute, 60)).isEqualTo(leases);
+            List<ReaderLeases.Lease> running = leases.running(minute, 60);
             assertThat(running.getFirst().first()).isBetween(minute - 75, Math.max(1, minute - 60));
             assertThat(running.stream()
-                            .mapToLong(loan -> loan.last() - loan.first() + 1)
+                            .mapToLong(lease -> lease.last() - lease.first() + 1)
                             .sum())
                     .isEqualTo(minute - running.getFirst().first() + 1);
         }
-        assertThat(loans.with(500, 100_000, 60).running(500, 60)).isEqualTo(loans.running(500, 60));
-        assertThat(loans.all()).hasSizeLessThan(20);
+        assertThat(leases.with(500, 100_000, 60).running(500, 60)).isEqualTo(leases.running(500, 60));
+        assertThat(leases.all()).hasSizeLessThan(20);
     }
 
     @Test
-    void aLoanRunsForItsLendersRetentionTimeThoughTheCollectorsIsShorter() {
+    void aLeaseRunsForItsGrantorsRetentionTimeThoughTheCollectorsIsShorter() {
         long day = 24 * 60;
-        Loans loans = Loans.NONE.with(1, 0, day).with(2, 300, day);
+        ReaderLeases leases = ReaderLeases.NONE.with(1, 0, day).with(2, 300, day);
 
-        assertThat(loans.running(300 + day, 60)).anyMatch(loan -> loan.last() == 2);
-        assertThat(loans.running(2 * day, 60)).isEmpty();
+        assertThat(leases.running(300 + day, 60)).anyMatch(lease -> lease.last() == 2);
+        assertThat(leases.running(2 * day, 60)).isEmpty();
     }
 
     @Test
-    void backupsWithAShorterRetentionTimeDoNotEndALongLoan() {
+    void backupsWithAShorterRetentionTimeDoNotEndALongLease() {
         long day = 24 * 60;
-        Loans loans = Loans.NONE.with(1, 0, day);
+        ReaderLeases leases = ReaderLeases.NONE.with(1, 0, day);
         for (long minute = 15; minute < day; minute += 15) {
-            loans = loans.with(minute, minute, 60);
+            leases = leases.with(minute, minute, 60);
         }
 
-        assertThat(loans.running(day, day)).anyMatch(loan -> loan.first() == 1);
-        assertThat(loans.all()).hasSizeLessThan(20);
+        assertThat(leases.running(day, day)).anyMatch(lease -> lease.first() == 1);
+        assertThat(leases.all()).hasSizeLessThan(20);
     }
 
     @Test

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.catalog.TableStore;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
@@ -50,7 +50,7 @@ class StrayUploadsTest {
     void aSealThatTheStoreLacksOnlyOnceTheMetadataIsUploadedIsMadeAgain() {
         try (LakeCluster cluster = start(false)) {
             cluster.store.afterPut = key -> {
-                List<String> files = cluster.store.keys(Keys.table(Tables.ID) + "data/");
+                List<String> files = cluster.store.keys(ObjectKeys.table(Tables.ID) + "data/");
                 if (key.endsWith(".manifest0.avro") && !strayed.getAndSet(true)) {
                     cluster.store.delete(files, deadline());
                 }
@@ -135,14 +135,14 @@ class StrayUploadsTest {
     @Test
     void aCheckpointIsMadeAgain() {
         try (LakeCluster cluster = start(false)) {
-            strayOnce(cluster.store, Keys::isCheckpoint);
+            strayOnce(cluster.store, ObjectKeys::isCheckpoint);
 
             for (int commit = 0; commit < 64; commit++) {
                 cluster.writeDurably(1, commit);
             }
             await(
                     "there is a checkpoint",
-                    () -> Keys.isCheckpoint(
+                    () -> ObjectKeys.isCheckpoint(
                             root(cluster).stateFiles().getFirst().key()));
 
             assertWhole(cluster);
@@ -153,7 +153,7 @@ class StrayUploadsTest {
     void aPointerIsNotSentAgainToAStoreThatLacksItsFile() {
         try (LakeCluster cluster = start(false)) {
             cluster.store.pointerFault = () -> {
-                List<String> files = cluster.store.keys(Keys.table(Tables.ID) + "data/");
+                List<String> files = cluster.store.keys(ObjectKeys.table(Tables.ID) + "data/");
                 if (files.isEmpty() || strayed.getAndSet(true)) {
                     return FaultyStore.Fault.NONE;
                 }
@@ -176,7 +176,7 @@ class StrayUploadsTest {
 
             assertThat(strayed).isTrue();
             assertThat(store.keys(""))
-                    .contains(Keys.root(Tables.ID, head.pointer().commit()));
+                    .contains(ObjectKeys.root(Tables.ID, head.pointer().commit()));
         }
     }
 

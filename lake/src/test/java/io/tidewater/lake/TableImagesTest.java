@@ -21,10 +21,10 @@ class TableImagesTest {
             TableImages images = new TableImages(cluster.store, new Settings(Map.of()));
             cluster.writeDurably(0, 6);
             Root before = new TableStore(cluster.store)
-                    .root(Tables.ID, images.borrow(Tables.ID).pointer().commit(), deadline());
+                    .root(Tables.ID, images.lease(Tables.ID).pointer().commit(), deadline());
             cluster.log.startEpoch(0);
             cluster.writeDurably(0, 7, 8);
-            TableImages.Image later = images.borrow(Tables.ID);
+            TableImages.Image later = images.lease(Tables.ID);
             assertThat(images.lacksRecordsOf(later, before)).isFalse();
 
             // As if the backup had one more row of the epoch that has been closed.

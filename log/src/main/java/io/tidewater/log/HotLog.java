@@ -1,6 +1,7 @@
 package io.tidewater.log;
 
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PartitionId;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
@@ -11,7 +12,7 @@ import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.SealSource;
-import io.tidewater.spi.log.Unsealed;
+import io.tidewater.spi.log.UnsealedRecords;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,9 +25,9 @@ final class HotLog implements HotTier, SealSource {
     private final Cluster cluster;
     private final LogThread thread;
     private final LogNode node;
-    private final NodeSurroundings world;
+    private final NodeLogEnvironment world;
 
-    HotLog(Cluster cluster, LogThread thread, LogNode node, NodeSurroundings world) {
+    HotLog(Cluster cluster, LogThread thread, LogNode node, NodeLogEnvironment world) {
         this.cluster = cluster;
         this.thread = thread;
         this.node = node;
@@ -67,6 +68,11 @@ final class HotLog implements HotTier, SealSource {
     }
 
     @Override
+    public @Nullable Map<PartitionId, Long> replayedEnds() {
+        return node.replayedEnds();
+    }
+
+    @Override
     public long[] ledPositions(long tableId) {
         TablePlacement table = cluster.state().tables().get(tableId);
         return node.reader()
@@ -79,16 +85,17 @@ final class HotLog implements HotTier, SealSource {
     }
 
     @Override
-    public CompletableFuture<Unsealed> unsealed(long tableId, Map<Integer, LogMark> after, Limit limit) {
+    public CompletableFuture<UnsealedRecords> unsealed(long tableId, Map<Integer, LogMark> after, Limit limit) {
         if (backlogBytes(tableId) == 0) {
-            return CompletableFuture.completedFuture(new Unsealed(List.of(), pin(tableId, PositionRanges.EMPTY)));
+            return CompletableFuture.completedFuture(
+                    new UnsealedRecords(List.of(), pin(tableId, PositionRanges.EMPTY)));
         }
         Map<Integer, LogMark> marks = Map.copyOf(after);
-        CompletableFuture<Unsealed> answer = new CompletableFuture<>();
+        CompletableFuture<UnsealedRecords> answer = new CompletableFuture<>();
         // A platform thread, since reading a long backlog waits for the disk in page faults.
         Thread.ofPlatform().name("log-unsealed").daemon().start(() -> {
             try {
-                Unsealed unsealed = node.reader().unsealed(tableId, marks, limit);
+                UnsealedRecords unsealed = node.reader().unsealed(tableId, marks, limit);
                 if (!answer.complete(unsealed)) {
                     unsealed.close();
                 }
@@ -102,6 +109,11 @@ final class HotLog implements HotTier, SealSource {
     @Override
     public long backlogBytes(long tableId, IntPredicate partitions) {
         return node.reader().sealableBytes(tableId, partitions);
+    }
+
+    @Override
+    public boolean isSurging() {
+        return node.isSurging();
     }
 
     @Override

@@ -1,15 +1,17 @@
 package io.tidewater.log;
 
-import io.tidewater.log.protocol.Timing;
+import io.tidewater.log.protocol.LogTiming;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 
 /**
- * How long clients' writes gather for a round. A sender counts once in a round: one who has many writes in flight waits
- * for them before it sends more, so lingering would only cap its rate. It reads no clock, and the log's thread owns it.
+ * Decides how long clients' writes are held so that more share one round of replication, like Kafka's {@code linger.ms}
+ * but on the server and by the rate of writes. A sender counts once in a round: one that has many writes in flight
+ * waits for them before it sends more, so lingering would only cap its rate. It reads no clock, and the log's thread
+ * owns it.
  */
 final class Linger {
-    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Timing.TICK_MILLIS);
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(LogTiming.TICK_MILLIS);
 
     /** Lingering starts at 2,000 writes a second, and reaches its full length at 10,000. */
     private static final int FEW_WRITES_PER_TICK = 40;
@@ -17,8 +19,9 @@ final class Linger {
     private static final int MANY_WRITES_PER_TICK = 200;
 
     /**
-     * Beyond this many nodes, each gets too few writes for that, and all pay a round for nearly every write. So a crowd of
-     * senders lingers whatever its rate, and twice as long, which is little beside the time of a read there.
+     * In a larger cluster, each node gets too few writes to start lingering by their rate, and would run a round for
+     * nearly every write. So there it lingers whenever it has many senders, and twice as long, which is little beside
+     * the time of a read.
      */
     private static final int SMALL_CLUSTER_NODES = 24;
 
@@ -26,7 +29,10 @@ final class Linger {
     private static final long CROWD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int SENDER_BITS = 14;
 
-    /** Senders who write this seldom hardly notice a round of twice the length, so many of them get one. */
+    /**
+     * Senders that write this seldom hardly notice a round of twice the length, so rounds are doubled when there are
+     * many of them.
+     */
     private static final long SELDOM_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
 
     private final long minNanos;

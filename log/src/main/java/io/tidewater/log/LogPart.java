@@ -4,8 +4,8 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
-import io.tidewater.core.wire.Rounds;
-import io.tidewater.log.protocol.Limits;
+import io.tidewater.core.wire.RoundSchedule;
+import io.tidewater.log.protocol.LogLimits;
 import io.tidewater.log.protocol.LogNode;
 import io.tidewater.log.wal.FileDisk;
 import io.tidewater.spi.cluster.Cluster;
@@ -43,7 +43,7 @@ public final class LogPart implements AutoCloseable {
     private final LogNode node;
     private final QueuedLogs logs;
     private final HotLog hot;
-    private final NodeSurroundings world;
+    private final NodeLogEnvironment world;
 
     private LogPart(
             NodeContext context,
@@ -51,7 +51,7 @@ public final class LogPart implements AutoCloseable {
             LogThread thread,
             FileDisk disk,
             LogNode node,
-            NodeSurroundings world) {
+            NodeLogEnvironment world) {
         this.thread = thread;
         this.disk = disk;
         this.node = node;
@@ -73,8 +73,10 @@ public final class LogPart implements AutoCloseable {
                 context.settings().get(LogSettings.LINGER_MICROS));
         FileDisk disk = new FileDisk(folder, thread);
         disk.onSync(context.metrics().latency("log_sync_seconds", "Syncs of the write-ahead log")::recordNanos);
-        Limits limits = LogSettings.limits(context, disk.availableBytes());
-        NodeSurroundings world = new NodeSurroundings(context.peers(), cluster, durableTables, storeKnownDown, thread);
+        context.background().pacer().watchLoad(disk::isBusy);
+        LogLimits limits = LogSettings.limits(context, disk.availableBytes());
+        NodeLogEnvironment world =
+                new NodeLogEnvironment(context.peers(), cluster, durableTables, storeKnownDown, thread);
         LogNode node = new LogNode(
                 context.nodeId(),
                 context.runId(),
@@ -86,8 +88,8 @@ public final class LogPart implements AutoCloseable {
         LogPart part = new LogPart(context, cluster, thread, disk, node, world);
         part.publish(context.metrics(), limits);
         thread.start(node);
-        context.peers().serve(NodeSurroundings.PING, part::receive);
-        context.peers().serve(NodeSurroundings.STREAM, part::receive);
+        context.peers().serve(NodeLogEnvironment.PING, part::receive);
+        context.peers().serve(NodeLogEnvironment.STREAM, part::receive);
         context.peers().onDisconnect(nodeId -> thread.execute(() -> node.onDisconnect(nodeId)));
         IncarnationFile incarnation = new IncarnationFile(folder);
         cluster.subscribe(state -> thread.execute(() -> {
@@ -107,7 +109,7 @@ public final class LogPart implements AutoCloseable {
         return logs;
     }
 
-    public Rounds rounds() {
+    public RoundSchedule rounds() {
         return thread.rounds();
     }
 
@@ -120,7 +122,7 @@ public final class LogPart implements AutoCloseable {
         return node.load().fill();
     }
 
-    /** One thread calls it, and often: each call has the free space measured for the next. */
+    /** One thread calls it, and often: each call starts a measurement of the free space, which the next call uses. */
     public boolean isDiskFullOrHung() {
         disk.measure();
         return disk.isFullOrHung();
@@ -215,12 +217,12 @@ public final class LogPart implements AutoCloseable {
         thread.submit(look, () -> reached.complete(false), 0);
     }
 
-    private CompletableFuture<Empty> receive(HeardVersion.Stamped message, String from) {
+    private CompletableFuture<Empty> receive(PeerStateVersion.Stamped message, String from) {
         thread.runNow(() -> node.onMessage(from, world.heard.open(message)));
         return HANDLED;
     }
 
-    private void publish(Metrics metrics, Limits limits) {
+    private void publish(Metrics metrics, LogLimits limits) {
         metrics.gauge(
                 "log_backlog_bytes",
                 "Bytes of records on this node that are not durable yet",

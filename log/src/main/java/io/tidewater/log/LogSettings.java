@@ -1,7 +1,7 @@
 package io.tidewater.log;
 
 import io.tidewater.core.Position;
-import io.tidewater.log.protocol.Limits;
+import io.tidewater.log.protocol.LogLimits;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
@@ -58,11 +58,11 @@ final class LogSettings {
 
     private LogSettings() {}
 
-    static Limits limits(NodeContext context, long availableDiskBytes) {
+    static LogLimits limits(NodeContext context, long availableDiskBytes) {
         Settings settings = context.settings();
         long given = settings.get(MAX_BYTES);
         long budget = given != 0 ? given : Math.max(availableDiskBytes / 4, MIN_BUDGET_BYTES);
-        return new Limits(
+        return new LogLimits(
                 budget,
                 context.bytesFor(MemoryShare.LOG_INDEXES) * RECORDS_PER_INDEX_BYTE,
                 context.bytesFor(MemoryShare.PRODUCERS) / BYTES_PER_PRODUCER,

@@ -1,9 +1,9 @@
 package io.tidewater.log;
 
 import io.netty.util.concurrent.EventExecutor;
-import io.tidewater.core.wire.Rounds;
+import io.tidewater.core.wire.RoundSchedule;
 import io.tidewater.log.protocol.LogNode;
-import io.tidewater.log.protocol.Timing;
+import io.tidewater.log.protocol.LogTiming;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 final class LogThread implements Executor {
     private static final Logger LOG = LoggerFactory.getLogger(LogThread.class);
 
-    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Timing.TICK_MILLIS);
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(LogTiming.TICK_MILLIS);
 
     /** Few enough that the log does not take the gap for a pause of its own. */
     private static final int SKIPPED_IDLE_TICKS = 3;
@@ -61,7 +61,7 @@ final class LogThread implements Executor {
     private volatile boolean stopped;
     private volatile boolean urgentWrite;
     private volatile long lingerNanos;
-    private volatile Rounds rounds = Rounds.NONE;
+    private volatile RoundSchedule rounds = RoundSchedule.NONE;
 
     // Owned by the event loop.
     private final Linger linger;
@@ -101,7 +101,7 @@ final class LogThread implements Executor {
         return replayed != null && !stopped;
     }
 
-    Rounds rounds() {
+    RoundSchedule rounds() {
         return rounds;
     }
 
@@ -141,7 +141,8 @@ final class LogThread implements Executor {
 
     /** One thread's writes keep their order. */
     void submitWrite(Runnable work, Runnable reject, long bytes, int senderHash) {
-        // While small writes linger a round is never far off, so only a full turn is worth one of its own.
+        // While small writes linger, the next round is always near, so an extra turn is started only for a full turn's
+        // worth of writes.
         if (enqueue(writes, new Task(work, reject, TASK_BYTES + bytes, senderHash)) >= TURN_BYTES) {
             urgentWrite = true;
         }
@@ -150,7 +151,7 @@ final class LogThread implements Executor {
         }
     }
 
-    /** Returns when the log has done its last. */
+    /** Returns once the log has finished all its work. */
     void stop() {
         stopped = true;
         wake();
@@ -210,7 +211,7 @@ final class LogThread implements Executor {
         if (urgentWrite || now - roundNanos >= lingerNanos * 2 / 3) {
             urgentWrite = false;
             roundNanos = now;
-            rounds = new Rounds(now + lingerNanos, lingerNanos);
+            rounds = new RoundSchedule(now + lingerNanos, lingerNanos);
             long waitingBytes = queuedBytes.get();
             runSome(writes, linger::noteWrite);
             linger.endRound();

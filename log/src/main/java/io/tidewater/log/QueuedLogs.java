@@ -14,12 +14,12 @@ import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
-import io.tidewater.log.protocol.Call;
 import io.tidewater.log.protocol.LogNode;
+import io.tidewater.log.protocol.PendingCall;
 import io.tidewater.log.replica.HotReader;
 import io.tidewater.log.wal.FileDisk;
 import io.tidewater.spi.log.LedPartition;
-import io.tidewater.spi.log.Original;
+import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.log.PartitionLogs;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
@@ -43,12 +43,12 @@ final class QueuedLogs implements PartitionLogs {
     private final String nodeId;
     private final LogThread thread;
     private final LogNode node;
-    private final NodeSurroundings world;
+    private final NodeLogEnvironment world;
     private final FileDisk disk;
     private final long maxQueuedBytes;
     private final LongAdder refusals;
 
-    QueuedLogs(NodeContext context, LogThread thread, LogNode node, NodeSurroundings world, FileDisk disk) {
+    QueuedLogs(NodeContext context, LogThread thread, LogNode node, NodeLogEnvironment world, FileDisk disk) {
         this.nodeId = context.nodeId();
         this.thread = thread;
         this.node = node;
@@ -73,7 +73,7 @@ final class QueuedLogs implements PartitionLogs {
         if (problem != null) {
             return CompletableFuture.failedFuture(problem.toException());
         }
-        Call<WriteAck> call = call(request.timeoutMillis());
+        PendingCall<WriteAck> call = call(request.timeoutMillis());
         int checksum = request.hasProducer() ? request.batch().checksum() : 0;
         thread.submitWrite(
                 () -> node.append(request, checksum, call),
@@ -94,18 +94,18 @@ final class QueuedLogs implements PartitionLogs {
     }
 
     @Override
-    public CompletableFuture<Original> recall(StatusRequest request) {
+    public CompletableFuture<OriginalBatch> recall(StatusRequest request) {
         return ask(request, node::recall);
     }
 
-    private <T> CompletableFuture<T> ask(StatusRequest request, BiConsumer<StatusRequest, Call<T>> question) {
+    private <T> CompletableFuture<T> ask(StatusRequest request, BiConsumer<StatusRequest, PendingCall<T>> question) {
         Problem problem = request.producer().isEmpty()
                 ? refusal(ErrorCode.INVALID_REQUEST, "A status call must name its producer")
                 : check(request.producer(), 2 * maxQueuedBytes);
         if (problem != null) {
             return CompletableFuture.failedFuture(problem.toException());
         }
-        Call<T> call = call(request.timeoutMillis());
+        PendingCall<T> call = call(request.timeoutMillis());
         thread.submitWrite(
                 () -> question.accept(request, call),
                 () -> call.refuse(stopped()),
@@ -149,7 +149,7 @@ final class QueuedLogs implements PartitionLogs {
         if (problem != null) {
             return CompletableFuture.failedFuture(problem.toException());
         }
-        Call<Void> all = call(deadline.remainingMillis());
+        PendingCall<Void> all = call(deadline.remainingMillis());
         AtomicInteger left = new AtomicInteger(marks.size());
         Runnable awaitEach = () -> {
             for (Token.Mark mark : marks) {
@@ -161,7 +161,7 @@ final class QueuedLogs implements PartitionLogs {
                         all.answer().complete(null);
                     }
                 });
-                node.await(mark, level, new Call<>(one, all.deadlineMillis()));
+                node.await(mark, level, new PendingCall<>(one, all.deadlineMillis()));
             }
         };
         thread.submit(awaitEach, () -> all.refuse(stopped()), (long) MARK_BYTES * marks.size());
@@ -170,7 +170,7 @@ final class QueuedLogs implements PartitionLogs {
 
     @Override
     public CompletableFuture<Void> awaitDurable(long tableId, int partition, Deadline deadline) {
-        Call<Void> call = call(deadline.remainingMillis());
+        PendingCall<Void> call = call(deadline.remainingMillis());
         thread.submit(() -> node.awaitDurable(tableId, partition, call), () -> call.refuse(stopped()), MARK_BYTES);
         return call.answer();
     }
@@ -184,8 +184,8 @@ final class QueuedLogs implements PartitionLogs {
         return answer;
     }
 
-    private <T> Call<T> call(int timeoutMillis) {
-        return new Call<>(new CompletableFuture<>(), world.nowMillis() + timeoutMillis);
+    private <T> PendingCall<T> call(int timeoutMillis) {
+        return new PendingCall<>(new CompletableFuture<>(), world.nowMillis() + timeoutMillis);
     }
 
     private @Nullable Problem check(String producer, long queueLimitBytes) {

@@ -16,7 +16,7 @@ import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.lake.StateReader;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
-import io.tidewater.spi.log.Unsealed;
+import io.tidewater.spi.log.UnsealedRecords;
 import io.tidewater.spi.table.TableDefinition;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -124,10 +124,10 @@ final class LoopbackCluster implements AutoCloseable {
     }
 
     /** Commits all that a node has to seal, and returns the number of rows. */
-    long seal(String nodeId, Consumer<Unsealed> inspect) {
+    long seal(String nodeId, Consumer<UnsealedRecords> inspect) {
         Map<Integer, LogMark> ends = new HashMap<>();
         durable().forEach(partition -> ends.put(partition.partition(), partition.to()));
-        try (Unsealed unsealed =
+        try (UnsealedRecords unsealed =
                 log(nodeId).sealSource().unsealed(TABLE, ends, Long.MAX_VALUE).join()) {
             inspect.accept(unsealed);
             synchronized (catalog) {

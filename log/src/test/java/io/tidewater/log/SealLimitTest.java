@@ -8,7 +8,7 @@ import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.SealSource.Limit;
-import io.tidewater.spi.log.Unsealed;
+import io.tidewater.spi.log.UnsealedRecords;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -75,7 +75,7 @@ class SealLimitTest {
         List<List<Integer>> seals = new ArrayList<>();
         Map<Integer, LogMark> marks = new HashMap<>();
         for (boolean more = true; more; ) {
-            try (Unsealed taken =
+            try (UnsealedRecords taken =
                     cluster.log("a").sealSource().unsealed(TABLE, marks, limit).join()) {
                 taken.deltas().forEach(delta -> marks.put(delta.partition(), delta.to()));
                 seals.add(

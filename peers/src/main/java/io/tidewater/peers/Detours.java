@@ -45,19 +45,22 @@ final class Detours {
     }
 
     /** @param nodeId the receiver on the way to the relay, and the sender from there on */
-    record Parcel(String nodeId, int methodId, long timeoutMillis, byte[] request) {}
+    record RelayedCall(String nodeId, int methodId, long timeoutMillis, byte[] request) {}
 
     private static final Codec<byte[]> BYTES = Codecs.of((bytes, out) -> out.writeBytes(bytes), ByteBufUtil::getBytes);
-    private static final Codec<Parcel> PARCEL = Codecs.of(
-            (parcel, out) -> {
-                Codecs.TEXT.encode(parcel.nodeId, out);
-                out.writeInt(parcel.methodId).writeLong(parcel.timeoutMillis).writeBytes(parcel.request);
+    private static final Codec<RelayedCall> RELAYED_CALL = Codecs.of(
+            (relayedCall, out) -> {
+                Codecs.TEXT.encode(relayedCall.nodeId, out);
+                out.writeInt(relayedCall.methodId)
+                        .writeLong(relayedCall.timeoutMillis)
+                        .writeBytes(relayedCall.request);
             },
-            in -> new Parcel(Codecs.TEXT.decode(in), in.readInt(), in.readLong(), ByteBufUtil.getBytes(in)));
+            in -> new RelayedCall(Codecs.TEXT.decode(in), in.readInt(), in.readLong(), ByteBufUtil.getBytes(in)));
 
-    static final Method<Parcel, byte[]> RELAY = new Method<>(797, "a relayed call", Method.Lane.BULK, PARCEL, BYTES);
-    private static final Method<Parcel, byte[]> DELIVER =
-            new Method<>(798, "a relayed call", Method.Lane.BULK, PARCEL, BYTES);
+    static final Method<RelayedCall, byte[]> RELAY =
+            new Method<>(797, "a relayed call", Method.Lane.BULK, RELAYED_CALL, BYTES);
+    private static final Method<RelayedCall, byte[]> DELIVER =
+            new Method<>(798, "a relayed call", Method.Lane.BULK, RELAYED_CALL, BYTES);
 
     private static final class Way {
         final AtomicBoolean checking = new AtomicBoolean();
@@ -80,12 +83,12 @@ final class Detours {
     void serveOn(SocketPeers peers) {
         peers.serve(
                 RELAY,
-                (parcel, sender) -> links.callDirectly(
-                        parcel.nodeId,
+                (relayedCall, sender) -> links.callDirectly(
+                        relayedCall.nodeId,
                         DELIVER,
-                        new Parcel(sender, parcel.methodId, parcel.timeoutMillis, parcel.request),
-                        parcel.timeoutMillis));
-        peers.serve(DELIVER, (parcel, _) -> deliver(parcel));
+                        new RelayedCall(sender, relayedCall.methodId, relayedCall.timeoutMillis, relayedCall.request),
+                        relayedCall.timeoutMillis));
+        peers.serve(DELIVER, (relayedCall, _) -> deliver(relayedCall));
     }
 
     /** Lets relayed calls reach a handler. */
@@ -151,19 +154,22 @@ final class Detours {
 
     private <Q, R> CompletableFuture<R> callThrough(
             String relay, String nodeId, Method<Q, R> method, Q request, long timeoutMillis) {
-        Parcel parcel = new Parcel(nodeId, method.id(), timeoutMillis, encode(method.request(), request));
-        return links.callDirectly(relay, RELAY, parcel, timeoutMillis)
+        RelayedCall relayedCall =
+                new RelayedCall(nodeId, method.id(), timeoutMillis, encode(method.request(), request));
+        return links.callDirectly(relay, RELAY, relayedCall, timeoutMillis)
                 .thenApply(answer -> decode(method.response(), answer));
     }
 
-    private CompletableFuture<byte[]> deliver(Parcel parcel) {
-        var handler = handlers.get(parcel.methodId);
+    private CompletableFuture<byte[]> deliver(RelayedCall relayedCall) {
+        var handler = handlers.get(relayedCall.methodId);
         if (handler == null) {
-            throw Problem.of(ErrorCode.UNAVAILABLE, "This node does not serve method %d now".formatted(parcel.methodId))
+            throw Problem.of(
+                            ErrorCode.UNAVAILABLE,
+                            "This node does not serve method %d now".formatted(relayedCall.methodId))
                     .withOutcome(Outcome.NOT_WRITTEN)
                     .toException();
         }
-        return handler.apply(parcel.request, parcel.nodeId);
+        return handler.apply(relayedCall.request, relayedCall.nodeId);
     }
 
     private static <T> byte[] encode(Codec<T> codec, T value) {

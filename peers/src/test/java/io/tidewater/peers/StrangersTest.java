@@ -107,8 +107,8 @@ class StrangersTest {
     void aNodeOfNoClusterRelaysNothingForOneOfACluster() {
         a.belongTo(1);
 
-        assertThatThrownBy(
-                        () -> call("b", Detours.RELAY, new Detours.Parcel("a", Probes.PROBE.id(), 1_000, new byte[0])))
+        assertThatThrownBy(() ->
+                        call("b", Detours.RELAY, new Detours.RelayedCall("a", Probes.PROBE.id(), 1_000, new byte[0])))
                 .hasMessageContaining("joined no cluster");
     }
 

@@ -1,7 +1,7 @@
 package io.tidewater.query;
 
 import io.tidewater.derived.StageService;
-import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.node.StageSettings;
 import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.derived.read.RawRows;
@@ -39,7 +39,7 @@ final class DerivedPart implements AutoCloseable {
     private final DeadLists deadLists;
     private final PositionDeletes positionDeletes;
 
-    private DerivedPart(Neighbours parts, ViewCompiler compiler, Supplier<Cuts> cuts) {
+    private DerivedPart(StageDependencies parts, ViewCompiler compiler, Supplier<Cuts> cuts) {
         this.engine = parts.engine();
         this.raw = new RawRows(parts);
         MemoryPool memory = parts.node().memory();
@@ -59,7 +59,7 @@ final class DerivedPart implements AutoCloseable {
     }
 
     /** It does not wait for other nodes. */
-    static DerivedPart start(Neighbours parts, ViewCompiler compiler, Supplier<Cuts> cuts) {
+    static DerivedPart start(StageDependencies parts, ViewCompiler compiler, Supplier<Cuts> cuts) {
         DerivedPart part = new DerivedPart(parts, compiler, cuts);
         part.stages.start();
         part.resolvers.start();

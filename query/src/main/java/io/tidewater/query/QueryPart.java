@@ -3,9 +3,9 @@ package io.tidewater.query;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
-import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.reads.MirroredReads;
-import io.tidewater.reads.mirror.Sources;
+import io.tidewater.reads.mirror.MirrorDependencies;
 import io.tidewater.scan.batch.BatchScheduler;
 import io.tidewater.scan.batch.BatchWorker;
 import io.tidewater.scan.coordinator.RepeatedRollups;
@@ -14,7 +14,7 @@ import io.tidewater.scan.coordinator.ScanSource;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.EnginePart;
 import io.tidewater.scan.split.Splits;
-import io.tidewater.scan.worker.Worker;
+import io.tidewater.scan.worker.ScanWorker;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.PositionDeletes;
@@ -37,9 +37,9 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.run.BatchedReads;
 import io.tidewater.sql.run.Coordinator;
-import io.tidewater.sql.run.Readers;
+import io.tidewater.sql.run.QueryReaders;
 import io.tidewater.sql.run.ShortReadRouter;
-import io.tidewater.sql.statement.Tokens;
+import io.tidewater.sql.statement.SqlTokenizer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -93,15 +93,15 @@ public final class QueryPart implements AutoCloseable {
             ObjectStore store,
             FileCache cache,
             Supplier<Cuts> cuts,
-            RowWriter writer,
+            Supplier<RowWriter> writer,
             List<SystemTable> systemTables) {
         Engine engine = enginePart.engine();
         Catalog forScans = catalog;
-        Worker worker = new Worker(node, engine, cluster, hotTier, forScans, cache);
+        ScanWorker worker = new ScanWorker(node, engine, cluster, hotTier, forScans, cache);
         ScanService scans = new ScanService(node, engine, cluster, forScans, cache, worker);
         ViewCompiler views = new ViewCompiler(engine);
         DerivedPart derived = DerivedPart.start(
-                new Neighbours(
+                new StageDependencies(
                         node,
                         cluster,
                         logs,
@@ -115,12 +115,13 @@ public final class QueryPart implements AutoCloseable {
                 cuts);
         RepeatedRollups remembering = new RepeatedRollups(scans, cluster, node.bytesFor(MemoryShare.REPEATED_ROLLUPS));
         Splits splits = new Splits(node, engine, cluster, catalog, cache, scans);
-        Readers readers = new Readers(
+        QueryReaders readers = new QueryReaders(
                 cuts, catalog, remembering, derived.views(), derived.searches(), splits, derived.deadLists());
         Coordinator coordinator = new Coordinator(node, engine, cluster, readers, writer, systemTables);
         ScanSource scanSource = new ScanSource(node.nodeId(), cluster, catalog, remembering, worker);
         BatchScheduler batches = new BatchScheduler(node, cluster, cuts);
-        MirroredReads mirrored = new MirroredReads(new Sources(node, cluster, logs, hotTier, readers, views), engine);
+        MirroredReads mirrored =
+                new MirroredReads(new MirrorDependencies(node, cluster, logs, hotTier, readers, views), engine);
         BatchedReads batched = new BatchedReads(node.metrics(), readers, scanSource, batches);
         return new QueryPart(
                 scans,
@@ -139,7 +140,7 @@ public final class QueryPart implements AutoCloseable {
     private static CompletableFuture<Optional<QueryPage>> countAgainstQuota(QueryRequest request, Access access) {
         QueryQuota quota = access.quota();
         try {
-            if (quota.limitsRate() && !Tokens.firstKeyword(request.sql()).equals("INSERT")) {
+            if (quota.limitsRate() && !SqlTokenizer.firstKeyword(request.sql()).equals("INSERT")) {
                 quota.count(System.nanoTime());
             }
             return CompletableFuture.completedFuture(Optional.empty());

@@ -16,7 +16,7 @@ import io.tidewater.core.schema.Schema;
 import io.tidewater.derived.search.IndexKind;
 import io.tidewater.derived.store.Edit;
 import io.tidewater.derived.store.Manifest;
-import io.tidewater.derived.store.Manifests;
+import io.tidewater.derived.store.ManifestStore;
 import io.tidewater.derived.store.StageId;
 import io.tidewater.derived.view.ViewKind;
 import io.tidewater.scan.engine.BatchStream;
@@ -429,11 +429,11 @@ class DerivedLifecycleTest {
 
         StageId stage = new StageId(7, INDEX_PIECES);
         Peers peers = cluster.node("n1").loopback().context().peers();
-        Manifest saved = peers.call("n3", Manifests.KNOWN, new Manifests.Question(stage, -1), 60_000)
+        Manifest saved = peers.call("n3", ManifestStore.KNOWN, new ManifestStore.Question(stage, -1), 60_000)
                 .join()
                 .whole();
         Edit lose = new Edit.Lose(saved.pieces().getFirst().key());
-        peers.call("n3", Manifests.COMMIT, new Manifests.Commit(stage, lose, saved.version()), 60_000)
+        peers.call("n3", ManifestStore.COMMIT, new ManifestStore.Commit(stage, lose, saved.version()), 60_000)
                 .join();
 
         cluster.awaitSavedUnprompted(INDEX_PIECES);

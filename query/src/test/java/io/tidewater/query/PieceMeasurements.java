@@ -4,11 +4,11 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
-import io.tidewater.derived.piece.Expiry;
 import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceExpiry;
 import io.tidewater.derived.piece.PieceKind;
 import io.tidewater.derived.piece.PieceWriter;
-import io.tidewater.derived.piece.Slabs;
+import io.tidewater.derived.piece.SlabAllocator;
 import io.tidewater.derived.search.IndexKind;
 import io.tidewater.derived.view.ViewKind;
 import io.tidewater.derived.view.ViewLayouts;
@@ -40,7 +40,7 @@ public final class PieceMeasurements {
     private static final int STEPS = 100;
     private static final int ROUNDS = 7;
 
-    private final Slabs slabs = new Slabs(512 << 20);
+    private final SlabAllocator slabs = new SlabAllocator(512 << 20);
     private final Random random = new Random(1);
     private final TableDefinition table = Readings.table(1, 0, List.of(Readings.PER_MINUTE), List.of(Readings.INDEX));
     private final Path directory;
@@ -108,12 +108,12 @@ public final class PieceMeasurements {
 
     private Piece merge(PieceKind kind, List<Piece> pieces) throws IOException {
         try (PieceWriter out = writer(kind, null)) {
-            kind.merge(pieces, Expiry.NONE, out, Deadline.afterMillis(60_000));
+            kind.merge(pieces, PieceExpiry.NONE, out, Deadline.afterMillis(60_000));
             return out.finish(PositionRanges.EMPTY, Floors.NO_TIME, 0);
         }
     }
 
-    private PieceWriter writer(PieceKind kind, Slabs memory) {
+    private PieceWriter writer(PieceKind kind, SlabAllocator memory) {
         return new PieceWriter(
                 kind.pieceColumns(table),
                 () -> directory.resolve(UUID.randomUUID().toString()),

@@ -8,9 +8,9 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.Stemming;
@@ -153,7 +153,7 @@ final class Readings {
 
     static List<List<Object>> testEveryRow(StageCluster cluster, String search, Cut cut) {
         Map<String, Input> rows = Map.of("readings", cluster.table.rowsAt(cut, null, allColumns(cluster, cut)));
-        Statement statement = new Statement("FROM readings WHERE matches(note, $1)", List.of(search), rows);
+        EngineStatement statement = new EngineStatement("FROM readings WHERE matches(note, $1)", List.of(search), rows);
         return byPosition(cluster.node(cluster.running().getFirst()).engine().run(statement, deadline()));
     }
 
@@ -174,7 +174,7 @@ final class Readings {
     private static List<List<Object>> query(StageCluster.Node node, String sql, String where, Input rows) {
         String ordered = "SELECT COLUMNS(*)::TEXT FROM (%s) WHERE %s ORDER BY ALL".formatted(sql, where);
         return Results.rowsOf(node.engine()
-                .run(new Statement(ordered, List.of(), Map.of("readings", rows)), deadline())
+                .run(new EngineStatement(ordered, List.of(), Map.of("readings", rows)), deadline())
                 .drain());
     }
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Position;
 import io.tidewater.derived.StageService;
-import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.piece.PieceKind;
 import io.tidewater.derived.resolved.ResolverService;
 import io.tidewater.derived.view.ViewKind;
@@ -66,7 +66,7 @@ class RebuiltStageTest {
     }
 
     private StageService start(LoopbackNode node, DuckEngine engine, Path directory) {
-        Neighbours parts = new Neighbours(
+        StageDependencies parts = new StageDependencies(
                 node.context(),
                 table.cluster(),
                 table.logs(),
@@ -85,7 +85,8 @@ class RebuiltStageTest {
         return stages;
     }
 
-    private List<PieceKind.Binding> bindings(TableDefinition definition, Neighbours parts, ViewCompiler compiler) {
+    private List<PieceKind.Binding> bindings(
+            TableDefinition definition, StageDependencies parts, ViewCompiler compiler) {
         return new AbstractList<>() {
             @Override
             public PieceKind.Binding get(int index) {

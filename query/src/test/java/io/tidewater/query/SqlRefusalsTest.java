@@ -20,13 +20,13 @@ import io.tidewater.scan.engine.Results;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.sql.Access;
-import io.tidewater.spi.sql.Audit;
-import io.tidewater.spi.sql.QueryResult;
+import io.tidewater.spi.sql.AuditLog;
+import io.tidewater.spi.sql.SqlResult;
 import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.sql.run.Coordinator;
-import io.tidewater.sql.run.Readers;
-import io.tidewater.sql.statement.Tokens;
+import io.tidewater.sql.run.QueryReaders;
+import io.tidewater.sql.statement.SqlTokenizer;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -66,7 +66,8 @@ class SqlRefusalsTest {
         TableModel table = new TableModel(Readings.table(1, 0, List.of(Readings.TOTAL), List.of()), List.of("n1"));
         table.setMember("n1", Member.State.UP);
         table.write(0, Readings.randomBatch(new Random(1), 100));
-        Readers readers = new Readers(() -> new LatestCuts(table), table.catalog(), table.scans(engine), null, null);
+        QueryReaders readers =
+                new QueryReaders(() -> new LatestCuts(table), table.catalog(), table.scans(engine), null, null);
         sql = new Coordinator(node.context(), engine, readOnly(table.cluster()), readers, null, List.of());
     }
 
@@ -357,7 +358,7 @@ class SqlRefusalsTest {
     @Test
     void paddingDoesNotHideAStatementFromTheLogs() {
         String padded = "/*" + "routine ".repeat(600) + "*/ DROP" + " ".repeat(5_000) + "TABLE invoices PURGE";
-        assertThat(Tokens.condense(padded, Audit.MAX_CHARS)).isEqualTo("DROP TABLE invoices PURGE");
+        assertThat(SqlTokenizer.condense(padded, AuditLog.MAX_CHARS)).isEqualTo("DROP TABLE invoices PURGE");
         refusal(padded, Access.ALL);
         assertThat(rows("SELECT count(*) FROM system.queries WHERE sql = 'DROP TABLE invoices PURGE'", Access.ALL))
                 .hasToString("[[1]]");
@@ -366,7 +367,7 @@ class SqlRefusalsTest {
     @Test
     void anUnreadLongQueryDelaysOnlyOtherLongOnes() {
         String scan = "SELECT count(*) FROM readings";
-        try (QueryResult _ = sql.execute(request(scan, 60_000), Access.ALL)) {
+        try (SqlResult _ = sql.execute(request(scan, 60_000), Access.ALL)) {
             TidewaterException refusal =
                     catchThrowableOfType(TidewaterException.class, () -> sql.execute(request(scan, 1_000), Access.ALL));
             assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED);
@@ -404,7 +405,7 @@ class SqlRefusalsTest {
     }
 
     private static List<List<Object>> rows(String statement, Access access, Object... parameters) {
-        try (QueryResult result = sql.execute(request(statement, 60_000, parameters), access)) {
+        try (SqlResult result = sql.execute(request(statement, 60_000, parameters), access)) {
             List<ColumnBatch> batches = new ArrayList<>();
             for (ColumnBatch batch = result.next(); batch != null; batch = result.next()) {
                 batches.add(batch);

@@ -2,7 +2,7 @@ package io.tidewater.query;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.wire.Records;
-import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.scan.engine.DuckEngine;
 import io.tidewater.spi.cluster.Member;
@@ -57,7 +57,7 @@ final class StageCluster implements AutoCloseable {
         LoopbackNode loopback = new LoopbackNode(id, home, SETTINGS);
         DuckEngine engine = new DuckEngine(loopback.context());
         ViewCompiler compiler = new ViewCompiler(engine);
-        Neighbours parts = new Neighbours(
+        StageDependencies parts = new StageDependencies(
                 loopback.context(),
                 table.cluster(),
                 table.logs(),

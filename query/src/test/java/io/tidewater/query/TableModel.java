@@ -17,8 +17,8 @@ import io.tidewater.scan.ScanStatistics;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.scan.testing.ReadOnlyCluster;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Cluster;
@@ -284,11 +284,12 @@ final class TableModel {
         Input.TableRows input = (Input.TableRows) rowsAt(request.cut(), request.only(), request.columns());
         counter.addAndGet(input.hot().stream().mapToLong(HotBatch::rowCount).sum());
         ScanRequest.Fragment fragment = request.fragment() == null
-                ? new ScanRequest.Fragment("t", Statement.of("SELECT * FROM t"))
+                ? new ScanRequest.Fragment("t", EngineStatement.of("SELECT * FROM t"))
                 : request.fragment();
-        Statement statement = fragment.statement();
+        EngineStatement statement = fragment.statement();
         return new Scanned(engine.run(
-                new Statement(statement.sql(), statement.parameters(), Map.of(fragment.inputName(), input)), deadline));
+                new EngineStatement(statement.sql(), statement.parameters(), Map.of(fragment.inputName(), input)),
+                deadline));
     }
 
     private record Scanned(BatchStream stream) implements Scans.Result {

@@ -3,10 +3,10 @@ package io.tidewater.reads;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.KeyOwners;
 import io.tidewater.core.protocol.QueryPage;
-import io.tidewater.reads.mirror.Found;
+import io.tidewater.reads.mirror.LookupResult;
+import io.tidewater.reads.mirror.MirrorDependencies;
 import io.tidewater.reads.mirror.MirrorService;
-import io.tidewater.reads.mirror.Sources;
-import io.tidewater.reads.statement.Shape;
+import io.tidewater.reads.statement.MirrorStatement;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.node.MemoryShare;
@@ -34,7 +34,7 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
     private final Counters counters;
     private final AtomicInteger open = new AtomicInteger();
 
-    public MirroredReads(Sources sources, Engine engine) {
+    public MirroredReads(MirrorDependencies sources, Engine engine) {
         this.engine = engine;
         this.finishers = Threads.platform("short-finish", sources.node().cores());
         this.finishing =
@@ -53,23 +53,23 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
     public Optional<Prepared> prepare(String sql, CachedPlan plan) {
         return plan.plain()
                 .filter(_ -> sql.stripLeading().regionMatches(true, 0, "select", 0, 6))
-                .flatMap(Shape::of)
+                .flatMap(MirrorStatement::of)
                 .map(shape -> new Prepared() {
                     @Override
                     public @Nullable CompletableFuture<Optional<Answer>> run(
                             List<@Nullable Object> params, Arguments arguments, Object caller, int timeoutMillis) {
-                        return MirroredReads.this.run(shape, params, arguments, timeoutMillis);
+                        return MirroredReads.this.run(shape, plan.isBatchedLookup(), params, arguments, timeoutMillis);
                     }
 
                     @Override
                     public KeyOwners owners(List<@Nullable Object> params, Arguments arguments) {
-                        Shape.Bound bound = shape.bind(params, arguments);
+                        MirrorStatement.Bound bound = shape.bind(params, arguments);
                         return bound == null || bound.wanted().keys().length > 1
                                 ? KeyOwners.NONE
                                 : KeyOwners.of(
                                         bound.wanted().keys()[0],
                                         params,
-                                        mirrors.ownerAddresses(bound.wanted().topic()));
+                                        mirrors.ownerAddresses(bound.wanted().encodedSubject()));
                     }
                 });
     }
@@ -86,40 +86,44 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
     }
 
     private @Nullable CompletableFuture<Optional<Answer>> run(
-            Shape shape, List<@Nullable Object> params, Arguments arguments, int timeoutMillis) {
+            MirrorStatement shape,
+            boolean suitsBatches,
+            List<@Nullable Object> params,
+            Arguments arguments,
+            int timeoutMillis) {
         if (open.get() >= MirrorService.MAX_OPEN_READS) {
             return CompletableFuture.failedFuture(QueryErrors.overloaded("Too many reads are waiting for mirrors"));
         }
-        Shape.Bound bound = shape.bind(params, arguments);
+        MirrorStatement.Bound bound = shape.bind(params, arguments);
         if (bound == null) {
             return null;
         }
         Read read = new Read(bound, timeoutMillis);
         open.incrementAndGet();
-        mirrors.find(bound.wanted(), timeoutMillis, read);
+        mirrors.find(bound.wanted(), timeoutMillis, suitsBatches, read);
         return read.answer;
     }
 
-    private final class Read implements Found.Listener {
+    private final class Read implements LookupResult.Listener {
         final CompletableFuture<Optional<Answer>> answer = new CompletableFuture<>();
 
-        private final Shape.Bound bound;
+        private final MirrorStatement.Bound bound;
         private final int timeoutMillis;
 
-        Read(Shape.Bound bound, int timeoutMillis) {
+        Read(MirrorStatement.Bound bound, int timeoutMillis) {
             this.bound = bound;
             this.timeoutMillis = timeoutMillis;
         }
 
         @Override
-        public void accept(@Nullable Found found) {
+        public void accept(@Nullable LookupResult found) {
             open.decrementAndGet();
             if (found == null) {
                 answer.complete(Optional.empty());
                 return;
             }
-            int bytes = Math.max(Found.FEW_BYTES, found.sizeBytes());
-            if (bytes == Found.FEW_BYTES && !bound.needsEngine()) {
+            int bytes = Math.max(LookupResult.FEW_BYTES, found.sizeBytes());
+            if (bytes == LookupResult.FEW_BYTES && !bound.needsEngine()) {
                 finish(found);
             } else if (finishing.tryAcquire(bytes)) {
                 finishers.execute(() -> {
@@ -134,11 +138,11 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
             }
         }
 
-        private void finish(Found found) {
+        private void finish(LookupResult found) {
             try {
                 QueryPage page = bound.finish(found, engine, timeoutMillis);
                 if (page == null) {
-                    mirrors.missed(bound.wanted().topic(), bound.since());
+                    mirrors.missed(bound.wanted().encodedSubject(), bound.since());
                 }
                 answer.complete(page == null ? Optional.empty() : Optional.of(new Answer(page, null)));
             } catch (TidewaterException _) {

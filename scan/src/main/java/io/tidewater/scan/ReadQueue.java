@@ -48,6 +48,11 @@ public final class ReadQueue<R> {
 
     private static final int TURNS_FOR_ONE_OLDEST = 4;
 
+    /** Only the refusals of a queue that sheds have so long a hint. */
+    public static final long LEAST_BACKOFF_MILLIS = GROWING_INTERVALS * INTERVAL_MILLIS;
+
+    public static final long MAX_BACKOFF_MILLIS = 30_000;
+
     private record Arrival(Object caller, long millis) {}
 
     /** The oldest first. */
@@ -61,6 +66,7 @@ public final class ReadQueue<R> {
     private int served;
     private boolean hasRefused;
     private int growingIntervals;
+    private long calmMillis;
 
     /** How many may wait while it sheds. */
     private long room;
@@ -69,6 +75,7 @@ public final class ReadQueue<R> {
 
     public ReadQueue(long nowMillis) {
         intervalMillis = nowMillis;
+        calmMillis = nowMillis;
     }
 
     /** Whether a new read should be added. One that is not counts as refused. */
@@ -181,6 +188,14 @@ public final class ReadQueue<R> {
         return growingIntervals >= GROWING_INTERVALS;
     }
 
+    /**
+     * How long a read that it sheds should stay away, or 0 if it does not shed. That is as long as the overload has lasted. So a
+     * flood's reads are soon past retrying, while those of a burst thin out until there is room for them.
+     */
+    public long backoffMillis(long nowMillis) {
+        return isShedding() ? Math.clamp(nowMillis - calmMillis, LEAST_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS) : 0;
+    }
+
     private boolean isStanding(long nowMillis) {
         return !waiting.isEmpty() && nowMillis - waiting.firstEntry().getValue().millis() >= TARGET_MILLIS;
     }
@@ -197,7 +212,10 @@ public final class ReadQueue<R> {
         boolean isCalm = !hasRefused || (waiting.isEmpty() && elapsedMillis >= 2 * INTERVAL_MILLIS);
         if (isCalm && (isShedding() || !hasGrown)) {
             growingIntervals = (int) Math.max(0, growingIntervals - FORGETTING * elapsedMillis / INTERVAL_MILLIS);
-        } else if (served > 0 && !isShedding()) {
+            calmMillis = nowMillis;
+        } else if (served == 0) {
+            calmMillis = nowMillis;
+        } else if (!isShedding()) {
             growingIntervals++;
         }
         room = Math.max(LEAST_ROOM, served * TARGET_MILLIS / elapsedMillis);

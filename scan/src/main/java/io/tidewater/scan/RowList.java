@@ -1,7 +1,7 @@
 package io.tidewater.scan;
 
 import io.tidewater.columns.filter.PositionSet;
-import io.tidewater.columns.vector.Extent;
+import io.tidewater.columns.vector.ValueRange;
 import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,8 @@ public record RowList(
     }
 
     /** Whether it may list one of some rows, given their times. */
-    boolean mayList(Extent times) {
-        return !(times instanceof Extent.Numbers(long lower, long upper)) || (lower <= lastTime && firstTime <= upper);
+    boolean mayList(ValueRange times) {
+        return !(times instanceof ValueRange.Numbers(long lower, long upper))
+                || (lower <= lastTime && firstTime <= upper);
     }
 }

@@ -1,7 +1,7 @@
 package io.tidewater.scan;
 
 import io.tidewater.columns.parquet.Footer;
-import io.tidewater.columns.vector.Extent;
+import io.tidewater.columns.vector.ValueRange;
 import java.util.List;
 
 /**
@@ -28,11 +28,11 @@ public record RowMask(int timeFieldId, List<RowList> listed, List<RowList> spare
     }
 
     public Effect effectOn(Footer file) {
-        Extent times = file.extentOf(timeFieldId);
+        ValueRange times = file.extentOf(timeFieldId);
         return new Effect(idsFor(listed, times), idsFor(spared, times), keepsListed);
     }
 
-    private static List<Long> idsFor(List<RowList> lists, Extent times) {
+    private static List<Long> idsFor(List<RowList> lists, ValueRange times) {
         return lists.stream()
                 .filter(list -> list.mayList(times))
                 .map(RowList::id)

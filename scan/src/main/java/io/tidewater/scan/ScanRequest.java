@@ -1,12 +1,12 @@
 package io.tidewater.scan;
 
 import io.tidewater.columns.filter.KeyFilter;
-import io.tidewater.columns.filter.Top;
+import io.tidewater.columns.filter.TopN;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.Cut;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
-import io.tidewater.scan.engine.Statement;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -90,26 +90,30 @@ public record ScanRequest(
      */
     public record Fragment(
             String inputName,
-            Statement statement,
+            EngineStatement statement,
             @Nullable Rollup rollup,
             boolean streams,
-            @Nullable Top top,
+            @Nullable TopN top,
             boolean yields,
             int enoughRows) {
         public Fragment(
-                String inputName, Statement statement, @Nullable Rollup rollup, boolean streams, @Nullable Top top) {
+                String inputName,
+                EngineStatement statement,
+                @Nullable Rollup rollup,
+                boolean streams,
+                @Nullable TopN top) {
             this(inputName, statement, rollup, streams, top, false, 0);
         }
 
-        public Fragment(String inputName, Statement statement, @Nullable Rollup rollup, boolean streams) {
+        public Fragment(String inputName, EngineStatement statement, @Nullable Rollup rollup, boolean streams) {
             this(inputName, statement, rollup, streams, null);
         }
 
-        public Fragment(String inputName, Statement statement) {
+        public Fragment(String inputName, EngineStatement statement) {
             this(inputName, statement, null);
         }
 
-        public Fragment(String inputName, Statement statement, @Nullable Rollup rollup) {
+        public Fragment(String inputName, EngineStatement statement, @Nullable Rollup rollup) {
             this(inputName, statement, rollup, false);
         }
     }

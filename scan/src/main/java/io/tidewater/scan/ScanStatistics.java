@@ -5,8 +5,8 @@ package io.tidewater.scan;
  *
  * @param replans how often a part had to be planned again at the same cut
  */
-public record ScanStatistics(Tier hot, Tier cold, long planMicros, int replans, Wait longest) {
-    public static final ScanStatistics NONE = new ScanStatistics(Tier.NONE, Tier.NONE, 0, 0, Wait.NONE);
+public record ScanStatistics(Tier hot, Tier cold, long planMicros, int replans, QueryWait longest) {
+    public static final ScanStatistics NONE = new ScanStatistics(Tier.NONE, Tier.NONE, 0, 0, QueryWait.NONE);
 
     /**
      * The work in one tier.

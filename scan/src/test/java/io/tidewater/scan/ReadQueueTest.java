@@ -103,6 +103,22 @@ class ReadQueueTest {
         assertThat(refusedAtOnce).isZero();
     }
 
+    @Test
+    void shedReadsAreToStayAwayForAsLongAsTheOverloadHasLasted() {
+        run(60_000, 500, 1_000);
+        run(2_000, 3_000, 1_000);
+        assertThat(queue.backoffMillis(nowMillis)).as("in a burst").isZero();
+        run(8_000, 3_000, 1_000);
+        assertThat(queue.backoffMillis(nowMillis)).isBetween(9_000L, 10_500L);
+        run(25_000, 3_000, 1_000);
+        assertThat(queue.backoffMillis(nowMillis)).isEqualTo(30_000);
+
+        run(2_000, 500, 1_000);
+        assertThat(queue.backoffMillis(nowMillis)).isZero();
+        run(4_000, 3_000, 1_000);
+        assertThat(queue.backoffMillis(nowMillis)).isBetween(3_000L, 4_500L);
+    }
+
     private void run(int millis, int offeredPerSecond, int servedPerSecond) {
         for (long end = nowMillis + millis; nowMillis < end; nowMillis++) {
             for (long left = dueNow(offeredPerSecond); left > 0; left--) {

@@ -3,13 +3,13 @@ package io.tidewater.server;
 import io.tidewater.control.ControlPart;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.wire.ClientBuffers;
+import io.tidewater.core.wire.ConnectionLimiter;
 import io.tidewater.core.wire.Dispatcher;
-import io.tidewater.core.wire.Doorway;
 import io.tidewater.core.wire.Network;
 import io.tidewater.cuts.StageSources;
 import io.tidewater.cuts.Stages;
 import io.tidewater.cuts.route.LeaderRouter;
-import io.tidewater.cuts.route.Tables;
+import io.tidewater.cuts.route.TableLookup;
 import io.tidewater.lake.LakePart;
 import io.tidewater.log.LogPart;
 import io.tidewater.objects.ObjectsPart;
@@ -21,29 +21,29 @@ import io.tidewater.server.api.KeyEndpoints;
 import io.tidewater.server.api.OperatorEndpoints;
 import io.tidewater.server.api.SqlEndpoint;
 import io.tidewater.server.api.StageEndpoints;
-import io.tidewater.server.api.Tickets;
+import io.tidewater.server.api.StatementTickets;
 import io.tidewater.server.api.WriteEndpoints;
-import io.tidewater.server.auth.Gatekeeper;
+import io.tidewater.server.auth.Authenticator;
 import io.tidewater.server.auth.KeyRing;
 import io.tidewater.server.binary.NativeEndpoints;
 import io.tidewater.server.console.ConsoleActivity;
 import io.tidewater.server.console.ConsoleOverview;
 import io.tidewater.server.console.ConsolePages;
-import io.tidewater.server.erase.Erasing;
+import io.tidewater.server.erase.ErasureService;
 import io.tidewater.server.erase.NodeParts;
 import io.tidewater.server.http.HttpRoutes;
-import io.tidewater.server.observe.AnswerTimes;
 import io.tidewater.server.observe.ClusterTables;
-import io.tidewater.server.observe.Impairment;
+import io.tidewater.server.observe.ImpairmentDetector;
 import io.tidewater.server.observe.LoadMeter;
 import io.tidewater.server.observe.MachineLoad;
+import io.tidewater.server.observe.MetricHistory;
 import io.tidewater.server.observe.NodeReports;
-import io.tidewater.server.observe.Pressure;
-import io.tidewater.server.observe.Trends;
+import io.tidewater.server.observe.PeerLatencies;
+import io.tidewater.server.observe.UtilizationReporter;
 import io.tidewater.server.postgres.PostgresServer;
+import io.tidewater.server.service.RequestWorkers;
 import io.tidewater.server.service.Services;
-import io.tidewater.server.service.Stalls;
-import io.tidewater.server.service.Workers;
+import io.tidewater.server.service.StallTimeouts;
 import io.tidewater.server.write.FairLogs;
 import io.tidewater.server.write.WriteGateway;
 import io.tidewater.spi.cluster.Cluster;
@@ -56,7 +56,6 @@ import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.objects.ObjectStore;
-import io.tidewater.spi.sql.RowWriter;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.task.Background;
 import java.nio.file.Path;
@@ -109,30 +108,30 @@ public final class Node implements AutoCloseable {
         Path directory = own(NodeFolder.claim(Path.of(settings.get(NodeSettings.DIRECTORY)), self.id()))
                 .path();
 
-        Gatekeeper gatekeeper = security.newGatekeeper(interposer.isAudited());
+        Authenticator authenticator = security.newAuthenticator(interposer.isAudited());
 
         // Clients' sockets have threads of their own, so that thousands of them cannot delay replies between nodes.
         Network inbound = own(Network.paced("native", Math.ceilDiv(own.cores(), 4)));
         Network outbound = own(new Network("peers", 1, security.callingTls()));
         Network web = own(new Network("http", Math.ceilDiv(own.cores(), 8)));
-        Dispatcher<SocketPeers.Caller> dispatcher = new Dispatcher<>(gatekeeper::admit);
+        Dispatcher<SocketPeers.Caller> dispatcher = new Dispatcher<>(authenticator::admit);
         SocketPeers peers = own(new SocketPeers(self.id(), security.clusterSecret(), outbound, dispatcher));
         NodeContext context = new NodeContext(
                 self.id(), self.runId(), directory, own.cores(), own.memoryBytes(), settings, new Metrics(), peers);
-        HttpRoutes routes = new HttpRoutes(gatekeeper);
+        HttpRoutes routes = new HttpRoutes(authenticator);
         ClientBuffers buffers =
-                new ClientBuffers(context.bytesFor(MemoryShare.HTTP_BODIES), settings.get(Stalls.TIMEOUT));
+                new ClientBuffers(context.bytesFor(MemoryShare.HTTP_BODIES), settings.get(StallTimeouts.TIMEOUT));
         context.metrics()
                 .gauge(
                         "client_buffer_bytes",
                         "Requests that are arriving, and answers that wait for slow clients",
                         buffers::heldBytes);
-        Doorway nativeDoorway = security.newDoorway();
+        ConnectionLimiter nativeLimiter = security.newLimiter();
         inbound.listen(own.nativeAddress(), channel -> {
-            nativeDoorway.enter(channel);
+            nativeLimiter.enter(channel);
             dispatcher.attach(channel, buffers);
         });
-        routes.listen(web, own.httpAddress(), security.newDoorway(), buffers, context.memory());
+        routes.listen(web, own.httpAddress(), security.newLimiter(), buffers, context.memory());
 
         // The parts need one another in a circle, which these close once the later ones exist.
         CompletableFuture<DurableTables> durableTables = new CompletableFuture<>();
@@ -175,8 +174,6 @@ public final class Node implements AutoCloseable {
         NodeReports reports = new NodeReports(context, cluster);
         List<SystemTable> systemTables = new ArrayList<>(new ClusterTables(cluster, reports, laterStages::join).all());
         systemTables.addAll(lake.systemTables());
-        RowWriter inserts =
-                (table, batch, level, deadline) -> laterWrites.join().write(table, batch, level, deadline);
         QueryPart query = own(QueryPart.start(
                 context,
                 engine,
@@ -187,7 +184,7 @@ public final class Node implements AutoCloseable {
                 store,
                 objects.cache(),
                 laterStages::join,
-                inserts,
+                laterWrites::join,
                 systemTables));
 
         ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
@@ -203,8 +200,8 @@ public final class Node implements AutoCloseable {
         background.repeat(
                 "Watching the disk and the store",
                 timer,
-                Impairment.PERIOD_MILLIS,
-                new Impairment(
+                ImpairmentDetector.PERIOD_MILLIS,
+                new ImpairmentDetector(
                         () -> store.isKnownDown() || control.hasWrongStore(),
                         () -> control.isCutFromStore() || control.hasWrongStore(),
                         log::isDiskFullOrHung,
@@ -212,9 +209,9 @@ public final class Node implements AutoCloseable {
         background.repeat(
                 "Watching the CPU and the backlog",
                 timer,
-                Pressure.PERIOD_MILLIS,
-                new Pressure(
-                        Pressure.cpuShare(own.cores(), background.pacer()::noteCpu),
+                UtilizationReporter.PERIOD_MILLIS,
+                new UtilizationReporter(
+                        UtilizationReporter.cpuShare(own.cores(), background.pacer()::noteCpu),
                         log::fill,
                         control::reportPressure));
         background.repeat(
@@ -222,11 +219,11 @@ public final class Node implements AutoCloseable {
                 timer,
                 MachineLoad.PERIOD_MILLIS,
                 new MachineLoad(Path.of("/proc/stat"), control::reportCpu));
-        AnswerTimes.start(context, cluster, timer, control::reportAnswerTimes);
+        PeerLatencies.start(context, cluster, timer, control::reportAnswerTimes);
 
         KeyRing keys = new KeyRing(control);
-        gatekeeper.consult(keys);
-        Tables tables = new Tables(interposer.clusterForTables(cluster));
+        authenticator.consult(keys);
+        TableLookup tables = new TableLookup(interposer.clusterForTables(cluster));
         LeaderRouter router = new LeaderRouter(cluster, timer);
         StageSources sources = new StageSources(
                 interposer.logsForStages(log.logs()),
@@ -248,21 +245,21 @@ public final class Node implements AutoCloseable {
                 stages,
                 query.sql(),
                 stages.forClients(query.shortReads()),
-                own(new Workers(own.cores())),
-                own(new Erasing(new NodeParts(context, cluster, log, objects, lake, query))),
+                own(new RequestWorkers(own.cores())),
+                own(new ErasureService(new NodeParts(context, cluster, log, objects, lake, query))),
                 lake);
         new NativeEndpoints(services, context.memory(), reports, dispatcher);
         new WriteEndpoints(services, routes);
-        new SqlEndpoint(services, new Tickets(context, routes), routes);
+        new SqlEndpoint(services, new StatementTickets(context, routes), routes);
         new StageEndpoints(services, routes);
         new IcebergEndpoints(services, lake, routes);
         operators = new OperatorEndpoints(self, control, context.metrics(), routes);
-        new KeyEndpoints(services, gatekeeper, keys, routes);
+        new KeyEndpoints(services, authenticator, keys, routes);
         new ConsoleOverview(services, systemTables, routes);
-        new ConsoleActivity(new Trends(context, cluster, timer), query.queries(), routes);
+        new ConsoleActivity(new MetricHistory(context, cluster, timer), query.queries(), routes);
         ConsolePages.addTo(routes);
 
-        own(new PostgresServer(context, own.postgresAddress(), services, gatekeeper, security::servingTls));
+        own(new PostgresServer(context, own.postgresAddress(), services, authenticator, security::servingTls));
         routes.markComplete();
         LOG.info(
                 "Node {} listens on {}://{} and, for native clients, on {}",

@@ -2,10 +2,10 @@ package io.tidewater.server;
 
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
-import io.tidewater.core.wire.Doorway;
+import io.tidewater.core.wire.ConnectionLimiter;
 import io.tidewater.core.wire.Tls;
-import io.tidewater.server.auth.Gatekeeper;
-import io.tidewater.server.service.Stalls;
+import io.tidewater.server.auth.Authenticator;
+import io.tidewater.server.service.StallTimeouts;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.node.Settings;
 import java.nio.file.Path;
@@ -52,7 +52,7 @@ final class SecuritySettings {
             ALLOW_PLAINTEXT,
             MAX_CONNECTIONS,
             GREETING_TIMEOUT,
-            Stalls.TIMEOUT);
+            StallTimeouts.TIMEOUT);
 
     private final Settings settings;
     private final @Nullable JdkSslContext serving;
@@ -79,7 +79,7 @@ final class SecuritySettings {
         }
         if (settings.get(MAX_CONNECTIONS) == 0
                 || settings.get(GREETING_TIMEOUT) == 0
-                || settings.get(Stalls.TIMEOUT) == 0) {
+                || settings.get(StallTimeouts.TIMEOUT) == 0) {
             throw new IllegalArgumentException(
                     "node.max_connections, node.stall_timeout and node.greeting_timeout must be above 0");
         }
@@ -87,13 +87,13 @@ final class SecuritySettings {
         calling = hasTls ? Tls.trusting(has(CA_FILE) ? path(CA_FILE) : null) : null;
     }
 
-    Gatekeeper newGatekeeper(boolean isAudited) {
-        return new Gatekeeper(settings.get(SECRET), settings.get(ADMIN_KEY), isAudited);
+    Authenticator newAuthenticator(boolean isAudited) {
+        return new Authenticator(settings.get(SECRET), settings.get(ADMIN_KEY), isAudited);
     }
 
     /** Each port has its own. */
-    Doorway newDoorway() {
-        return new Doorway(serving, settings.get(MAX_CONNECTIONS), settings.get(GREETING_TIMEOUT));
+    ConnectionLimiter newLimiter() {
+        return new ConnectionLimiter(serving, settings.get(MAX_CONNECTIONS), settings.get(GREETING_TIMEOUT));
     }
 
     @Nullable

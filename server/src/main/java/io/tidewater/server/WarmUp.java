@@ -4,7 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.scan.engine.EnginePart;
 import io.tidewater.server.observe.NodeReports;
 import io.tidewater.server.warmup.CompilerWatch;
-import io.tidewater.server.warmup.Traffic;
+import io.tidewater.server.warmup.TrafficDetector;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.NodeContext;
@@ -21,7 +21,7 @@ import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gets a new process's code compiled, on a {@link PracticeCluster}, before clients have to wait for it. See journal/cold-nodes.md. */
+/** Gets a new process's code compiled, on a {@link WarmUpCluster}, before clients have to wait for it. See journal/cold-nodes.md. */
 final class WarmUp implements AutoCloseable {
     enum When {
         ALWAYS,
@@ -86,7 +86,7 @@ final class WarmUp implements AutoCloseable {
 
     private void run() throws IOException, InterruptedException {
         Path folder = node.directory().resolve("warm-up");
-        PracticeCluster.erase(folder);
+        WarmUpCluster.erase(folder);
         registered.join();
         if (closed || (node.settings().get(WHEN) == When.IF_BUSY && (isOnDuty() || !isClusterBusy()))) {
             return;
@@ -101,9 +101,9 @@ final class WarmUp implements AutoCloseable {
         Deadline limit = Deadline.afterMillis(LIMIT_MILLIS);
         CompilerWatch compiler = new CompilerWatch();
         BooleanSupplier isOver = () -> closed || limit.hasPassed() || compiler.hasSettled();
-        Traffic own = new Traffic(node.metrics());
+        TrafficDetector own = new TrafficDetector(node.metrics());
         // Clients' traffic warms a node better, and needs the CPU.
-        PracticeCluster.practise(folder, engine, () -> isOver.getAsBoolean() || (own.isBusy() && isOnDuty()));
+        WarmUpCluster.warmUp(folder, engine, () -> isOver.getAsBoolean() || (own.isBusy() && isOnDuty()));
         while (!isOver.getAsBoolean()) {
             Thread.sleep(SAMPLE_MILLIS);
         }
@@ -123,7 +123,7 @@ final class WarmUp implements AutoCloseable {
         long beforeMillis = Threads.nowMillis();
         Thread.sleep(SAMPLE_MILLIS);
         return reports.all().join().entrySet().stream()
-                .anyMatch(now -> Traffic.isBusy(
+                .anyMatch(now -> TrafficDetector.isBusy(
                         before.getOrDefault(now.getKey(), now.getValue()).values(),
                         now.getValue().values(),
                         Threads.nowMillis() - beforeMillis));

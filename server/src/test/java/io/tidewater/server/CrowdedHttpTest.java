@@ -78,7 +78,7 @@ class CrowdedHttpTest {
     /** A POST is a statement that takes 10 ms of the connections' thread, and a GET stands for a write. Neither needs a lease. */
     private InetSocketAddress listen() {
         SecuritySettings security = new SecuritySettings(new Settings(Map.of()), true);
-        HttpRoutes routes = new HttpRoutes(security.newGatekeeper(true));
+        HttpRoutes routes = new HttpRoutes(security.newAuthenticator(true));
         routes.addForOperators("GET", "/work", (exchange, _) -> exchange.send(200, "text/plain", new byte[0]));
         routes.addPrompt("POST", "/work", exchange -> {
             Threads.backOff(10);
@@ -88,7 +88,7 @@ class CrowdedHttpTest {
         return (InetSocketAddress) routes.listen(
                         network,
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                        security.newDoorway(),
+                        security.newLimiter(),
                         new ClientBuffers(64 << 20, 60_000),
                         new MemoryPool(64 << 20))
                 .localAddress();

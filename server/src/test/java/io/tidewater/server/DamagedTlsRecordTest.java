@@ -9,7 +9,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.tidewater.core.wire.Doorway;
+import io.tidewater.core.wire.ConnectionLimiter;
 import io.tidewater.core.wire.Tls;
 import io.tidewater.server.auth.Certificates;
 import java.io.IOException;
@@ -36,7 +36,7 @@ class DamagedTlsRecordTest {
         Path certificate = Files.writeString(folder.resolve("node.pem"), issued.certificate());
         Path key = Files.writeString(folder.resolve("node.key"), issued.privateKey());
         Path authority = Files.writeString(folder.resolve("ca.pem"), issued.authority());
-        new Doorway(Tls.serving(certificate, key), 1, Long.MAX_VALUE).enter(server);
+        new ConnectionLimiter(Tls.serving(certificate, key), 1, Long.MAX_VALUE).enter(server);
         caller.pipeline()
                 .addLast(
                         Tls.calling(Tls.trusting(authority), pool, InetSocketAddress.createUnresolved("127.0.0.1", 1)));

@@ -11,7 +11,7 @@ import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.log.LedPartition;
-import io.tidewater.spi.log.Original;
+import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.log.PartitionLogs;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -101,7 +101,7 @@ final class Freezer implements Interposer {
             }
 
             @Override
-            public CompletableFuture<Original> recall(StatusRequest request) {
+            public CompletableFuture<OriginalBatch> recall(StatusRequest request) {
                 return real.recall(request);
             }
 

@@ -13,8 +13,8 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceWriter;
-import io.tidewater.derived.piece.Slabs;
-import io.tidewater.reads.rows.Extractor;
+import io.tidewater.derived.piece.SlabAllocator;
+import io.tidewater.reads.rows.EntryExtractor;
 import io.tidewater.reads.rows.RowLayout;
 import io.tidewater.reads.rows.RowsByKey;
 import io.tidewater.reads.rows.Subject;
@@ -61,7 +61,7 @@ public final class HotRowsMeasurements {
 
     private final Random random = new Random(1);
     private final Arena log = Arena.global();
-    private final Slabs slabs = new Slabs(64 << 20);
+    private final SlabAllocator slabs = new SlabAllocator(64 << 20);
     private final SortedRollup view = new SortedRollup(VIEW, VIEW.resultColumns(), new SortedRollup.Window(0, 6));
 
     private HotRowsMeasurements() {}
@@ -88,13 +88,13 @@ public final class HotRowsMeasurements {
         });
         RowLayout layout = new RowLayout(new Subject(1, 1, 2, VIEW, VIEW.resultColumns(), 1, 0, 0, 1));
         RowsByKey mirror = new RowsByKey(layout);
-        Extractor.Buffers buffers = new Extractor.Buffers();
+        EntryExtractor.Buffers buffers = new EntryExtractor.Buffers();
         Bytes entries = new Bytes();
         print(source + ", view's mirror", steps, step -> {
             for (int round = 0; round < 4; round++) {
                 entries.at = 0;
                 List<HotBatch> part = step.subList(round * step.size() / 4, (round + 1) * step.size() / 4);
-                new Extractor(layout, buffers)
+                new EntryExtractor(layout, buffers)
                         .addHot(new Pinned(PositionRanges.EMPTY, part), NOW - 1_800 * SECOND, entries, 1 << 30);
                 mirror.add(entries.array, entries.at, RowsByKey.PARTS);
             }

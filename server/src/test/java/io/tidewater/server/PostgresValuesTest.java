@@ -151,10 +151,16 @@ class PostgresValuesTest extends PostgresFixture {
         }
     }
 
-    /** PostgreSQL gives 10.50. */
     @Test
-    void expectedFailureANumericInJsonLosesItsLastZeros() throws SQLException {
-        assertThat(run("SELECT to_json(10.50)::text")).containsExactly("10.5");
+    void aNumericInJsonKeepsItsLastZeros() throws SQLException {
+        assertThat(run("SELECT to_json(10.50)::text, json_build_object('a', 10.50) ->> 'a'"))
+                .containsExactly("10.50|10.50");
+    }
+
+    @Test
+    void aTieWithAQuotientHasTheScaleOfTheFirst() throws SQLException {
+        assertThat(run("SELECT greatest(0.5, 1 / 2.0)::text, least(1 / 2.0, 0.5)::text"))
+                .containsExactly("0.5|0.50000000000000000000");
     }
 
     @Test

@@ -68,7 +68,7 @@ class RestartTest {
     /** The load throws at any statement or write that the product refuses. */
     @Test
     void thePracticeLoadRunsAndLeavesNothing() throws IOException {
-        PracticeCluster.practise(directory.resolve("practice"), Duration.ofSeconds(4));
+        WarmUpCluster.warmUp(directory.resolve("practice"), Duration.ofSeconds(4));
 
         assertThat(directory).isEmptyDirectory();
     }
@@ -84,7 +84,7 @@ class RestartTest {
             cluster.write(0, "t", "", "{\"k\":1}").ok();
 
             IntStream.range(0, InProcessCluster.NODES).parallel().forEach(cluster::stop);
-            PracticeCluster.erase(directory.resolve("n2").resolve("manifests"));
+            WarmUpCluster.erase(directory.resolve("n2").resolve("manifests"));
             IntStream.range(0, InProcessCluster.NODES).forEach(cluster::start);
             IntStream.range(0, InProcessCluster.NODES).forEach(cluster::awaitServing);
             cluster.write(0, "t", "", "{\"k\":1}").ok();
@@ -109,7 +109,7 @@ class RestartTest {
 
             IntStream.range(0, InProcessCluster.NODES).parallel().forEach(cluster::stop);
             for (int node = 0; node < InProcessCluster.NODES; node++) {
-                PracticeCluster.erase(directory.resolve("n" + (node + 1)).resolve("catalog"));
+                WarmUpCluster.erase(directory.resolve("n" + (node + 1)).resolve("catalog"));
                 cluster.start(node);
             }
             IntStream.range(0, InProcessCluster.NODES).forEach(cluster::awaitServing);

@@ -3,12 +3,12 @@ package io.tidewater.sim;
 import static io.tidewater.log.sim.World.TABLE;
 
 import io.tidewater.core.PositionRanges;
-import io.tidewater.lake.commit.Change;
+import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.lake.sim.Bug;
-import io.tidewater.lake.sim.Office;
+import io.tidewater.lake.sim.CommitterRole;
 import io.tidewater.lake.sim.SimulatedCommitter;
 import io.tidewater.lake.sim.SimulatedSealer;
 import io.tidewater.lake.sim.SimulatedTable;
@@ -39,7 +39,7 @@ import java.util.stream.Stream;
  * Each run of a node seals its own log, and commits for as long as it believes that the controller has given it that duty.
  * Nodes hear of versions late, and each at its own pace.
  */
-final class CommittedLake implements Lake, SimulatedTable.Surroundings {
+final class CommittedLake implements Lake, SimulatedTable.Dependencies {
     private static final long PROPOSAL_TIMEOUT_MILLIS = 2_000;
 
     private final class Run {
@@ -240,10 +240,10 @@ final class CommittedLake implements Lake, SimulatedTable.Surroundings {
         }
     }
 
-    private void propose(SimNode from, SimNode to, Change change, LongConsumer reply) {
+    private void propose(SimNode from, SimNode to, TableUpdate change, LongConsumer reply) {
         Run run = current(to);
         if (run == null || run.committer == null || (!from.equals(to) && world.network.isCut(from, to))) {
-            reply.accept(Office.NO_ANSWER);
+            reply.accept(CommitterRole.NO_ANSWER);
             return;
         }
         AtomicBoolean ended = new AtomicBoolean();
@@ -252,7 +252,7 @@ final class CommittedLake implements Lake, SimulatedTable.Surroundings {
                 reply.accept(version);
             }
         };
-        scheduler.after(PROPOSAL_TIMEOUT_MILLIS, () -> once.accept(Office.NO_ANSWER));
+        scheduler.after(PROPOSAL_TIMEOUT_MILLIS, () -> once.accept(CommitterRole.NO_ANSWER));
         run.committer.enqueue(change, once);
     }
 

@@ -4,7 +4,7 @@ import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.control.store.RecordStore;
 import io.tidewater.core.Deadline;
 import io.tidewater.lake.commit.TableImages;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.log.sim.Promises.Invariant;
 import io.tidewater.log.sim.Scheduler;
 import io.tidewater.log.sim.Seeds;
@@ -28,7 +28,7 @@ public final class EraSimulation {
 
     private static final Map<String, String> VOTERS = Map.of("n1", "a:7402");
     private static final Map<String, String> PLACES = Map.of("n1", "here");
-    private static final List<String> LOSABLE = List.of(Keys.pointer(Site.TABLE.id()), "cluster/record.json");
+    private static final List<String> LOSABLE = List.of(ObjectKeys.pointer(Site.TABLE.id()), "cluster/record.json");
     private static final int ERAS = 8;
     private static final int RESTORE_MILLIS = 40_000;
 
@@ -99,7 +99,7 @@ public final class EraSimulation {
     }
 
     private void backUp(long durableRows) {
-        TableImages.Image image = images().borrow(Site.TABLE.id());
+        TableImages.Image image = images().lease(Site.TABLE.id());
         Map<String, byte[]> objects = images().partsOf(image, _ -> {})
                 .map(TableImages.Part::key)
                 .collect(Collectors.toMap(

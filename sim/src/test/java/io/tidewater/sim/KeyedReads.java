@@ -19,9 +19,9 @@ import io.tidewater.scan.engine.Results;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.resolve.LiveScans;
-import io.tidewater.sql.statement.Command;
 import io.tidewater.sql.statement.CommandParser;
-import io.tidewater.sql.statement.Definitions;
+import io.tidewater.sql.statement.ParsedCommand;
+import io.tidewater.sql.statement.TableDefinitions;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -44,8 +44,8 @@ final class KeyedReads {
     private static final Column VERSION = new Column(5, "version", ColumnType.BIGINT, false);
     private static final Column FEEDER = new Column(6, "feeder", ColumnType.BIGINT, true);
     private static final List<Column> STORED = List.of(Column.PARTITION, Column.POSITION, METER, SLOT, VERSION, FEEDER);
-    private static final TableDefinition TABLE = Definitions.create(
-            (Command.CreateTable)
+    private static final TableDefinition TABLE = TableDefinitions.create(
+            (ParsedCommand.CreateTable)
                     CommandParser.parse("CREATE TABLE t (meter BIGINT, slot BIGINT, version BIGINT, feeder BIGINT,"
                             + " PRIMARY KEY (meter, slot)) WITH (key = meter, version = version)"),
             World.TABLE);

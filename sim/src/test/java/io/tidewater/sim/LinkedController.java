@@ -3,14 +3,14 @@ package io.tidewater.sim;
 import static io.tidewater.log.sim.World.TABLE;
 
 import io.tidewater.control.leader.Controller;
+import io.tidewater.control.leader.ControllerTimeouts;
 import io.tidewater.control.leader.SimulatedController;
-import io.tidewater.control.leader.Timing;
 import io.tidewater.control.link.NodeView;
 import io.tidewater.control.protocol.ControlProtocol;
-import io.tidewater.control.protocol.Report;
+import io.tidewater.control.protocol.SyncReport;
+import io.tidewater.control.state.ClusterIdentity;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
-import io.tidewater.control.state.Identity;
 import io.tidewater.core.PartitionId;
 import io.tidewater.log.Batches;
 import io.tidewater.log.sim.Calm;
@@ -32,7 +32,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** The production controller, and a production {@link NodeView} between it and each run of a node's log. */
-final class LinkedController implements ControlPlane, SimulatedController.Surroundings {
+final class LinkedController implements ControlPlane, SimulatedController.Dependencies {
     private static final long FAILURE_TIMEOUT_MILLIS = 1_000;
     private static final long FORGOTTEN_MILLIS = 3_000;
 
@@ -82,18 +82,18 @@ final class LinkedController implements ControlPlane, SimulatedController.Surrou
         this.world = world;
         this.scheduler = world.scheduler;
         // Short enough for replicas to be replaced, and leaders to move home, while the faults go on.
-        Timing timing = new Timing(
+        ControllerTimeouts timeouts = new ControllerTimeouts(
                 FAILURE_TIMEOUT_MILLIS,
                 scheduler.oneOf(List.of(500L, 20_000L)),
                 scheduler.oneOf(List.of(200L, 1_000L)));
-        controller = new SimulatedController(scheduler.random(), timing, this);
+        controller = new SimulatedController(scheduler.random(), timeouts, this);
         controller.elect(0);
         scheduler.every((int) Controller.TICK_MILLIS, (int) Controller.TICK_MILLIS, () -> controller.handle(_ -> {}));
     }
 
     /** Starts the first incarnation, and creates the table. */
     void found(Calm calm) {
-        calm.expect("the cluster is founded", controller::tryFounding);
+        calm.expect("the cluster is founded", controller::tryBootstrap);
         calm.expect("every node registers", () -> state().members().size() == world.nodes.size());
         request(new Command.CreateTable(Batches.table(TABLE, world.partitions)), () -> true, () -> {});
         calm.expect("the table is created", () -> state().tables().containsKey(TABLE));
@@ -249,7 +249,7 @@ final class LinkedController implements ControlPlane, SimulatedController.Surrou
                 }
                 run.syncedAtMillis = scheduler.now();
                 run.nudged = false;
-                Report report = run.link.report(node.clockMillis());
+                SyncReport report = run.link.report(node.clockMillis());
                 carry(node, () -> once.handle(leader -> leader.answered(member, report)));
             });
         });
@@ -276,7 +276,7 @@ final class LinkedController implements ControlPlane, SimulatedController.Surrou
         boolean informed = !run.link.mustRegister() && scheduler.now() - run.syncedAtMillis < FORGOTTEN_MILLIS;
         if (!informed && !run.node.isPaused()) {
             ControlProtocol.Registration registration =
-                    new ControlProtocol.Registration(run.member, 0, Identity.UNKNOWN);
+                    new ControlProtocol.Registration(run.member, 0, ClusterIdentity.UNKNOWN);
             carry(run.node, () -> controller.handle(leader -> leader.register(registration)));
         }
         scheduler.after(informed ? 500 : 50, () -> keepRegistered(run));

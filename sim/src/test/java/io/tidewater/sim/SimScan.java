@@ -13,8 +13,8 @@ import io.tidewater.log.sim.Requests;
 import io.tidewater.log.sim.Scheduler;
 import io.tidewater.log.sim.SimNode;
 import io.tidewater.log.sim.World;
-import io.tidewater.scan.coordinator.Course;
 import io.tidewater.scan.coordinator.PlannedScan;
+import io.tidewater.scan.coordinator.ScanProgress;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.log.HotRows;
@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Makes the moves that the real {@link Course} asks for. A scan that fails is run again, as its client would. */
+/** Makes the moves that the real {@link ScanProgress} asks for. A scan that fails is run again, as its client would. */
 final class SimScan {
     private static final long CACHE_BYTES = 32 << 10;
     private static final long TIMEOUT_MILLIS = 30_000;
@@ -46,7 +46,7 @@ final class SimScan {
     private final PositionRanges only;
     private final Consumer<List<Row>> done;
     private final List<Row> rows = new ArrayList<>();
-    private Course course;
+    private ScanProgress progress;
     private int openTasks;
 
     SimScan(World world, SimNode coordinator, Cut cut, PositionRanges only, Consumer<List<Row>> done) {
@@ -62,17 +62,18 @@ final class SimScan {
 
     void start() {
         rows.clear();
-        course = PlannedScan.courseOf(cut, only, scheduler.now() + TIMEOUT_MILLIS);
+        progress = PlannedScan.progressOf(cut, only, scheduler.now() + TIMEOUT_MILLIS);
         advance();
     }
 
     private void advance() {
         orStartAgain(() -> {
-            Course.Move move = course.next(null, scheduler.now());
+            ScanProgress.Move move = progress.next(null, scheduler.now());
             if (move == null) {
                 done.accept(rows);
             } else {
-                scheduler.after(move instanceof Course.ReadRound round ? round.pauseMillis() : 0, () -> make(move));
+                scheduler.after(
+                        move instanceof ScanProgress.ReadRound round ? round.pauseMillis() : 0, () -> make(move));
             }
         });
     }
@@ -88,7 +89,7 @@ final class SimScan {
         }
     }
 
-    private void make(Course.Move move) {
+    private void make(ScanProgress.Move move) {
         ClusterState state = controller.stateOn(coordinator);
         Root known = lake.knownOn(coordinator);
         if (state == null || known == null) {
@@ -96,17 +97,17 @@ final class SimScan {
             return;
         }
         switch (move) {
-            case Course.ReadHot(int attempt) ->
-                runTasks(PlannedScan.assignHot(course.unread(), state, attempt), 0, () -> {}, this::advance);
-            case Course.ReadRound(int attempt, boolean current, long _) ->
+            case ScanProgress.ReadHot(int attempt) ->
+                runTasks(PlannedScan.assignHot(progress.unread(), state, attempt), 0, () -> {}, this::advance);
+            case ScanProgress.ReadRound(int attempt, boolean current, long _) ->
                 orStartAgain(() -> readRound(current && !lake.isDown() ? lake.table.head() : known, state, attempt));
             // The simulated catalog remembers no older version.
-            case Course.ReadOlder _ -> advance();
+            case ScanProgress.ReadOlder _ -> advance();
         }
     }
 
     private void readRound(Root version, ClusterState state, int attempt) {
-        PlannedScan.Round round = PlannedScan.begin(course, version.version(), version.boundary(), state, attempt);
+        PlannedScan.Round round = PlannedScan.begin(progress, version.version(), version.boundary(), state, attempt);
         scheduler.trace("scan", coordinator.id(), version.version(), round);
         lake.pins.add(version);
         int rowsBefore = rows.size();
@@ -122,9 +123,9 @@ final class SimScan {
             lake.pins.remove(version);
             if (lostFiles[0]) {
                 rows.subList(rowsBefore, rows.size()).clear();
-                course.abandonRound(new TidewaterException(ErrorCode.UNAVAILABLE, "The store is down"));
+                progress.abandonRound(new TidewaterException(ErrorCode.UNAVAILABLE, "The store is down"));
             } else {
-                course.finishRound();
+                progress.finishRound();
             }
             advance();
         });
@@ -151,7 +152,7 @@ final class SimScan {
                 () -> new Requests(world).ask(node, log -> HotPart.of(log, ranges, lake), reply -> {
                     if (reply.problem() == null) {
                         rows.addAll(reply.value().rows());
-                        course.coverHot(List.of(reply.value().covered()));
+                        progress.coverHot(List.of(reply.value().covered()));
                     }
                     ended.run();
                 }));

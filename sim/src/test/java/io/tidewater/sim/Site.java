@@ -1,16 +1,16 @@
 package io.tidewater.sim;
 
 import io.tidewater.control.state.ControlState;
-import io.tidewater.control.state.Ledger;
+import io.tidewater.control.state.ControllerMetadata;
 import io.tidewater.control.store.ClusterRecord;
-import io.tidewater.control.store.LastRaise;
+import io.tidewater.control.store.PendingIncarnation;
 import io.tidewater.control.store.RecordCheck;
 import io.tidewater.control.store.RecordKeeper;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Position;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.lake.catalog.Incarnation;
+import io.tidewater.lake.catalog.CatalogIncarnation;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.commit.StoredTables;
 import io.tidewater.lake.commit.TableWriter;
@@ -57,7 +57,7 @@ final class Site implements RecordKeeper.Leader {
     private final DurableTables tables;
 
     private ControlState state = ControlState.EMPTY;
-    private final LastRaise lastRaise;
+    private final PendingIncarnation pendingIncarnation;
     private RecordKeeper keeper;
     private long stepAtMillis;
     private boolean suspended;
@@ -80,11 +80,11 @@ final class Site implements RecordKeeper.Leader {
         this.scheduler = scheduler;
         this.store = store;
         this.voters = voters;
-        catalog = LoneTable.newCatalog(store, threads, new Incarnation(this::incarnation, _ -> {}));
+        catalog = LoneTable.newCatalog(store, threads, new CatalogIncarnation(this::incarnation, _ -> {}));
         NodeContext node =
                 new NodeContext("n4", 1, Path.of(""), 1, 1L << 30, new Settings(Map.of()), new Metrics(), null);
         tables = new StoredTables(new FakeCluster(), node, catalog, Tables.settings(), () -> {});
-        lastRaise = new LastRaise(scheduler::now);
+        pendingIncarnation = new PendingIncarnation(scheduler::now);
         keeper = newKeeper();
         scheduler.every(20, 100, this::stepKeeper);
         scheduler.every(500, 1_500, this::renewLease);
@@ -179,7 +179,7 @@ final class Site implements RecordKeeper.Leader {
 
     /** No survivor is heard from, which is the worst case. */
     @Override
-    public long prepareFounding(ClusterRecord stored, String objection) {
+    public long prepareBootstrap(ClusterRecord stored, String objection) {
         suspended = true;
         return objection == null || overruled ? stored.incarnation() + 1 : 0;
     }
@@ -195,7 +195,7 @@ final class Site implements RecordKeeper.Leader {
                 new ClusterState(record.version() + 1, record.incarnation(), Map.of(), placed),
                 List.of(),
                 Map.of(),
-                Ledger.EMPTY
+                ControllerMetadata.EMPTY
                         .withClusterId(record.clusterId())
                         .withEpochCeiling(record.epochCeiling())
                         .withPlaces(places));
@@ -234,14 +234,14 @@ final class Site implements RecordKeeper.Leader {
         suspended = false;
         overruled = false;
         noteTrouble();
-        return new RecordKeeper(new RecordKeeper.Surroundings(
+        return new RecordKeeper(new RecordKeeper.Dependencies(
                 store,
                 () -> tables,
                 this,
                 voters,
                 RestoreSimulation.TIMES,
-                lastRaise,
-                lastRaise::giveUp,
+                pendingIncarnation,
+                pendingIncarnation::giveUp,
                 scheduler::now,
                 () -> wallClock(scheduler),
                 scheduler.random()));

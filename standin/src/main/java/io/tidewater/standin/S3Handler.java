@@ -20,14 +20,14 @@ final class S3Handler implements HttpHandler {
     private static final long MAX_DISCARDED_BYTES = 128 << 20;
 
     private final StoreServer.Options options;
-    private final Operations operations;
+    private final S3Operations operations;
     private final Bandwidth link;
     private final RequestCounts counts;
     private final Executor executor;
 
     S3Handler(
             StoreServer.Options options,
-            Operations operations,
+            S3Operations operations,
             Bandwidth link,
             RequestCounts counts,
             Executor executor) {

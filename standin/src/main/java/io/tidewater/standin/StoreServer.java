@@ -64,7 +64,8 @@ public final class StoreServer implements AutoCloseable {
         RequestCounts counts = new RequestCounts();
         server.createContext(
                 "/",
-                new S3Handler(options, new Operations(options.bucket(), bucket, link::faults), link, counts, executor));
+                new S3Handler(
+                        options, new S3Operations(options.bucket(), bucket, link::faults), link, counts, executor));
         if (hasControls) {
             ControlHandler control = new ControlHandler(link, counts, options);
             server.createContext("/_faults", control);

@@ -47,14 +47,14 @@ public final class Audit {
 
     private final TableSpec table;
     private final Shard shard;
-    private final Verdict verdict;
+    private final AuditVerdict verdict;
     private final long[] partitionRows;
     private final long[] partitionSums;
     private final long[] groupRows;
     private final long[] groupSums;
     private final Map<Integer, Total> words = new HashMap<>();
 
-    Audit(TableSpec table, Shard shard, Verdict verdict) {
+    Audit(TableSpec table, Shard shard, AuditVerdict verdict) {
         this.table = table;
         this.shard = shard;
         this.verdict = verdict;

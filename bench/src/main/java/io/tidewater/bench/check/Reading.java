@@ -9,13 +9,13 @@ import java.util.Optional;
 
 /** One read, from before its query is sent until its answer is judged. */
 public final class Reading implements AutoCloseable {
-    private final Ledger ledger;
+    private final WriteLedger ledger;
     private final Question question;
     private final long subject;
     private final long firstBucket;
     private final Tally.Pin pin;
 
-    Reading(Ledger ledger, Question question, long subject, long nowMicros, Tally.Pin pin) {
+    Reading(WriteLedger ledger, Question question, long subject, long nowMicros, Tally.Pin pin) {
         this.ledger = ledger;
         this.question = question;
         this.subject = subject;
@@ -31,7 +31,7 @@ public final class Reading implements AutoCloseable {
      * Blocks until the batches that the answer may hold have been acknowledged, since only that gives their positions.
      */
     public void judge(List<ColumnBatch> rows, Token cutToken) throws InterruptedException {
-        Verdict verdict = ledger.verdict();
+        AuditVerdict verdict = ledger.verdict();
         if (!ledger.awaitAcknowledgments()) {
             verdict.unchecked("an answer, because a write failed");
             return;

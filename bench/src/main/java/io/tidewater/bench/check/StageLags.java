@@ -25,13 +25,13 @@ public final class StageLags {
 
     private record Moment(long nanos, long[] acknowledged, boolean polled) {}
 
-    private final Ledger ledger;
+    private final WriteLedger ledger;
     private final TableSpec table;
     private final Deque<Moment> moments = new ArrayDeque<>();
     private final Map<String, Positions> highest = new HashMap<>();
     private final Map<String, Long> passedNanos = new LinkedHashMap<>();
 
-    public StageLags(Ledger ledger, TableSpec table, long nowNanos) {
+    public StageLags(WriteLedger ledger, TableSpec table, long nowNanos) {
         this.ledger = ledger;
         this.table = table;
         highest.put("durable", ledger.durable());

@@ -71,7 +71,7 @@ public abstract class HistoryCommand implements Callable<Integer> {
         require(meters > 0, "--meters must be positive");
         require(days > 0 && days <= 36_500, "--days must be from 1 to 36500");
         require(days >= MIN_DAYS || !steps.contains(Step.LOOKUPS), "lookups need --days of at least " + MIN_DAYS);
-        List<Totals> scans = Totals.ALL.stream()
+        List<HistoryTotals> scans = HistoryTotals.ALL.stream()
                 .filter(scan -> onlyScan == null || scan.name().equals(onlyScan))
                 .toList();
         require(!scans.isEmpty(), "There is no scan named " + onlyScan);
@@ -87,7 +87,7 @@ public abstract class HistoryCommand implements Callable<Integer> {
                 switch (step) {
                     case LOAD -> new Backfill(client, readings, order, log).run(result);
                     case LOOKUPS -> new Lookups(client, readings).run(result, log);
-                    case SCANS -> new Scans(client, readings).run(scans, copies, result, log);
+                    case SCANS -> new HistoryScans(client, readings).run(scans, copies, result, log);
                 }
             }
         } catch (Timings.WrongAnswer e) {

@@ -9,7 +9,7 @@ import java.sql.SQLException;
 
 /** One reader's way to the cluster. */
 interface Asker extends AutoCloseable {
-    Answer ask(Read read) throws IOException, SQLException;
+    Answer ask(PeakRead read) throws IOException, SQLException;
 
     @Override
     default void close() throws IOException, SQLException {}
@@ -17,7 +17,7 @@ interface Asker extends AutoCloseable {
     static Asker of(TidewaterClient client, Runnable onClose) {
         return new Asker() {
             @Override
-            public Answer ask(Read read) {
+            public Answer ask(PeakRead read) {
                 QueryResult result = client.query(
                         Query.of(read.sql(), read.params().toArray()).after(read.after()));
                 boolean counts = result.columns().size() > 2;

@@ -49,9 +49,9 @@ final class HttpAsker implements Asker {
     }
 
     @Override
-    public Answer ask(Read read) throws IOException {
+    public Answer ask(PeakRead read) throws IOException {
         List<Object> params = new ArrayList<>(read.params());
-        params.replaceAll(value -> value instanceof Number ? value : Read.textOf(value));
+        params.replaceAll(value -> value instanceof Number ? value : PeakRead.textOf(value));
         String body = JSON.writeValueAsString(Map.of(
                 "sql", read.sql(), "params", params, "after", read.after().toString()));
         socket.getOutputStream().write((head + LENGTH + body.length() + "\r\n\r\n" + body).getBytes(US_ASCII));

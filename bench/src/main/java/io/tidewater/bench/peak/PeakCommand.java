@@ -2,7 +2,7 @@ package io.tidewater.bench.peak;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidewater.bench.Latency;
+import io.tidewater.bench.LatencyRecorder;
 import io.tidewater.bench.ServerUsage;
 import io.tidewater.bench.rows.Zipf;
 import io.tidewater.bench.workload.Target;
@@ -128,7 +128,7 @@ public abstract class PeakCommand implements Callable<Integer> {
         phase.start(readers);
         Thread.sleep(Duration.ofSeconds(warmupSeconds));
         long startNanos = System.nanoTime();
-        Latency latency = phase.timeAfresh();
+        LatencyRecorder latency = phase.timeAfresh();
         double cores = coresWhileMeasuring(usage);
         phase.timeAfresh();
         double perSecond = latency.count() * 1e9 / (System.nanoTime() - startNanos);
@@ -149,7 +149,7 @@ public abstract class PeakCommand implements Callable<Integer> {
         return (usage.cpuSeconds() - before) * 1e9 / (System.nanoTime() - startNanos);
     }
 
-    private Supplier<Read> reads(Kind kind, Way way, List<Gateway> gateways) {
+    private Supplier<PeakRead> reads(Kind kind, Way way, List<Gateway> gateways) {
         Zipf anyGateway = new Zipf(gateways.size(), SKEW);
         Zipf anyMeter = new Zipf(Gateway.METERS, SKEW);
         String sql = kind == Kind.LOOKUP
@@ -158,8 +158,9 @@ public abstract class PeakCommand implements Callable<Integer> {
         return () -> {
             ThreadLocalRandom random = ThreadLocalRandom.current();
             Gateway gateway = gateways.get(anyGateway.next(random));
-            Read read =
-                    kind == Kind.LOOKUP ? Read.lookup(sql, gateway, anyMeter.next(random)) : Read.ofView(sql, gateway);
+            PeakRead read = kind == Kind.LOOKUP
+                    ? PeakRead.lookup(sql, gateway, anyMeter.next(random))
+                    : PeakRead.ofView(sql, gateway);
             return way == Way.LITERAL ? read.withLiterals() : read;
         };
     }

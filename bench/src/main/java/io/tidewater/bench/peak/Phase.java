@@ -1,6 +1,6 @@
 package io.tidewater.bench.peak;
 
-import io.tidewater.bench.Latency;
+import io.tidewater.bench.LatencyRecorder;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.concurrent.ExecutorService;
@@ -22,14 +22,14 @@ final class Phase implements AutoCloseable {
 
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Opener opener;
-    private final Supplier<Read> reads;
+    private final Supplier<PeakRead> reads;
     private final Consumer<String> log;
     private final AtomicLong wrong = new AtomicLong();
     private final AtomicLong failed = new AtomicLong();
-    private volatile Latency latency = new Latency(0);
+    private volatile LatencyRecorder latency = new LatencyRecorder(0);
     private volatile boolean stopped;
 
-    Phase(Opener opener, Supplier<Read> reads, Consumer<String> log) {
+    Phase(Opener opener, Supplier<PeakRead> reads, Consumer<String> log) {
         this.opener = opener;
         this.reads = reads;
         this.log = log;
@@ -40,8 +40,8 @@ final class Phase implements AutoCloseable {
     }
 
     /** Times the right answers from now on, until it is called again. */
-    Latency timeAfresh() {
-        Latency fresh = new Latency(0);
+    LatencyRecorder timeAfresh() {
+        LatencyRecorder fresh = new LatencyRecorder(0);
         latency = fresh;
         return fresh;
     }
@@ -75,7 +75,7 @@ final class Phase implements AutoCloseable {
         }
     }
 
-    private void check(Asker asker, Read read) throws IOException, SQLException {
+    private void check(Asker asker, PeakRead read) throws IOException, SQLException {
         long startNanos = System.nanoTime();
         Answer answer = asker.ask(read);
         if (read.isRight().test(answer)) {

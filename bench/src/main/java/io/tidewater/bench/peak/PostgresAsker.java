@@ -34,7 +34,7 @@ final class PostgresAsker implements Asker {
 
     /** Every read has the same text. */
     @Override
-    public Answer ask(Read read) throws SQLException {
+    public Answer ask(PeakRead read) throws SQLException {
         if (statement == null) {
             statement =
                     connection.prepareStatement((setsToken ? "SELECT set_config('tidewater.after', ?, false); " : "")

@@ -44,7 +44,7 @@ public record ReadSpec(String name, Kind kind, double perSecond, int windowSecon
         require(windowSeconds == 0 || kind != Kind.TOTALS, "totals have no window");
     }
 
-    ReadSpec resized(Resize resize) {
+    ReadSpec resized(WorkloadResize resize) {
         // Shards keep the partitions, and their reads must add up to the workload's.
         double least = resize.partitions() < 1 ? Math.min(perSecond, LEAST_PER_SECOND) : 0;
         double rate = Math.max(perSecond * resize.population(), least);

@@ -72,7 +72,7 @@ public record StreamSpec(
         return batchRows > 0 ? batchRows : producerRate * flushMs / 1_000;
     }
 
-    StreamSpec resized(Resize resize) {
+    StreamSpec resized(WorkloadResize resize) {
         return new StreamSpec(
                 name,
                 Rules.scale(producers, resize.population()),

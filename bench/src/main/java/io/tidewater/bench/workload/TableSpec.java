@@ -136,7 +136,7 @@ public record TableSpec(
         return statements;
     }
 
-    TableSpec resized(Resize resize) {
+    TableSpec resized(WorkloadResize resize) {
         return new TableSpec(
                 name,
                 Rules.scale(partitions, resize.partitions()),

@@ -55,18 +55,18 @@ public record Workload(
 
     /** Everything grows or shrinks together, so each producer and partition works about as before. */
     public Workload scaled(double factor) {
-        return with(table -> table.resized(new Resize(factor, factor, factor)));
+        return with(table -> table.resized(new WorkloadResize(factor, factor, factor)));
     }
 
     /** The same producers at another total rate. */
     public Workload atRate(double rowsPerSecond) {
-        Resize resize = new Resize(1, 1, rowsPerSecond / rowsPerSecond());
+        WorkloadResize resize = new WorkloadResize(1, 1, rowsPerSecond / rowsPerSecond());
         return with(table -> table.resized(resize));
     }
 
     /** One of several equal shares of the load on the same tables. */
     public Workload dividedBy(int shares) {
-        return with(table -> table.resized(new Resize(1, 1.0 / shares, 1.0 / shares)));
+        return with(table -> table.resized(new WorkloadResize(1, 1.0 / shares, 1.0 / shares)));
     }
 
     public Workload withSuffix(String suffix) {

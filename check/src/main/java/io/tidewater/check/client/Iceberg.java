@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Call.Failure;
 import io.tidewater.check.history.Digest;
-import io.tidewater.check.history.History;
+import io.tidewater.check.history.RecordedHistory;
 import io.tidewater.check.history.Via;
 import io.tidewater.check.testbed.Pause;
 import io.tidewater.check.testbed.Testbed;
@@ -41,13 +41,13 @@ public final class Iceberg implements AutoCloseable {
     /** @param digests by partition */
     public record Scan(Call call, Map<Integer, Digest> digests) {}
 
-    private final Http http;
-    private final History history;
+    private final HttpCalls http;
+    private final RecordedHistory history;
     private final StoreFiles store;
     private final Connection duck;
     private Map<String, Map<Integer, Digest>> digestsByFile = Map.of();
 
-    public Iceberg(Testbed testbed, Http http, History history) throws IOException {
+    public Iceberg(Testbed testbed, HttpCalls http, RecordedHistory history) throws IOException {
         this.http = http;
         this.history = history;
         try {
@@ -60,7 +60,7 @@ public final class Iceberg implements AutoCloseable {
 
     public Scan scan(String node, String table) {
         long startMicros = history.nowMicros();
-        Http.Reply loaded = load(node, table);
+        HttpCalls.Reply loaded = load(node, table);
         Failure failure = loaded.call().failure();
         try {
             if (failure == null) {
@@ -84,11 +84,11 @@ public final class Iceberg implements AutoCloseable {
         return new Scan(new Call(Via.ICEBERG, node, startMicros, failure), Map.of());
     }
 
-    private Http.Reply load(String node, String table) {
+    private HttpCalls.Reply load(String node, String table) {
         return http.get(node, TABLES + table, Sql.TIMEOUT_MILLIS);
     }
 
-    private static JsonNode snapshotOf(Http.Reply loaded) {
+    private static JsonNode snapshotOf(HttpCalls.Reply loaded) {
         return loaded.body().at("/metadata/current-snapshot-id");
     }
 

@@ -3,7 +3,7 @@ package io.tidewater.check.client;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.tidewater.check.history.Call;
-import io.tidewater.check.history.History;
+import io.tidewater.check.history.RecordedHistory;
 import io.tidewater.check.history.Via;
 import io.tidewater.check.testbed.Pause;
 import io.tidewater.check.testbed.Testbed;
@@ -27,9 +27,9 @@ public final class Native implements Sql, AutoCloseable {
     private static final String ANY_NODE = "any";
 
     private final TidewaterClient client;
-    private final History history;
+    private final RecordedHistory history;
 
-    public Native(Testbed testbed, History history, @Nullable String key) {
+    public Native(Testbed testbed, RecordedHistory history, @Nullable String key) {
         this.history = history;
         this.client = TidewaterClient.builder(testbed.nodes().stream()
                         .map(testbed::urlOf)

@@ -2,10 +2,10 @@ package io.tidewater.check.client;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Call.Failure;
-import io.tidewater.check.history.History;
-import io.tidewater.check.history.Level;
+import io.tidewater.check.history.RecordedHistory;
 import io.tidewater.check.history.Via;
 import io.tidewater.check.testbed.Pause;
 import io.tidewater.check.testbed.Testbed;
@@ -30,7 +30,7 @@ import org.postgresql.PGConnection;
 public final class Postgres implements Sql, AutoCloseable {
     private static final String URL = "jdbc:postgresql://%s:%d/tidewater?sslmode=disable"
             + "&connectTimeout=%3$d&socketTimeout=%3$d&options=-c%%20statement_timeout%%3D" + TIMEOUT_MILLIS;
-    private static final long PATIENCE_SECONDS = (TIMEOUT_MILLIS + Http.SLACK_MILLIS) / 1_000;
+    private static final long PATIENCE_SECONDS = (TIMEOUT_MILLIS + HttpCalls.SLACK_MILLIS) / 1_000;
 
     /** @param token empty if the write failed, or if its node went before it could be asked */
     public record Written(Call call, String token) {}
@@ -42,11 +42,11 @@ public final class Postgres implements Sql, AutoCloseable {
     private record Done<T>(Call call, @Nullable T result) {}
 
     private final Testbed testbed;
-    private final History history;
+    private final RecordedHistory history;
     private final @Nullable String key;
     private final Map<String, Connection> connections = new HashMap<>();
 
-    public Postgres(Testbed testbed, History history, @Nullable String key) {
+    public Postgres(Testbed testbed, RecordedHistory history, @Nullable String key) {
         this.key = key;
         this.testbed = testbed;
         this.history = history;
@@ -70,12 +70,12 @@ public final class Postgres implements Sql, AutoCloseable {
         return new Answer(rows.call(), rows.result(), show(node, "cut"), Set.of());
     }
 
-    public Written insert(String node, Level level, String sql) {
+    public Written insert(String node, AckLevel level, String sql) {
         return write(node, level, connection -> execute(connection, sql));
     }
 
     /** The first line names the columns. */
-    public Written copy(String node, Level level, String table, String csv) {
+    public Written copy(String node, AckLevel level, String table, String csv) {
         String sql =
                 "COPY %s (%s) FROM STDIN (FORMAT csv, HEADER)".formatted(table, csv.substring(0, csv.indexOf('\n')));
         return write(
@@ -84,7 +84,7 @@ public final class Postgres implements Sql, AutoCloseable {
                 connection -> connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, new StringReader(csv)));
     }
 
-    private Written write(String node, Level level, Work<?> statement) {
+    private Written write(String node, AckLevel level, Work<?> statement) {
         Call call = run(node, connection -> {
                     set(connection, "level", level.text());
                     return statement.on(connection);

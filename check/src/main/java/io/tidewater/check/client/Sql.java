@@ -2,8 +2,8 @@ package io.tidewater.check.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Call;
-import io.tidewater.check.history.Level;
 import io.tidewater.core.Token;
 import java.util.List;
 import java.util.Set;
@@ -26,7 +26,7 @@ public interface Sql {
             @Nullable String at,
             boolean staleOk,
             @Nullable String since,
-            @Nullable Level follow,
+            @Nullable AckLevel follow,
             boolean changes,
             boolean withoutErased) {
         public static final String TOKEN_SEPARATOR = ",";
@@ -43,7 +43,7 @@ public interface Sql {
                 @Nullable String at,
                 boolean staleOk,
                 @Nullable String since,
-                @Nullable Level follow) {
+                @Nullable AckLevel follow) {
             this(sql, parameters, after, at, staleOk, since, follow, false, false);
         }
 

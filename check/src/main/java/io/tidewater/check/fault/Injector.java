@@ -1,9 +1,9 @@
 package io.tidewater.check.fault;
 
-import io.tidewater.check.client.Http;
+import io.tidewater.check.client.HttpCalls;
 import io.tidewater.check.fault.FaultKind.Group;
 import io.tidewater.check.history.Event;
-import io.tidewater.check.history.History;
+import io.tidewater.check.history.RecordedHistory;
 import io.tidewater.check.testbed.Pause;
 import io.tidewater.check.testbed.Testbed;
 import java.io.IOException;
@@ -45,11 +45,11 @@ public final class Injector {
             "{\"latency_ms\": 50, \"jitter_ms\": 50, \"throttle\": 0.1, \"lose_reply\": 0.1, \"apply_late\": 0.1}");
 
     private final Testbed testbed;
-    private final @Nullable Network network;
+    private final @Nullable NetworkFaults network;
     private final @Nullable Clocks clocks;
     private final Restores restores;
-    private final Http http;
-    private final History history;
+    private final HttpCalls http;
+    private final RecordedHistory history;
     private final Progress progress;
     private final Consumer<Event> events;
     private final Set<String> stopped = new LinkedHashSet<>();
@@ -60,11 +60,11 @@ public final class Injector {
 
     public Injector(
             Testbed testbed,
-            @Nullable Network network,
+            @Nullable NetworkFaults network,
             @Nullable Clocks clocks,
             Restores restores,
-            Http http,
-            History history,
+            HttpCalls http,
+            RecordedHistory history,
             Progress progress,
             Consumer<Event> events) {
         this.testbed = testbed;
@@ -211,7 +211,7 @@ public final class Injector {
     }
 
     private boolean cut(FaultKind kind, String node, SplittableRandom random) throws IOException {
-        Network cuts = Objects.requireNonNull(network);
+        NetworkFaults cuts = Objects.requireNonNull(network);
         List<String> others =
                 testbed.nodes().stream().filter(other -> !other.equals(node)).toList();
         boolean whole = random.nextInt(3) > 0;
@@ -243,7 +243,7 @@ public final class Injector {
 
     /** The two still reach each other, so they can hold a partition's quorum. Half the time they are the last two. */
     private void cutOffTwo(SplittableRandom random) throws IOException {
-        Network cuts = Objects.requireNonNull(network);
+        NetworkFaults cuts = Objects.requireNonNull(network);
         List<String> nodes = new ArrayList<>(testbed.nodes().reversed());
         if (random.nextBoolean()) {
             Collections.shuffle(nodes, random);
@@ -264,7 +264,7 @@ public final class Injector {
 
     /** One node after another misses what the controller sends, mostly too briefly to lose its leaderships. This heals all cuts. */
     private void delayNews(SplittableRandom random) throws IOException {
-        Network cuts = Objects.requireNonNull(network);
+        NetworkFaults cuts = Objects.requireNonNull(network);
         announce(FaultKind.LATE_NEWS, "one node after another");
         for (int delay = 0; delay < DELAYS; delay++) {
             String node = testbed.nodes().get(random.nextInt(testbed.nodes().size()));

@@ -1,14 +1,14 @@
 package io.tidewater.check.fault;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidewater.check.client.Http;
-import io.tidewater.check.client.Http.Reply;
+import io.tidewater.check.client.HttpCalls;
+import io.tidewater.check.client.HttpCalls.Reply;
 import io.tidewater.check.client.Sql;
 import io.tidewater.check.history.Event;
 import io.tidewater.check.history.Event.Source;
-import io.tidewater.check.history.History;
-import io.tidewater.check.load.Schema;
-import io.tidewater.check.load.Workload;
+import io.tidewater.check.history.RecordedHistory;
+import io.tidewater.check.load.CheckSchema;
+import io.tidewater.check.load.CheckWorkload;
 import io.tidewater.check.testbed.Pause;
 import io.tidewater.check.testbed.Testbed;
 import java.util.List;
@@ -29,12 +29,13 @@ public final class Progress {
     private static final long POLL_MILLIS = 100;
 
     private final Testbed testbed;
-    private final Http http;
-    private final History history;
-    private final Workload workload;
+    private final HttpCalls http;
+    private final RecordedHistory history;
+    private final CheckWorkload workload;
     private final Consumer<Event> events;
 
-    public Progress(Testbed testbed, Http http, History history, Workload workload, Consumer<Event> events) {
+    public Progress(
+            Testbed testbed, HttpCalls http, RecordedHistory history, CheckWorkload workload, Consumer<Event> events) {
         this.testbed = testbed;
         this.http = http;
         this.history = history;
@@ -179,7 +180,7 @@ public final class Progress {
 
     private Optional<String> laggingStage() {
         String node = testbed.nodes().getFirst();
-        JsonNode replicated = http.get(node, Schema.TABLE_PATH + "/watermarks", CALL_MILLIS)
+        JsonNode replicated = http.get(node, CheckSchema.TABLE_PATH + "/watermarks", CALL_MILLIS)
                 .body()
                 .at("/stages/replicated");
         if (!replicated.hasNonNull("token")) {
@@ -187,7 +188,7 @@ public final class Progress {
         }
         List<String> tokens = List.of(replicated.get("token").asText());
         return firstOf(
-                Schema.STAGES,
+                CheckSchema.STAGES,
                 stage -> failureOf(
                                 http.post(node, "/v1/wait", Map.of("tokens", tokens, "stage", stage), FAILOVER_MILLIS))
                         .map(failure -> stage + " to pass what is replicated: " + failure));

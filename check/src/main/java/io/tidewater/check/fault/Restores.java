@@ -1,8 +1,8 @@
 package io.tidewater.check.fault;
 
-import io.tidewater.check.client.Http;
+import io.tidewater.check.client.HttpCalls;
 import io.tidewater.check.history.Event;
-import io.tidewater.check.history.History;
+import io.tidewater.check.history.RecordedHistory;
 import io.tidewater.check.testbed.Pause;
 import io.tidewater.check.testbed.Testbed;
 import java.io.IOException;
@@ -27,11 +27,11 @@ public final class Restores {
     private final Testbed testbed;
     private final List<String> voters;
     private final List<String> others;
-    private final History history;
+    private final RecordedHistory history;
     private final Progress progress;
     private final Consumer<Event> events;
 
-    public Restores(Testbed testbed, int voters, History history, Progress progress, Consumer<Event> events) {
+    public Restores(Testbed testbed, int voters, RecordedHistory history, Progress progress, Consumer<Event> events) {
         this.testbed = testbed;
         this.voters = testbed.nodes().subList(0, voters);
         this.others = testbed.nodes().subList(voters, testbed.nodes().size());
@@ -146,7 +146,7 @@ public final class Restores {
     private void startSecondCluster() {
         Testbed second = testbed.secondCluster();
         events.accept(new Event.Fault(FaultKind.SECOND_CLUSTER.toString(), "", false));
-        try (Http http = new Http(second, history)) {
+        try (HttpCalls http = new HttpCalls(second, history)) {
             second.nodes().forEach(second::start);
             long endMicros = history.nowMicros() + SECOND_CLUSTER_MILLIS * 1_000;
             Optional<String> serving = Optional.empty();

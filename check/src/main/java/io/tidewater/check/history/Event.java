@@ -61,15 +61,15 @@ public sealed interface Event {
             Call call,
             Batch batch,
             Purpose purpose,
-            Level asked,
+            AckLevel asked,
             long generation,
             long timeoutMillis,
-            @Nullable Level reached,
+            @Nullable AckLevel reached,
             @Nullable Receipt receipt,
             boolean duplicate,
             boolean heard)
             implements Exchange {
-        public boolean reaches(Level level) {
+        public boolean reaches(AckLevel level) {
             return reached != null && reached.atLeast(level);
         }
     }
@@ -79,7 +79,7 @@ public sealed interface Event {
             Call call,
             Batch batch,
             long generation,
-            @Nullable Level written,
+            @Nullable AckLevel written,
             long nextSequence,
             long nextGeneration) implements Exchange {}
 
@@ -128,7 +128,7 @@ public sealed interface Event {
     record Increment(
             Call call,
             Source source,
-            @Nullable Level follow,
+            @Nullable AckLevel follow,
             @Nullable Cut since,
             @Nullable Cut at,
             long @Nullable [] cut,
@@ -243,7 +243,7 @@ public sealed interface Event {
             List<Long> numbers) implements Exchange {}
 
     /** @param level the one asked for, which is at least replicated */
-    record GaugeWrite(Call call, String table, Gauge gauge, Level level) implements Exchange {}
+    record GaugeWrite(Call call, String table, Gauge gauge, AckLevel level) implements Exchange {}
 
     /**
      * @param owed a row that the answer must have
@@ -280,7 +280,7 @@ public sealed interface Event {
         public record Found(Gauge gauge, List<String> values) {}
     }
 
-    /** A write of {@link Reading#ofBatch}, which is repeated until it is replicated. {@code position} is its last row's. */
+    /** A write of {@link ObservedRead#ofBatch}, which is repeated until it is replicated. {@code position} is its last row's. */
     record KeyedWrite(Call call, String table, int batch, int partition, long position) implements Exchange {}
 
     /** A DELETE of one feeder's rows. No write is in doubt meanwhile, and if it is left in doubt itself, the table is used no more. */
@@ -297,7 +297,7 @@ public sealed interface Event {
      * @param cut the positions of the cut that came with the answer
      * @param erasesAfterCut how many ERASEs have come since {@code at} was given, unless the read asked to do without their rows
      * @param acrossRestore whether {@code at} is from an earlier era
-     * @param hash see {@link Reading#hashOf}
+     * @param hash see {@link ObservedRead#hashOf}
      */
     record KeyedRead(
             Call call,

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads what {@link History} wrote. A file that is still being written ends at its last whole line. */
+/** Reads what {@link RecordedHistory} wrote. A file that is still being written ends at its last whole line. */
 public final class HistoryReader {
     private HistoryReader() {}
 

@@ -1,6 +1,6 @@
 package io.tidewater.check.load;
 
-import io.tidewater.check.client.Http;
+import io.tidewater.check.client.HttpCalls;
 import io.tidewater.check.client.Sql;
 import io.tidewater.check.client.Sql.Answer;
 import io.tidewater.check.client.Sql.Question;
@@ -26,13 +26,13 @@ final class Backfiller {
     private static final int READS = 10;
     private static final long READ_GAP_MILLIS = 400;
 
-    private final Session session;
+    private final CheckSession session;
     private final List<Sql> interfaces;
     private final SplittableRandom random;
     private int tables;
     private long nextNumber;
 
-    Backfiller(Session session, SplittableRandom random) {
+    Backfiller(CheckSession session, SplittableRandom random) {
         this.session = session;
         this.interfaces = session.newInterfaces();
         this.random = random;
@@ -74,7 +74,12 @@ final class Backfiller {
         String csv = "n,ts\n%d,%s\n".formatted(number, Instant.now().minus(Duration.ofDays(ageDays)));
         session.history.recordInAnyEra(() -> new AgedWrite(
                 session.http
-                        .post(session.anyNode(random), path, "text/csv", csv, Sql.TIMEOUT_MILLIS + Http.SLACK_MILLIS)
+                        .post(
+                                session.anyNode(random),
+                                path,
+                                "text/csv",
+                                csv,
+                                Sql.TIMEOUT_MILLIS + HttpCalls.SLACK_MILLIS)
                         .call(),
                 table,
                 number,
@@ -88,7 +93,7 @@ final class Backfiller {
         Question question =
                 only == null ? Question.of(sql) : new Question(sql + " WHERE n = $1", List.of(only), null, null, false);
         session.history.recordInAnyEra(() -> {
-            Answer answer = Session.any(interfaces, random).ask(session.anyNode(random), question);
+            Answer answer = CheckSession.any(interfaces, random).ask(session.anyNode(random), question);
             List<Long> numbers = answer.rows()
                     .valueStream()
                     .flatMap(row ->

@@ -1,11 +1,12 @@
 package io.tidewater.check.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidewater.check.client.Http;
-import io.tidewater.check.client.Http.Reply;
+import io.tidewater.check.client.HttpCalls;
+import io.tidewater.check.client.HttpCalls.Reply;
 import io.tidewater.check.client.Sql;
 import io.tidewater.check.client.Sql.Answer;
 import io.tidewater.check.client.Sql.Question;
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Event;
 import io.tidewater.check.history.Event.Definition;
@@ -13,8 +14,7 @@ import io.tidewater.check.history.Event.KeyedDelete;
 import io.tidewater.check.history.Event.KeyedRead;
 import io.tidewater.check.history.Event.KeyedRead.Form;
 import io.tidewater.check.history.Event.KeyedWrite;
-import io.tidewater.check.history.Level;
-import io.tidewater.check.history.Reading;
+import io.tidewater.check.history.ObservedRead;
 import io.tidewater.core.Token;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +48,7 @@ final class Corrector {
     /** @param deletes how many had returned when it was given, and likewise {@code erases} */
     private record Cut(String token, long[] positions, int deletes, int erases) {}
 
-    private final Session session;
+    private final CheckSession session;
     private final SplittableRandom random;
     private final List<Sql> interfaces;
     private final List<Cut> cuts = new ArrayList<>();
@@ -64,7 +64,7 @@ final class Corrector {
     private int erases;
     private int readsAfterRestore;
 
-    Corrector(Session session, SplittableRandom random) {
+    Corrector(CheckSession session, SplittableRandom random) {
         this.session = session;
         this.random = random;
         this.interfaces = session.newInterfaces();
@@ -86,7 +86,7 @@ final class Corrector {
             return;
         }
         for (int read = 0; read < READS_PER_STEP && (isSettled || !cuts.isEmpty()); read++) {
-            read(name, isSettled && (read == 0 || cuts.isEmpty()) ? null : Session.any(cuts, random));
+            read(name, isSettled && (read == 0 || cuts.isEmpty()) ? null : CheckSession.any(cuts, random));
         }
         if (batches == BATCHES_PER_TABLE
                 || (isRestored && (cuts.isEmpty() || readsAfterRestore >= READS_AFTER_RESTORE))) {
@@ -101,7 +101,7 @@ final class Corrector {
 
     /** Returns whether its outcome is known. */
     private boolean delete(String name) {
-        int feeder = random.nextInt(Reading.FEEDERS);
+        int feeder = random.nextInt(ObservedRead.FEEDERS);
         Call call = remove(
                 "DELETE FROM %s WHERE feeder = %d".formatted(name, feeder),
                 (made, rows) -> new KeyedDelete(made, name, feeder, rows));
@@ -111,7 +111,7 @@ final class Corrector {
 
     /** Likewise. */
     private boolean erase(String name) {
-        int meter = random.nextInt(Reading.METERS);
+        int meter = random.nextInt(ObservedRead.METERS);
         Call call = remove(
                 "ERASE FROM %s WHERE meter = %d".formatted(name, meter),
                 (made, rows) -> new Event.KeyedErase(made, name, meter, rows));
@@ -153,10 +153,10 @@ final class Corrector {
 
     /** Each batch has a producer of its own, which spreads them over the partitions. */
     private boolean write(String name) {
-        Level level = random.nextInt(DURABLE_ONE_IN) == 0 ? Level.DURABLE : Level.REPLICATED;
+        AckLevel level = random.nextInt(DURABLE_ONE_IN) == 0 ? AckLevel.DURABLE : AckLevel.REPLICATED;
         String path = "/v1/tables/%s/rows?producer=batch%d&sequence=0&level=%s&timeout_ms=%d"
                 .formatted(name, batches, level.text(), Sql.TIMEOUT_MILLIS);
-        String csv = Reading.ofBatch(batches).stream()
+        String csv = ObservedRead.ofBatch(batches).stream()
                 .map(row -> "%d,%d,%d,%d,%d,%s"
                         .formatted(
                                 row.meter(),
@@ -168,7 +168,8 @@ final class Corrector {
                 .collect(Collectors.joining("\n", "meter,slot,version,feeder,wh,note\n", "\n"));
         writtenOn = session.anyNode(random);
         KeyedWrite write = session.history.record(era, () -> {
-            Reply reply = session.http.post(writtenOn, path, "text/csv", csv, Sql.TIMEOUT_MILLIS + Http.SLACK_MILLIS);
+            Reply reply =
+                    session.http.post(writtenOn, path, "text/csv", csv, Sql.TIMEOUT_MILLIS + HttpCalls.SLACK_MILLIS);
             return new KeyedWrite(
                     reply.call(),
                     name,
@@ -201,11 +202,11 @@ final class Corrector {
     }
 
     private void read(String name, @Nullable Cut at) {
-        Form form = Session.any(List.of(Form.values()), random);
-        int subject = random.nextInt(form == Form.METER ? Reading.METERS : Reading.FEEDERS);
+        Form form = CheckSession.any(List.of(Form.values()), random);
+        int subject = random.nextInt(form == Form.METER ? ObservedRead.METERS : ObservedRead.FEEDERS);
         List<Cut> earlier =
                 cuts.stream().filter(cut -> at == null || isWithin(cut, at)).toList();
-        Cut since = earlier.isEmpty() || random.nextBoolean() ? null : Session.any(earlier, random);
+        Cut since = earlier.isEmpty() || random.nextBoolean() ? null : CheckSession.any(earlier, random);
         int now = at == null ? era : session.history.era();
         // A restore can undo an ERASE, so only the answer that the cut first gave is known then.
         boolean withoutErased = now == era && random.nextInt(4) > 0;
@@ -221,7 +222,7 @@ final class Corrector {
                 withoutErased);
 
         session.history.within(now, () -> {
-            Answer answer = Session.any(interfaces, random).ask(session.anyNode(random), question);
+            Answer answer = CheckSession.any(interfaces, random).ask(session.anyNode(random), question);
             List<List<Long>> lines = answer.rows()
                     .valueStream()
                     .map(row -> row.valueStream().map(JsonNode::asLong).toList())
@@ -239,7 +240,7 @@ final class Corrector {
                     at == null || withoutErased ? 0 : erases - at.erases(),
                     now != era,
                     lines.size(),
-                    Reading.hashOf(lines)));
+                    ObservedRead.hashOf(lines)));
             if (at == null && answer.call().succeeded() && !answer.cut().isEmpty()) {
                 keep(answer.cut());
             }

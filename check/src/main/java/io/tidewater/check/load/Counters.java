@@ -11,11 +11,11 @@ final class Counters {
     private static final Pattern COUNTER =
             Pattern.compile("^tidewater_((?:short_reads|mirror|trip)\\w*_total) (\\S+)$", Pattern.MULTILINE);
 
-    private final Session session;
+    private final CheckSession session;
     private final String node;
     private final Map<String, Long> last = new HashMap<>();
 
-    Counters(Session session, String node) {
+    Counters(CheckSession session, String node) {
         this.session = session;
         this.node = node;
     }

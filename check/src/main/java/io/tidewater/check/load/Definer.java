@@ -18,16 +18,16 @@ final class Definer {
     /** Columns change only in the first third of each, since every change ends the table's mirrors. */
     private static final long CYCLE_MICROS = 45_000_000;
 
-    private static final String ALTER = "ALTER TABLE " + Schema.TABLE;
+    private static final String ALTER = "ALTER TABLE " + CheckSchema.TABLE;
 
-    private final Session session;
+    private final CheckSession session;
     private final SplittableRandom random;
     /** Those that may exist. */
     private final Deque<String> columns = new ArrayDeque<>();
 
     private int created;
 
-    Definer(Session session, SplittableRandom random) {
+    Definer(CheckSession session, SplittableRandom random) {
         this.session = session;
         this.random = random;
     }
@@ -85,7 +85,7 @@ final class Definer {
                 Verb.SELECT,
                 name,
                 name.startsWith(Definition.COLUMN_PREFIX)
-                        ? "SELECT count(%s) FROM %s WHERE batch = -1".formatted(name, Schema.TABLE)
+                        ? "SELECT count(%s) FROM %s WHERE batch = -1".formatted(name, CheckSchema.TABLE)
                         : "SELECT count(*) FROM " + name);
     }
 

@@ -23,11 +23,11 @@ final class Finder {
     private static final int RECENT_SECONDS = 8;
     private static final int PAST_MIRRORS_ONE_IN = 5;
 
-    private final Session session;
+    private final CheckSession session;
     private final List<Sql> interfaces;
     private final SplittableRandom random;
 
-    Finder(Session session, SplittableRandom random) {
+    Finder(CheckSession session, SplittableRandom random) {
         this.session = session;
         this.interfaces = List.of(session.http, session.nativeClient, session.newPostgres());
         this.random = random;
@@ -44,8 +44,9 @@ final class Finder {
                     ? receipt
                     : choice == 4 ? session.lostReceipts.pick().orElse(null) : null;
             Cut at = choice == 5 ? session.cuts.pick().orElse(null) : null;
-            Selection selection = selectionNear(receipt.batch(), Session.any(List.of(Shape.values()), random));
-            session.history.recordInAnyEra(() -> lookUp(Session.any(interfaces, random), node, selection, after, at));
+            Selection selection = selectionNear(receipt.batch(), CheckSession.any(List.of(Shape.values()), random));
+            session.history.recordInAnyEra(
+                    () -> lookUp(CheckSession.any(interfaces, random), node, selection, after, at));
         });
     }
 

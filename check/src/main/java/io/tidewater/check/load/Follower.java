@@ -3,11 +3,11 @@ package io.tidewater.check.load;
 import io.tidewater.check.client.Sql;
 import io.tidewater.check.client.Sql.Answer;
 import io.tidewater.check.client.Sql.Question;
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Event.Cut;
 import io.tidewater.check.history.Event.Increment;
 import io.tidewater.check.history.Event.Source;
-import io.tidewater.check.history.Level;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +17,12 @@ final class Follower {
     /** @param token of the answer's cut */
     record Asked(Increment event, String token) {}
 
-    private final Session session;
-    private final Level level;
+    private final CheckSession session;
+    private final AckLevel level;
     private final SplittableRandom random;
     private @Nullable Cut since;
 
-    Follower(Session session, Level level, SplittableRandom random) {
+    Follower(CheckSession session, AckLevel level, SplittableRandom random) {
         this.session = session;
         this.level = level;
         this.random = random;
@@ -43,11 +43,11 @@ final class Follower {
     }
 
     static Asked ask(
-            Sql through, String node, Source source, @Nullable Level follow, @Nullable Cut since, @Nullable Cut at) {
+            Sql through, String node, Source source, @Nullable AckLevel follow, @Nullable Cut since, @Nullable Cut at) {
         Answer answer = through.ask(
                 node,
                 new Question(
-                        Schema.digests(source, 0),
+                        CheckSchema.digests(source, 0),
                         List.of(),
                         null,
                         at == null ? null : at.token(),

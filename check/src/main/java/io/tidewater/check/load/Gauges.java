@@ -3,18 +3,18 @@ package io.tidewater.check.load;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidewater.check.client.Http;
-import io.tidewater.check.client.Http.Reply;
+import io.tidewater.check.client.HttpCalls;
+import io.tidewater.check.client.HttpCalls.Reply;
 import io.tidewater.check.client.Sql;
 import io.tidewater.check.client.Sql.Answer;
 import io.tidewater.check.client.Sql.Question;
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Event.Definition;
 import io.tidewater.check.history.Event.GaugeRead;
 import io.tidewater.check.history.Event.GaugeRead.Path;
 import io.tidewater.check.history.Event.GaugeWrite;
 import io.tidewater.check.history.Gauge;
-import io.tidewater.check.history.Level;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -31,10 +31,10 @@ final class Gauges {
             IntStream.range(0, Gauge.COLUMNS.size()).mapToObj(Gauge::nameOf).collect(joining(", ", "n, ", ""));
 
     final String name;
-    private final Session session;
+    private final CheckSession session;
     private final AtomicLong serials = new AtomicLong();
 
-    Gauges(Session session, String name) {
+    Gauges(CheckSession session, String name) {
         this.session = session;
         this.name = name;
     }
@@ -90,14 +90,14 @@ final class Gauges {
     }
 
     /** Each row has a producer of its own, which spreads them over the partitions. */
-    Optional<Kept> write(int era, String node, int column, boolean wide, Level level) {
+    Optional<Kept> write(int era, String node, int column, boolean wide, AckLevel level) {
         Gauge gauge = Gauge.of(serials.incrementAndGet(), column, wide);
         String path = "/v1/tables/%s/rows?producer=gauge%d&sequence=0&level=%s&timeout_ms=%d"
                 .formatted(name, gauge.number(), level.text(), Sql.TIMEOUT_MILLIS);
         String csv = "n,note,%s\n%d,oil leak,%s\n"
                 .formatted(Gauge.nameOf(column), gauge.number(), gauge.value().toPlainString());
         return session.history.during(era, () -> {
-            Reply reply = session.http.post(node, path, "text/csv", csv, Sql.TIMEOUT_MILLIS + Http.SLACK_MILLIS);
+            Reply reply = session.http.post(node, path, "text/csv", csv, Sql.TIMEOUT_MILLIS + HttpCalls.SLACK_MILLIS);
             session.history.record(new GaugeWrite(reply.call(), name, gauge, level));
             return Optional.of(reply.body())
                     .filter(_ -> reply.call().succeeded())
@@ -152,7 +152,7 @@ final class Gauges {
             case STALE -> new Question(all, null, null, true);
             case VIEW -> Question.of("SELECT n, most FROM %s_%s".formatted(name, Gauge.nameOf(gauge.column())));
             case SEARCH -> Question.of(all + " WHERE matches(note, 'leak')");
-            case FOLLOW -> new Question(all, List.of(), null, null, false, cut, Level.REPLICATED);
+            case FOLLOW -> new Question(all, List.of(), null, null, false, cut, AckLevel.REPLICATED);
             case WATERMARK -> new Question(all, null, cut, false);
             case CUT -> new Question(one, null, cut, false);
             case CUT_AND_TOKEN -> new Question(all, null, cut + Question.TOKEN_SEPARATOR + sought.token(), false);

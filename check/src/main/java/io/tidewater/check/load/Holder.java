@@ -1,8 +1,8 @@
 package io.tidewater.check.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidewater.check.client.Http;
-import io.tidewater.check.client.Http.Reply;
+import io.tidewater.check.client.HttpCalls;
+import io.tidewater.check.client.HttpCalls.Reply;
 import io.tidewater.check.client.Sql;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Event.HeldStatus;
@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One opening of a producer ID over HTTP. Each of its batches is one row, with a number that no other has. */
 final class Holder {
-    private static final String PATH = "/v1/tables/" + Schema.HELD;
+    private static final String PATH = "/v1/tables/" + CheckSchema.HELD;
     private static final long MAX_BACKOFF_MILLIS = 300;
 
     record Row(long number, long sequence) {}
 
-    private final Session session;
+    private final CheckSession session;
     private final String producer;
     private final SplittableRandom random;
     /** Null if it goes by generations alone, as clients of earlier releases do. */
@@ -32,7 +32,7 @@ final class Holder {
     private long generation;
     private long nextSequence;
 
-    Holder(Session session, String producer, boolean named, SplittableRandom random) {
+    Holder(CheckSession session, String producer, boolean named, SplittableRandom random) {
         this.session = session;
         this.producer = producer;
         this.random = random;
@@ -102,7 +102,7 @@ final class Holder {
     }
 
     Call send(int era, Row row) {
-        return send(era, row, Sql.TIMEOUT_MILLIS + Http.SLACK_MILLIS);
+        return send(era, row, Sql.TIMEOUT_MILLIS + HttpCalls.SLACK_MILLIS);
     }
 
     /** Asks until the answer is final, and returns whether the row is written. */

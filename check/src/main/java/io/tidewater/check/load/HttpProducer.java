@@ -1,17 +1,17 @@
 package io.tidewater.check.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidewater.check.client.Http;
-import io.tidewater.check.client.Http.Reply;
+import io.tidewater.check.client.HttpCalls;
+import io.tidewater.check.client.HttpCalls.Reply;
 import io.tidewater.check.client.Sql;
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Batch;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Event.Purpose;
 import io.tidewater.check.history.Event.Status;
 import io.tidewater.check.history.Event.Write;
-import io.tidewater.check.history.History;
-import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Receipt;
+import io.tidewater.check.history.RecordedHistory;
 import io.tidewater.check.testbed.Pause;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +33,7 @@ final class HttpProducer {
 
     private record Attempt(Batch batch, long generation) {}
 
-    private final Session session;
+    private final CheckSession session;
     private final int number;
     private final SplittableRandom random;
     private int era;
@@ -47,7 +47,7 @@ final class HttpProducer {
     /** The latest whose fence was called durable. It is sent after each restore. */
     private @Nullable Attempt fencedDurably;
 
-    HttpProducer(Session session, int number, SplittableRandom random) {
+    HttpProducer(CheckSession session, int number, SplittableRandom random) {
         this.session = session;
         this.number = number;
         this.random = random;
@@ -61,28 +61,28 @@ final class HttpProducer {
             }
             double choice = random.nextDouble();
             if (choice < 0.03 && lastWritten != null) {
-                write(lastWritten, Purpose.IN_ORDER, Session.anyLevel(random), generation);
+                write(lastWritten, Purpose.IN_ORDER, CheckSession.anyLevel(random), generation);
             } else if (choice < 0.04 && lastWritten != null) {
                 write(
                         session.newBatch(number, lastWritten.sequence()),
                         Purpose.IMPOSTOR,
-                        Session.anyLevel(random),
+                        CheckSession.anyLevel(random),
                         generation);
             } else if (choice < 0.08 && lastWritten != null) {
                 Batch asked = watched == null || random.nextInt(8) == 0 ? lastWritten : watched;
                 watched = asked;
                 inStep = finalStatus(asked, generation).written() != null;
             } else {
-                settleAll(sendNew(Session.anyLevel(random)));
+                settleAll(sendNew(CheckSession.anyLevel(random)));
             }
-        } catch (History.EraEnded _) {
+        } catch (RecordedHistory.EraEnded _) {
             inStep = false;
         }
     }
 
-    private List<Write> sendNew(Level level) {
+    private List<Write> sendNew(AckLevel level) {
         List<Write> sent = new ArrayList<>();
-        int count = level == Level.ACCEPTED ? 1 + random.nextInt(MAX_PIPELINE) : 1;
+        int count = level == AckLevel.ACCEPTED ? 1 + random.nextInt(MAX_PIPELINE) : 1;
         do {
             Batch batch = session.newBatch(number, nextSequence + sent.size());
             sent.add(write(batch, sent.isEmpty() ? Purpose.IN_ORDER : Purpose.PIPELINED, level, generation));
@@ -110,7 +110,7 @@ final class HttpProducer {
                     .filter(batch -> batch.sequence() == nextSequence)
                     .findFirst()
                     .orElse(sent.getLast().batch());
-            write(fenced, Purpose.FENCED, Level.REPLICATED, sentGeneration);
+            write(fenced, Purpose.FENCED, AckLevel.REPLICATED, sentGeneration);
         }
     }
 
@@ -125,13 +125,13 @@ final class HttpProducer {
         }
         if (first.heard()
                 && first.receipt() != null
-                && (first.reaches(Level.REPLICATED) || survives(first.receipt()))) {
+                && (first.reaches(AckLevel.REPLICATED) || survives(first.receipt()))) {
             return true;
         }
         while (random.nextInt(4) > 0) {
-            Level level = first.asked() == Level.DURABLE ? Level.DURABLE : Level.REPLICATED;
+            AckLevel level = first.asked() == AckLevel.DURABLE ? AckLevel.DURABLE : AckLevel.REPLICATED;
             Write again = write(batch, Purpose.IN_ORDER, level, generation);
-            if (again.heard() && again.reaches(Level.REPLICATED)) {
+            if (again.heard() && again.reaches(AckLevel.REPLICATED)) {
                 return true;
             }
             backOff();
@@ -145,7 +145,7 @@ final class HttpProducer {
 
     private boolean survives(Receipt receipt) {
         while (true) {
-            Call call = session.await(era, session.anyNode(random), receipt, Level.REPLICATED.text());
+            Call call = session.await(era, session.anyNode(random), receipt, AckLevel.REPLICATED.text());
             if (call.succeeded() || call.failedWith(Call.POSITION_LOST)) {
                 return call.succeeded();
             }
@@ -171,14 +171,14 @@ final class HttpProducer {
             lastWritten = null;
         }
         if (lastWritten != null) {
-            write(lastWritten, Purpose.IN_ORDER, Level.REPLICATED, generation);
+            write(lastWritten, Purpose.IN_ORDER, AckLevel.REPLICATED, generation);
         }
         inStep = true;
     }
 
     private void sendUntilJudged(Attempt fenced) {
         while (true) {
-            Write late = write(fenced.batch(), Purpose.FENCED, Level.REPLICATED, fenced.generation());
+            Write late = write(fenced.batch(), Purpose.FENCED, AckLevel.REPLICATED, fenced.generation());
             if (late.call().succeeded() || contradicts(late)) {
                 return;
             }
@@ -200,17 +200,17 @@ final class HttpProducer {
     private Status askStatus(Batch batch, long attemptGeneration) {
         Reply reply = session.http.post(
                 session.anyNode(random),
-                Schema.TABLE_PATH + "/status",
+                CheckSchema.TABLE_PATH + "/status",
                 Map.of(
                         "producer",
-                        Session.nameOf(number),
+                        CheckSession.nameOf(number),
                         "sequence",
                         batch.sequence(),
                         "generation",
                         attemptGeneration),
                 random.nextDouble() < SHORT_TIMEOUTS ? shortMillis() : Sql.TIMEOUT_MILLIS);
         JsonNode body = reply.body();
-        if (body.path("fence").asText().equals(Level.DURABLE.text())) {
+        if (body.path("fence").asText().equals(AckLevel.DURABLE.text())) {
             fencedDurably = new Attempt(batch, attemptGeneration);
         }
         return new Status(
@@ -222,21 +222,21 @@ final class HttpProducer {
                 body.path("generation").asLong());
     }
 
-    private Write write(Batch batch, Purpose purpose, Level level, long attemptGeneration) {
+    private Write write(Batch batch, Purpose purpose, AckLevel level, long attemptGeneration) {
         Write write = session.history.record(era, () -> send(batch, purpose, level, attemptGeneration));
         session.offer(write);
         return write;
     }
 
-    private Write send(Batch batch, Purpose purpose, Level level, long attemptGeneration) {
+    private Write send(Batch batch, Purpose purpose, AckLevel level, long attemptGeneration) {
         // Of the short timeouts, half are the node's, and in the other half the client hangs up.
         double choice = random.nextDouble() / SHORT_TIMEOUTS;
         long timeoutMillis = choice < 0.5 ? shortMillis() : Sql.TIMEOUT_MILLIS;
-        long patienceMillis = choice >= 0.5 && choice < 1 ? shortMillis() : timeoutMillis + Http.SLACK_MILLIS;
+        long patienceMillis = choice >= 0.5 && choice < 1 ? shortMillis() : timeoutMillis + HttpCalls.SLACK_MILLIS;
         String path = "%s/rows?producer=%s&sequence=%d&level=%s&generation=%d&timeout_ms=%d"
                 .formatted(
-                        Schema.TABLE_PATH,
-                        Session.nameOf(number),
+                        CheckSchema.TABLE_PATH,
+                        CheckSession.nameOf(number),
                         batch.sequence(),
                         level.text(),
                         attemptGeneration,
@@ -264,8 +264,8 @@ final class HttpProducer {
                 random.nextDouble() >= LOST_ANSWERS);
     }
 
-    private static @Nullable Level levelOf(JsonNode body) {
-        return body.hasNonNull("level") ? Level.parse(body.get("level").asText()) : null;
+    private static @Nullable AckLevel levelOf(JsonNode body) {
+        return body.hasNonNull("level") ? AckLevel.parse(body.get("level").asText()) : null;
     }
 
     private long shortMillis() {

@@ -1,7 +1,7 @@
 package io.tidewater.check.load;
 
-import io.tidewater.check.client.Http;
-import io.tidewater.check.client.Http.Reply;
+import io.tidewater.check.client.HttpCalls;
+import io.tidewater.check.client.HttpCalls.Reply;
 import io.tidewater.check.client.Native;
 import io.tidewater.check.client.Postgres;
 import io.tidewater.check.client.Sql;
@@ -23,20 +23,20 @@ final class KeyHolder {
     private static final Question TRESPASS = Question.of("SELECT n FROM by_meter WHERE meter = '0'");
 
     /** @param connections by node; they stay open across the revocation */
-    private record Key(String id, Http http, Native nativeClient, List<Postgres> connections) {}
+    private record Key(String id, HttpCalls http, Native nativeClient, List<Postgres> connections) {}
 
-    private final Session session;
+    private final CheckSession session;
     private final SplittableRandom random;
     /** The newest first. */
     private final List<Key> keys = new ArrayList<>();
 
-    KeyHolder(Session session, SplittableRandom random) {
+    KeyHolder(CheckSession session, SplittableRandom random) {
         this.session = session;
         this.random = random;
     }
 
     void step() {
-        Map<String, ?> rights = Map.of("principal", "guest", "read", List.of(Schema.RECENT));
+        Map<String, ?> rights = Map.of("principal", "guest", "read", List.of(CheckSchema.RECENT));
         if (!session.administer(random, "/v1/keys", rights, this::keep).call().succeeded()) {
             return;
         }
@@ -50,7 +50,7 @@ final class KeyHolder {
                     reply -> new KeyUse(reply.call(), Action.REVOKE, key.id()));
             use(key);
         }
-        use(Session.any(keys, random));
+        use(CheckSession.any(keys, random));
         if (keys.size() > KEPT_KEYS) {
             Key oldest = keys.removeLast();
             oldest.nativeClient().close();
@@ -77,8 +77,8 @@ final class KeyHolder {
         int turn = random.nextInt(5);
         Action action = random.nextInt(5) == 0 ? Action.TRESPASS : Action.READ;
         Question question = action == Action.READ ? READ : TRESPASS;
-        String table = action == Action.READ ? Schema.RECENT : Schema.TABLE;
-        Session.together(
+        String table = action == Action.READ ? CheckSchema.RECENT : CheckSchema.TABLE;
+        CheckSession.together(
                 session.nodes.size(),
                 index -> session.history.recordInAnyEra(() -> {
                     String node = session.nodes.get(index);

@@ -1,7 +1,7 @@
 package io.tidewater.check.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidewater.check.client.Http.Reply;
+import io.tidewater.check.client.HttpCalls.Reply;
 import io.tidewater.check.history.Batch;
 import io.tidewater.check.history.Event.Listing;
 import io.tidewater.check.history.Placed;
@@ -15,12 +15,12 @@ final class Lister {
     private static final int PAGE_BATCHES = 100_000;
     private static final long TIMEOUT_MILLIS = 15_000;
 
-    private final Session session;
+    private final CheckSession session;
     private final SplittableRandom random;
     private final long[] listed;
     private int era;
 
-    Lister(Session session, SplittableRandom random) {
+    Lister(CheckSession session, SplittableRandom random) {
         this.session = session;
         this.random = random;
         this.listed = new long[session.partitions];
@@ -45,7 +45,7 @@ final class Lister {
         Reply reply = session.http.post(
                 session.anyNode(random),
                 "/v1/sql",
-                Map.of("sql", Schema.listing(listed, PAGE_BATCHES)),
+                Map.of("sql", CheckSchema.listing(listed, PAGE_BATCHES)),
                 TIMEOUT_MILLIS);
         List<Placed> batches =
                 reply.body().path("rows").valueStream().map(Lister::placedOf).toList();

@@ -1,14 +1,14 @@
 package io.tidewater.check.load;
 
 import io.tidewater.check.client.Native;
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Batch;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Event.Purpose;
 import io.tidewater.check.history.Event.Status;
 import io.tidewater.check.history.Event.Write;
-import io.tidewater.check.history.History;
-import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Receipt;
+import io.tidewater.check.history.RecordedHistory;
 import io.tidewater.check.testbed.Pause;
 import io.tidewater.client.Producer;
 import io.tidewater.client.ProducerOptions;
@@ -36,7 +36,7 @@ final class NativeProducer {
     private static final double REOPENINGS = 0.03;
     private static final long RETRY_MILLIS = 200;
 
-    private final Session session;
+    private final CheckSession session;
     private final int number;
     private final SplittableRandom random;
     private final List<Batch> uncertain = new ArrayList<>();
@@ -44,9 +44,9 @@ final class NativeProducer {
     private @Nullable Opened opened;
 
     /** The table has the columns of that moment, and some may have been dropped since. */
-    private record Opened(Table table, Producer producer, Level level) {}
+    private record Opened(Table table, Producer producer, AckLevel level) {}
 
-    NativeProducer(Session session, int number, SplittableRandom random) {
+    NativeProducer(CheckSession session, int number, SplittableRandom random) {
         this.session = session;
         this.number = number;
         this.random = random;
@@ -64,7 +64,7 @@ final class NativeProducer {
                 close();
                 open();
             }
-        } catch (History.EraEnded _) {
+        } catch (RecordedHistory.EraEnded _) {
             close();
         }
     }
@@ -84,16 +84,16 @@ final class NativeProducer {
     }
 
     private void tryToOpen() {
-        Level level = Session.anyLevel(random);
+        AckLevel level = CheckSession.anyLevel(random);
         long startMicros = session.history.nowMicros();
         try {
-            Table table = session.nativeClient.table(Schema.TABLE);
-            Producer producer = table.producer(ProducerOptions.named(Session.nameOf(number))
+            Table table = session.nativeClient.table(CheckSchema.TABLE);
+            Producer producer = table.producer(ProducerOptions.named(CheckSession.nameOf(number))
                     .level(io.tidewater.core.Level.valueOf(level.name()))
                     .deliveryTimeout(Duration.ofMillis(DELIVERY_MILLIS)));
             long next = producer.nextSequence();
             for (Batch batch : uncertain) {
-                Level written = batch.sequence() < next ? Level.REPLICATED : null;
+                AckLevel written = batch.sequence() < next ? AckLevel.REPLICATED : null;
                 session.history.record(new Status(Native.succeeded(startMicros), batch, 0, written, next, 1));
             }
             uncertain.clear();
@@ -121,11 +121,11 @@ final class NativeProducer {
             acknowledged &= write.call().succeeded();
         }
         if (current.producer().flush().handle((_, failure) -> failure == null).join() && acknowledged) {
-            if (current.level() == Level.ACCEPTED) {
+            if (current.level() == AckLevel.ACCEPTED) {
                 // They may have been lost and sent again meanwhile, so their positions are not known.
                 Call flush = Native.succeeded(startMicros);
-                uncertain.forEach(
-                        batch -> session.history.record(write(flush, batch, Level.REPLICATED, Level.REPLICATED, null)));
+                uncertain.forEach(batch ->
+                        session.history.record(write(flush, batch, AckLevel.REPLICATED, AckLevel.REPLICATED, null)));
             }
             uncertain.clear();
         }
@@ -141,7 +141,7 @@ final class NativeProducer {
         }
     }
 
-    private static Write outcomeOf(CompletableFuture<WriteAck> answer, Batch batch, Level asked, long startMicros) {
+    private static Write outcomeOf(CompletableFuture<WriteAck> answer, Batch batch, AckLevel asked, long startMicros) {
         try {
             WriteAck ack = answer.join();
             Receipt receipt = new Receipt(
@@ -150,19 +150,19 @@ final class NativeProducer {
                     Native.succeeded(startMicros),
                     batch,
                     asked,
-                    Level.valueOf(ack.level().name()),
+                    AckLevel.valueOf(ack.level().name()),
                     receipt);
         } catch (CompletionException e) {
             Problem problem = TidewaterException.from(e).problem();
-            Level reached = problem.level() == null
+            AckLevel reached = problem.level() == null
                     ? null
-                    : Level.valueOf(problem.level().name());
+                    : AckLevel.valueOf(problem.level().name());
             return write(Native.failed(startMicros, problem), batch, asked, reached, null);
         }
     }
 
     private static Write write(
-            Call call, Batch batch, Level asked, @Nullable Level reached, @Nullable Receipt receipt) {
+            Call call, Batch batch, AckLevel asked, @Nullable AckLevel reached, @Nullable Receipt receipt) {
         return new Write(call, batch, Purpose.IN_ORDER, asked, 0, DELIVERY_MILLIS, reached, receipt, false, true);
     }
 

@@ -2,14 +2,14 @@ package io.tidewater.check.load;
 
 import io.tidewater.check.client.Postgres;
 import io.tidewater.check.client.Sql;
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Batch;
 import io.tidewater.check.history.Event.Purpose;
 import io.tidewater.check.history.Event.Read;
 import io.tidewater.check.history.Event.Source;
 import io.tidewater.check.history.Event.Write;
-import io.tidewater.check.history.History;
-import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Receipt;
+import io.tidewater.check.history.RecordedHistory;
 import io.tidewater.core.Token;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
  * token.
  */
 final class PostgresWriter {
-    private final Session session;
+    private final CheckSession session;
     private final Postgres postgres;
     private final SplittableRandom random;
 
-    PostgresWriter(Session session, SplittableRandom random) {
+    PostgresWriter(CheckSession session, SplittableRandom random) {
         this.session = session;
         this.postgres = session.newPostgres();
         this.random = random;
@@ -33,25 +33,25 @@ final class PostgresWriter {
     void step() {
         try {
             session.history.within(session.history.era(), () -> writeAndRead(session.anyNode(random)));
-        } catch (History.EraEnded _) {
+        } catch (RecordedHistory.EraEnded _) {
             // Nothing was sent.
         }
     }
 
     private void writeAndRead(String node) {
         Batch batch = session.newBatch(Batch.NO_PRODUCER, 0);
-        Level level = Session.anyLevel(random);
+        AckLevel level = CheckSession.anyLevel(random);
         Postgres.Written written = random.nextBoolean()
-                ? postgres.insert(node, level, batch.toInsert(Schema.TABLE, session.keys))
-                : postgres.copy(node, level, Schema.TABLE, batch.toCsv(session.keys));
+                ? postgres.insert(node, level, batch.toInsert(CheckSchema.TABLE, session.keys))
+                : postgres.copy(node, level, CheckSchema.TABLE, batch.toCsv(session.keys));
         Receipt receipt = receiptOf(batch, written.token());
-        Level reached = written.call().succeeded() ? level : null;
+        AckLevel reached = written.call().succeeded() ? level : null;
         Write write = new Write(
                 written.call(), batch, Purpose.IN_ORDER, level, 0, Sql.TIMEOUT_MILLIS, reached, receipt, false, true);
         session.history.record(write);
         session.offer(write);
         if (receipt != null) {
-            Sql.Answer own = postgres.ask(node, Sql.Question.of(Schema.digests(Source.KEY, batch.id())));
+            Sql.Answer own = postgres.ask(node, Sql.Question.of(CheckSchema.digests(Source.KEY, batch.id())));
             session.history.record(new Read(
                     own.call(), Source.KEY, receipt, null, false, Set.of(), Reader.digestsOf(own, Source.KEY)));
         }

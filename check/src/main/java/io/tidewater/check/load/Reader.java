@@ -23,11 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class Reader {
     private static final List<Source> WHOLE_SOURCES = List.of(Source.TABLE, Source.VIEW, Source.SEARCH, Source.TIME);
 
-    private final Session session;
+    private final CheckSession session;
     private final List<Sql> interfaces;
     private final SplittableRandom random;
 
-    Reader(Session session, SplittableRandom random) {
+    Reader(CheckSession session, SplittableRandom random) {
         this.session = session;
         this.interfaces = session.newInterfaces();
         this.random = random;
@@ -47,7 +47,7 @@ final class Reader {
             case 7 -> anyCut().ifPresent(one -> anyCut().ifPresent(other -> readSince(node, source, one, other)));
             default ->
                 anyReceipt().ifPresent(receipt -> {
-                    String stage = Schema.STAGES.get(random.nextInt(Schema.STAGES.size()));
+                    String stage = CheckSchema.STAGES.get(random.nextInt(CheckSchema.STAGES.size()));
                     session.await(session.history.era(), node, receipt, stage);
                 });
         }
@@ -65,7 +65,7 @@ final class Reader {
     private boolean read(
             Sql sql, String node, Source source, @Nullable Receipt after, @Nullable Cut at, boolean staleOk) {
         Question question = new Question(
-                Schema.digests(source, after == null ? 0 : after.batch().id()),
+                CheckSchema.digests(source, after == null ? 0 : after.batch().id()),
                 after == null ? null : after.token(),
                 at == null ? null : at.token(),
                 staleOk);
@@ -87,7 +87,8 @@ final class Reader {
 
     /** One query has one cut, so its second part is recorded as a read at the cut that its first part shows. */
     private void readTableWith(String node, Source other) {
-        Question both = Question.of(Schema.digests(Source.TABLE, 0) + " UNION ALL " + Schema.digests(other, 0));
+        Question both =
+                Question.of(CheckSchema.digests(Source.TABLE, 0) + " UNION ALL " + CheckSchema.digests(other, 0));
         session.history.record(session.history.era(), () -> {
             Answer answer = anyInterface().ask(node, both);
             if (answer.call().succeeded()) {

@@ -1,19 +1,19 @@
 package io.tidewater.check.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidewater.check.client.Http;
-import io.tidewater.check.client.Http.Reply;
+import io.tidewater.check.client.HttpCalls;
+import io.tidewater.check.client.HttpCalls.Reply;
 import io.tidewater.check.client.Postgres;
 import io.tidewater.check.client.Sql;
 import io.tidewater.check.client.Sql.Answer;
 import io.tidewater.check.client.Sql.Question;
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Event.NamedRead;
 import io.tidewater.check.history.Event.NamedWrite;
 import io.tidewater.check.history.Event.Naming;
 import io.tidewater.check.history.Event.Naming.Change;
 import io.tidewater.check.history.Event.Resend;
-import io.tidewater.check.history.Level;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -50,7 +50,7 @@ final class Renamer {
         private static final long serialVersionUID = 1;
     }
 
-    private final Session session;
+    private final CheckSession session;
     private final SplittableRandom random;
     /** By node. */
     private final List<Postgres> connections;
@@ -62,7 +62,7 @@ final class Renamer {
     private int statements;
     private long nextValue;
 
-    Renamer(Session session, SplittableRandom random) {
+    Renamer(CheckSession session, SplittableRandom random) {
         this.session = session;
         this.random = random;
         this.connections =
@@ -74,7 +74,7 @@ final class Renamer {
             if (tables.isEmpty() || statements > STATEMENTS_PER_START) {
                 start();
             } else {
-                change(Session.any(tables, random));
+                change(CheckSession.any(tables, random));
             }
         } catch (Failed _) {
             tables.clear();
@@ -95,7 +95,7 @@ final class Renamer {
 
     private void change(Table table) {
         String name = table.name;
-        String column = Session.any(table.columns, random);
+        String column = CheckSession.any(table.columns, random);
         String alter = "ALTER TABLE " + name;
         switch (random.nextInt(7)) {
             case 0, 1 -> {
@@ -163,7 +163,7 @@ final class Renamer {
         int turn = random.nextInt(12);
         Optional<Table> table =
                 tables.stream().filter(other -> other.name.equals(name)).findFirst();
-        Session.together(
+        CheckSession.together(
                 nodes,
                 index -> session.history.recordInAnyEra(() -> (index + turn) % 4 == 0
                         ? insert(index, name, column, firstValue + index)
@@ -174,7 +174,7 @@ final class Renamer {
                 .orElse(null);
         Question question =
                 new Question("SELECT %s FROM %s WHERE k = $1".formatted(column, name), List.of(1L), token, null, false);
-        Session.together(
+        CheckSession.together(
                 nodes,
                 index -> session.history.recordInAnyEra(() -> {
                     List<Sql> interfaces =
@@ -195,7 +195,7 @@ final class Renamer {
         String sql = "INSERT INTO %s (k, ts, %s) VALUES (1, '2027-01-01', %d)".formatted(name, column, value);
         Call call = connections
                 .get(node)
-                .insert(session.nodes.get(node), Level.REPLICATED, sql)
+                .insert(session.nodes.get(node), AckLevel.REPLICATED, sql)
                 .call();
         return new NamedWrite(call, name, column, value, 0);
     }
@@ -229,6 +229,6 @@ final class Renamer {
         String path = "/v1/tables/%s/rows?producer=once-%d&sequence=0&timeout_ms=%d"
                 .formatted(name, value, Sql.TIMEOUT_MILLIS);
         String csv = "k,ts,%s\n1,2027-01-01T00:00:00,%d\n".formatted(column, value);
-        return session.http.post(node, path, "text/csv", csv, Sql.TIMEOUT_MILLIS + Http.SLACK_MILLIS);
+        return session.http.post(node, path, "text/csv", csv, Sql.TIMEOUT_MILLIS + HttpCalls.SLACK_MILLIS);
     }
 }

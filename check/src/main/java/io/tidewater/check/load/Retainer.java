@@ -26,7 +26,7 @@ final class Retainer {
 
     private record Earlier(String cut, Span rows) {}
 
-    private final Session session;
+    private final CheckSession session;
     private final List<Sql> interfaces;
     private final SplittableRandom random;
     /** By number. */
@@ -35,7 +35,7 @@ final class Retainer {
     private final Deque<Earlier> cuts = new ArrayDeque<>();
     private int written;
 
-    Retainer(Session session, SplittableRandom random) {
+    Retainer(CheckSession session, SplittableRandom random) {
         this.session = session;
         this.interfaces = session.newInterfaces();
         this.random = random;
@@ -58,7 +58,7 @@ final class Retainer {
         String numbers = LongStream.rangeClosed(written - LOOKED_UP, written)
                 .mapToObj(Long::toString)
                 .collect(Collectors.joining(", ", "(", ")"));
-        String select = "SELECT count(*), min(n), max(n) FROM " + Schema.RECENT;
+        String select = "SELECT count(*), min(n), max(n) FROM " + CheckSchema.RECENT;
         Sql.Answer lookup = ask(Sql.Question.of(select + " WHERE n IN " + numbers));
         Span found = spanAt(lookup.rows().path(0), 0);
         session.history.record(new RecentRead(lookup.call(), false, young(), found, found));
@@ -70,7 +70,7 @@ final class Retainer {
     }
 
     private Sql.Answer ask(Sql.Question question) {
-        return Session.any(interfaces, random).ask(session.anyNode(random), question);
+        return CheckSession.any(interfaces, random).ask(session.anyNode(random), question);
     }
 
     private RecentWrite write() {
@@ -78,7 +78,7 @@ final class Retainer {
             times.add(Instant.now());
         }
         String path = "/v1/tables/%s/rows?producer=clock&sequence=%d&level=durable&timeout_ms=%d"
-                .formatted(Schema.RECENT, written, Sql.TIMEOUT_MILLIS);
+                .formatted(CheckSchema.RECENT, written, Sql.TIMEOUT_MILLIS);
         String csv = "n,ts\n%d,%s\n".formatted(written, times.getLast());
         return new RecentWrite(session.http
                 .post(session.anyNode(random), path, "text/csv", csv, Sql.TIMEOUT_MILLIS)
@@ -87,7 +87,7 @@ final class Retainer {
 
     private RecentRead read(@Nullable Earlier earlier) {
         Sql.Question question =
-                new Sql.Question(Schema.RECENT_SPANS, null, earlier == null ? null : earlier.cut(), false);
+                new Sql.Question(CheckSchema.RECENT_SPANS, null, earlier == null ? null : earlier.cut(), false);
         Sql.Answer answer = ask(question);
         JsonNode row = answer.rows().path(0);
         Span table = spanAt(row, 0);
@@ -103,7 +103,7 @@ final class Retainer {
 
     /** The acknowledged rows that retention cannot have reached yet. */
     private Span young() {
-        Instant oldest = Instant.now().minus(Schema.RETENTION);
+        Instant oldest = Instant.now().minus(CheckSchema.RETENTION);
         int first = written;
         while (first > 0 && times.get(first - 1).isAfter(oldest)) {
             first--;

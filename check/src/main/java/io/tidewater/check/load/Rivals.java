@@ -23,7 +23,7 @@ final class Rivals {
 
     private record Doubt(Holder holder, Row row) {}
 
-    private final Session session;
+    private final CheckSession session;
     private final SplittableRandom random;
     private final AtomicLong numbers = new AtomicLong();
     private final List<Doubt> doubts = new ArrayList<>();
@@ -33,7 +33,7 @@ final class Rivals {
     private int era;
     private int ids;
 
-    Rivals(Session session, SplittableRandom random) {
+    Rivals(CheckSession session, SplittableRandom random) {
         this.session = session;
         this.random = random;
     }
@@ -66,7 +66,7 @@ final class Rivals {
     private boolean takeTurn() {
         List<Doubt> earlier = List.copyOf(doubts);
         SplittableRandom leaving = random.split();
-        Session.together(2, index -> {
+        CheckSession.together(2, index -> {
             if (index == 0) {
                 takeOver();
             } else if (!earlier.isEmpty()) {
@@ -74,7 +74,7 @@ final class Rivals {
             }
         });
         if (!earlier.isEmpty()) {
-            resolve(Session.any(earlier, random), random);
+            resolve(CheckSession.any(earlier, random), random);
         }
         read();
         return doubts.size() > earlier.size();
@@ -124,7 +124,8 @@ final class Rivals {
     }
 
     private void read() {
-        Question question = Question.of("SELECT n FROM %s WHERE producer = '%s'".formatted(Schema.HELD, producer()));
+        Question question =
+                Question.of("SELECT n FROM %s WHERE producer = '%s'".formatted(CheckSchema.HELD, producer()));
         session.history.record(era, () -> {
             Answer answer = session.http.ask(session.anyNode(random), question);
             return new HeldRead(

@@ -11,7 +11,7 @@ final class Rush {
     private static final int CLIENTS = 32;
     private static final long STAY_MICROS = 15_000_000;
 
-    private final Session session;
+    private final CheckSession session;
     private final int readsEach;
     private final SplittableRandom random;
     private final List<Finder> finders;
@@ -20,7 +20,7 @@ final class Rush {
     private Shape shape = Shape.ROWS;
     private long untilMicros;
 
-    Rush(Session session, int finderCount, SplittableRandom random) {
+    Rush(CheckSession session, int finderCount, SplittableRandom random) {
         this.session = session;
         this.readsEach = finderCount * finderCount / 2;
         this.random = random;
@@ -32,10 +32,10 @@ final class Rush {
     void step() {
         if (failed.getAndSet(false) || session.history.nowMicros() > untilMicros) {
             node = session.anyNode(random);
-            shape = Session.any(List.of(Shape.values()), random);
+            shape = CheckSession.any(List.of(Shape.values()), random);
             untilMicros = session.history.nowMicros() + STAY_MICROS;
         }
-        Session.together(CLIENTS, index -> {
+        CheckSession.together(CLIENTS, index -> {
             for (int read = 0; read < readsEach && !failed.get(); read++) {
                 if (!finders.get(index).rush(node, shape)) {
                     failed.set(true);

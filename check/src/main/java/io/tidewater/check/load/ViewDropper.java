@@ -10,11 +10,11 @@ import java.util.SplittableRandom;
 final class ViewDropper {
     private static final long LIFE_MILLIS = 4_000;
 
-    private final Session session;
+    private final CheckSession session;
     private final SplittableRandom random;
     private int created;
 
-    ViewDropper(Session session, SplittableRandom random) {
+    ViewDropper(CheckSession session, SplittableRandom random) {
         this.session = session;
         this.random = random;
     }
@@ -31,7 +31,7 @@ final class ViewDropper {
         Definition definition =
                 session.define(random, template.formatted(view), call -> new Definition(call, verb, view));
         Question read = Question.of("SELECT copies FROM " + view + " WHERE n = 0");
-        Session.together(
+        CheckSession.together(
                 session.nodes.size(),
                 index -> session.history.recordInAnyEra(() -> new Definition(
                         session.http.ask(session.nodes.get(index), read).call(), Verb.SELECT, view)));

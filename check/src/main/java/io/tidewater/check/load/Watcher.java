@@ -1,7 +1,7 @@
 package io.tidewater.check.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidewater.check.client.Http.Reply;
+import io.tidewater.check.client.HttpCalls.Reply;
 import io.tidewater.check.history.Event.Cut;
 import io.tidewater.check.history.Event.Watermarks;
 import java.util.LinkedHashMap;
@@ -12,11 +12,11 @@ import java.util.SplittableRandom;
 final class Watcher {
     private static final long TIMEOUT_MILLIS = 500;
 
-    private final Session session;
+    private final CheckSession session;
     private final String node;
     private final SplittableRandom random;
 
-    Watcher(Session session, String node, SplittableRandom random) {
+    Watcher(CheckSession session, String node, SplittableRandom random) {
         this.session = session;
         this.node = node;
         this.random = random;
@@ -28,9 +28,10 @@ final class Watcher {
 
     private Watermarks poll() {
         // The patience outlasts a pause, since what a node says on waking is what is most likely to be stale.
-        Reply reply = session.http.get(node, Schema.TABLE_PATH + "/watermarks?timeout_ms=" + TIMEOUT_MILLIS, 20_000);
+        Reply reply =
+                session.http.get(node, CheckSchema.TABLE_PATH + "/watermarks?timeout_ms=" + TIMEOUT_MILLIS, 20_000);
         Map<String, long[]> stages = new LinkedHashMap<>();
-        String offered = Schema.STAGES.get(random.nextInt(Schema.STAGES.size()));
+        String offered = CheckSchema.STAGES.get(random.nextInt(CheckSchema.STAGES.size()));
         for (Map.Entry<String, JsonNode> stage : reply.body().path("stages").properties()) {
             long[] positions = stage.getValue()
                     .path("positions")

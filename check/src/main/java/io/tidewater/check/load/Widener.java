@@ -1,9 +1,9 @@
 package io.tidewater.check.load;
 
 import io.tidewater.check.client.Sql;
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Event.GaugeRead.Path;
 import io.tidewater.check.history.Gauge;
-import io.tidewater.check.history.Level;
 import io.tidewater.check.load.Gauges.Kept;
 import io.tidewater.check.testbed.Pause;
 import java.util.List;
@@ -27,7 +27,7 @@ final class Widener {
     private static final int DURABLE_ONE_IN = 8;
     private static final long POLL_MILLIS = 20;
 
-    private final Session session;
+    private final CheckSession session;
     private final SplittableRandom random;
     /** By node. */
     private final List<List<Sql>> interfaces;
@@ -36,7 +36,7 @@ final class Widener {
     private int tables;
     private int column;
 
-    Widener(Session session, SplittableRandom random) {
+    Widener(CheckSession session, SplittableRandom random) {
         this.session = session;
         this.random = random;
         this.interfaces =
@@ -64,7 +64,7 @@ final class Widener {
     /** Returns whether the table's definition is still known. */
     private boolean widenNext(Gauges gauges) {
         int era = session.history.era();
-        Optional<Kept> narrow = gauges.write(era, session.anyNode(random), column, false, Level.REPLICATED);
+        Optional<Kept> narrow = gauges.write(era, session.anyNode(random), column, false, AckLevel.REPLICATED);
         String before = narrow.map(row -> gauges.read(era, session.http, session.anyNode(random), Path.SCAN, row, null)
                         .cut())
                 .orElse("");
@@ -74,7 +74,7 @@ final class Widener {
         Race race = new Race(gauges, era, before);
         List<SplittableRandom> randoms =
                 Stream.generate(random::split).limit(session.nodes.size()).toList();
-        Session.together(randoms.size() + 1, index -> {
+        CheckSession.together(randoms.size() + 1, index -> {
             if (index == randoms.size()) {
                 race.widen();
             } else {
@@ -85,7 +85,8 @@ final class Widener {
             return false;
         }
         Kept sought = race.written.isEmpty() ? narrow.orElseThrow() : race.written.getLast();
-        gauges.read(era, Session.any(interfaces.getFirst(), random), session.anyNode(random), Path.VIEW, sought, null);
+        gauges.read(
+                era, CheckSession.any(interfaces.getFirst(), random), session.anyNode(random), Path.VIEW, sought, null);
         column++;
         return true;
     }
@@ -121,7 +122,7 @@ final class Widener {
             for (int rounds = 0, read = 0; !last; Pause.millis(POLL_MILLIS)) {
                 last = ended;
                 if (gauges.isWideOn(node, column)) {
-                    Level level = dice.nextInt(DURABLE_ONE_IN) == 0 ? Level.DURABLE : Level.REPLICATED;
+                    AckLevel level = dice.nextInt(DURABLE_ONE_IN) == 0 ? AckLevel.DURABLE : AckLevel.REPLICATED;
                     gauges.write(era, node, column, true, level).ifPresent(written::add);
                 }
                 List<Kept> rows = List.copyOf(written);
@@ -136,11 +137,11 @@ final class Widener {
         /** All at once, since a node that is late holds some of them up until it has heard. One may go by any interface. */
         private void readByEveryPath(int index, List<Kept> rows, SplittableRandom dice) {
             String node = session.nodes.get(index);
-            String stage = Session.any(List.of("replicated", "durable", "index:" + gauges.name + "_notes"), dice);
+            String stage = CheckSession.any(List.of("replicated", "durable", "index:" + gauges.name + "_notes"), dice);
             int reads = PATHS.size() + rows.size();
             int varied = dice.nextInt(reads);
-            Sql other = Session.any(interfaces.get(index), dice);
-            Session.together(reads, read -> {
+            Sql other = CheckSession.any(interfaces.get(index), dice);
+            CheckSession.together(reads, read -> {
                 Path path = read < PATHS.size() ? PATHS.get(read) : Path.LOOKUP;
                 Kept sought = path == Path.LOOKUP ? rows.get(read - PATHS.size()) : rows.getLast();
                 Sql through = read == varied && path != Path.FOLLOW ? other : session.http;

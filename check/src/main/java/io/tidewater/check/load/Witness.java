@@ -1,9 +1,9 @@
 package io.tidewater.check.load;
 
 import io.tidewater.check.client.Sql.Answer;
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Event.GaugeRead.Path;
-import io.tidewater.check.history.Level;
 import io.tidewater.check.load.Gauges.Kept;
 import io.tidewater.check.testbed.Pause;
 import java.util.List;
@@ -18,16 +18,16 @@ final class Witness {
     private static final int DURABLE_ONE_IN = 6;
     private static final long RETRY_MILLIS = 200;
 
-    private record Seen(Kept row, Level level, String cut) {}
+    private record Seen(Kept row, AckLevel level, String cut) {}
 
-    private final Session session;
+    private final CheckSession session;
     private final String node;
     private final SplittableRandom random;
     private @Nullable Gauges table;
     private @Nullable Seen seen;
     private int tables;
 
-    Witness(Session session, String node, SplittableRandom random) {
+    Witness(CheckSession session, String node, SplittableRandom random) {
         this.session = session;
         this.node = node;
         this.random = random;
@@ -42,7 +42,7 @@ final class Witness {
             askAgain(gauges, era, seen);
             seen = null;
         } else {
-            Level level = random.nextInt(DURABLE_ONE_IN) == 0 ? Level.DURABLE : Level.REPLICATED;
+            AckLevel level = random.nextInt(DURABLE_ONE_IN) == 0 ? AckLevel.DURABLE : AckLevel.REPLICATED;
             gauges.write(era, session.anyNode(random), 0, false, level).ifPresent(row -> {
                 Answer answer = gauges.read(
                         era, session.http, node, random.nextInt(4) == 0 ? Path.LOOKUP : Path.TOKEN, row, null);
@@ -64,9 +64,9 @@ final class Witness {
 
     private void askAgain(Gauges gauges, int era, Seen old) {
         // The cut may have later rows, which were not durable.
-        Path path = old.level() == Level.DURABLE
+        Path path = old.level() == AckLevel.DURABLE
                 ? Path.TOKEN
-                : Session.any(List.of(Path.LOOKUP, Path.TOKEN, Path.CUT), random);
+                : CheckSession.any(List.of(Path.LOOKUP, Path.TOKEN, Path.CUT), random);
         while (true) {
             Call call = gauges.read(era, session.http, node, path, old.row(), old.cut())
                     .call();

@@ -1,9 +1,9 @@
 package io.tidewater.check.rule;
 
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Entry;
 import io.tidewater.check.history.Event;
 import io.tidewater.check.history.Event.Write;
-import io.tidewater.check.history.Level;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -29,7 +29,7 @@ final class AcceptedKept implements Rule {
             }
             case Event.Recovered _ -> calmSinceMicros = Math.min(calmSinceMicros, entry.micros());
             case Write write
-            when write.reached() == Level.ACCEPTED
+            when write.reached() == AckLevel.ACCEPTED
                     && write.receipt() != null
                     && write.call().startMicros() >= calmSinceMicros
                     && ledger.covers(entry)

@@ -1,12 +1,12 @@
 package io.tidewater.check.rule;
 
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Event;
 import io.tidewater.check.history.Event.Increment;
 import io.tidewater.check.history.Event.Read;
 import io.tidewater.check.history.Event.Wait;
 import io.tidewater.check.history.Event.Watermarks;
 import io.tidewater.check.history.Event.Write;
-import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Receipt;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +19,7 @@ record Claim(String stage, int partition, long position) {
         switch (event) {
             case Write write
             when write.receipt() != null -> {
-                for (Level level : Level.values()) {
+                for (AckLevel level : AckLevel.values()) {
                     if (write.reaches(level)) {
                         claims.add(of(level.text(), write.receipt()));
                     }
@@ -29,9 +29,9 @@ record Claim(String stage, int partition, long position) {
             case Read read ->
                 read.digests()
                         .forEach((partition, digest) ->
-                                claims.add(new Claim(Level.REPLICATED.text(), partition, digest.last())));
+                                claims.add(new Claim(AckLevel.REPLICATED.text(), partition, digest.last())));
             case Increment read -> {
-                String stage = Objects.requireNonNullElse(read.follow(), Level.REPLICATED)
+                String stage = Objects.requireNonNullElse(read.follow(), AckLevel.REPLICATED)
                         .text();
                 read.digests().forEach((partition, digest) -> claims.add(new Claim(stage, partition, digest.last())));
             }
@@ -54,10 +54,10 @@ record Claim(String stage, int partition, long position) {
 
     /** Every stage but the first takes only replicated rows. */
     boolean isReplicated() {
-        return !stage.equals(Level.ACCEPTED.text());
+        return !stage.equals(AckLevel.ACCEPTED.text());
     }
 
     boolean isDurable() {
-        return stage.equals(Level.DURABLE.text());
+        return stage.equals(AckLevel.DURABLE.text());
     }
 }

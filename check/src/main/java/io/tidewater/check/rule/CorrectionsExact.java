@@ -5,7 +5,7 @@ import io.tidewater.check.history.Event;
 import io.tidewater.check.history.Event.KeyedDelete;
 import io.tidewater.check.history.Event.KeyedRead;
 import io.tidewater.check.history.Event.KeyedWrite;
-import io.tidewater.check.history.Reading;
+import io.tidewater.check.history.ObservedRead;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,7 +28,7 @@ final class CorrectionsExact implements Rule {
             .thenComparingInt(Row::partition)
             .thenComparingLong(Row::position);
 
-    private record Row(Reading reading, int partition, long position) {}
+    private record Row(ObservedRead reading, int partition, long position) {}
 
     private final Map<String, Set<Row>> tables = new HashMap<>();
 
@@ -44,7 +44,7 @@ final class CorrectionsExact implements Rule {
             case KeyedWrite write
             when write.call().succeeded() -> {
                 long position = write.position();
-                for (Reading reading : Reading.ofBatch(write.batch()).reversed()) {
+                for (ObservedRead reading : ObservedRead.ofBatch(write.batch()).reversed()) {
                     rowsOf(write.table()).add(new Row(reading, write.partition(), position--));
                 }
             }
@@ -111,7 +111,7 @@ final class CorrectionsExact implements Rule {
                 : live(read.table(), within(written, read.since()), read.deletesBeforeSince());
         List<List<Long>> owed = Stream.concat(linesOf(read, now, before, 1), linesOf(read, before, now, -1))
                 .toList();
-        if (owed.size() != read.lines() || Reading.hashOf(owed) != read.hash()) {
+        if (owed.size() != read.lines() || ObservedRead.hashOf(owed) != read.hash()) {
             violations.add("By %s, its %d lines are not the %d that the winners give"
                     .formatted(read.form(), read.lines(), owed.size()));
         }
@@ -122,7 +122,7 @@ final class CorrectionsExact implements Rule {
     }
 
     private Set<Row> live(String table, List<Row> rows, int deleteCount) {
-        Function<Reading, List<Integer>> version =
+        Function<ObservedRead, List<Integer>> version =
                 reading -> List.of(reading.meter(), reading.slot(), reading.version());
         Set<List<Integer>> deleted = deletesOf(table).stream()
                 .limit(deleteCount)
@@ -151,7 +151,7 @@ final class CorrectionsExact implements Rule {
 
     /** What the read shows of those rows that are not among the others. */
     private static Stream<List<Long>> linesOf(KeyedRead read, Set<Row> rows, Set<Row> others, long sign) {
-        Stream<Reading> readings = rows.stream()
+        Stream<ObservedRead> readings = rows.stream()
                 .filter(row -> !others.contains(row))
                 .map(Row::reading)
                 .filter(reading -> switch (read.form()) {
@@ -164,7 +164,7 @@ final class CorrectionsExact implements Rule {
             return readings.map(reading -> line(reading.meter(), reading.slot(), reading.wh(), sign));
         }
         return readings
-                .collect(Collectors.groupingBy(Reading::feeder, Collectors.summarizingLong(Reading::wh)))
+                .collect(Collectors.groupingBy(ObservedRead::feeder, Collectors.summarizingLong(ObservedRead::wh)))
                 .entrySet()
                 .stream()
                 .map(group -> line(

@@ -1,11 +1,11 @@
 package io.tidewater.check.rule;
 
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Batch;
 import io.tidewater.check.history.Entry;
 import io.tidewater.check.history.Event.Read;
 import io.tidewater.check.history.Event.Status;
 import io.tidewater.check.history.Event.Write;
-import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Placed;
 import io.tidewater.check.history.Via;
 import java.util.HashMap;
@@ -51,8 +51,8 @@ final class DurableKept implements Rule {
             }
         }
         switch (entry.event()) {
-            case Write write when write.reaches(Level.DURABLE) -> durableBatches.add(write.batch());
-            case Status status when status.written() == Level.DURABLE -> durableBatches.add(status.batch());
+            case Write write when write.reaches(AckLevel.DURABLE) -> durableBatches.add(write.batch());
+            case Status status when status.written() == AckLevel.DURABLE -> durableBatches.add(status.batch());
             case Read read
             when read.call().via() == Via.ICEBERG ->
                 read.digests()

@@ -1,11 +1,11 @@
 package io.tidewater.check.rule;
 
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Digest;
 import io.tidewater.check.history.Entry;
 import io.tidewater.check.history.Event.Cut;
 import io.tidewater.check.history.Event.Increment;
-import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Via;
 import java.util.List;
 import java.util.Objects;
@@ -25,7 +25,7 @@ final class IncrementsExact implements Rule {
                 Stream.of(read.since(), read.at()).filter(Objects::nonNull).toList();
         boolean whole = given.stream().allMatch(cut -> ledger.knows(cut.positions()));
         if (read.call().failedWith(Call.POSITION_LOST)) {
-            if (read.follow() == Level.DURABLE) {
+            if (read.follow() == AckLevel.DURABLE) {
                 violations.add("A durable cut was called lost");
             } else if (whole && given.stream().allMatch(cut -> cut.era() == ledger.era())) {
                 violations.add("A cut was called lost although its rows are there");

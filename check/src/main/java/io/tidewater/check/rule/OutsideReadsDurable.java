@@ -10,7 +10,7 @@ import io.tidewater.check.history.Via;
  * rows.
  */
 final class OutsideReadsDurable implements Rule {
-    private final Floors durable = new Floors();
+    private final ObservedFloors durable = new ObservedFloors();
 
     @Override
     public void see(Entry entry, Ledger ledger, Violations violations) {

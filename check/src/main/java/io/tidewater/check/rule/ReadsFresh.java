@@ -11,11 +11,11 @@ import io.tidewater.check.history.Via;
 
 /** A read has all that any client knew to be replicated before it began, but for partitions that it lists as behind. */
 final class ReadsFresh implements Rule {
-    private Floors replicated = new Floors();
+    private ObservedFloors replicated = new ObservedFloors();
 
     @Override
     public void beginEra(Ledger ledger, Violations violations) {
-        replicated = new Floors();
+        replicated = new ObservedFloors();
     }
 
     @Override

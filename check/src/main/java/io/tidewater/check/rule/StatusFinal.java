@@ -1,9 +1,9 @@
 package io.tidewater.check.rule;
 
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Batch;
 import io.tidewater.check.history.Entry;
 import io.tidewater.check.history.Event.Status;
-import io.tidewater.check.history.Level;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -31,7 +31,7 @@ final class StatusFinal implements Rule {
             } else if (status.nextGeneration() <= status.generation()) {
                 violations.add("not_written came without a higher generation");
             }
-        } else if (!status.written().atLeast(Level.REPLICATED)) {
+        } else if (!status.written().atLeast(AckLevel.REPLICATED)) {
             violations.add("written came with a level below replicated");
         } else if (!inTable && ledger.covers(entry)) {
             violations.add("A batch that was written is not in the table");

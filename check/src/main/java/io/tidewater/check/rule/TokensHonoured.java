@@ -1,10 +1,10 @@
 package io.tidewater.check.rule;
 
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Entry;
 import io.tidewater.check.history.Event.Bounded;
 import io.tidewater.check.history.Event.Wait;
-import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Receipt;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -25,7 +25,7 @@ final class TokensHonoured implements Rule {
     public void see(Entry entry, Ledger ledger, Violations violations) {
         switch (entry.event()) {
             case Wait wait -> {
-                boolean needsRows = ledger.covers(entry) && !wait.stage().equals(Level.ACCEPTED.text());
+                boolean needsRows = ledger.covers(entry) && !wait.stage().equals(AckLevel.ACCEPTED.text());
                 check(wait.call(), wait.receipt(), needsRows, ledger, violations);
             }
             case Bounded read

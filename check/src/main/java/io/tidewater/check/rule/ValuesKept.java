@@ -1,12 +1,12 @@
 package io.tidewater.check.rule;
 
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Entry;
 import io.tidewater.check.history.Event.GaugeRead;
 import io.tidewater.check.history.Event.GaugeRead.Found;
 import io.tidewater.check.history.Event.GaugeWrite;
 import io.tidewater.check.history.Gauge;
-import io.tidewater.check.history.Level;
 import java.math.BigDecimal;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +25,7 @@ final class ValuesKept implements Rule {
     public void see(Entry entry, Ledger ledger, Violations violations) {
         switch (entry.event()) {
             case GaugeWrite write
-            when write.call().succeeded() && write.level() == Level.DURABLE ->
+            when write.call().succeeded() && write.level() == AckLevel.DURABLE ->
                 durable.add(new Row(write.table(), write.gauge()));
             case GaugeRead read when read.call().succeeded() -> judge(read, violations);
             case GaugeRead read

@@ -1,8 +1,8 @@
 package io.tidewater.check.rule;
 
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Entry;
 import io.tidewater.check.history.Event.Watermarks;
-import io.tidewater.check.history.Level;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,17 +13,17 @@ import java.util.Map;
  * disks.
  */
 final class WatermarksRise implements Rule {
-    private final Map<String, Floors> stages = new HashMap<>();
+    private final Map<String, ObservedFloors> stages = new HashMap<>();
 
     @Override
     public void beginEra(Ledger ledger, Violations violations) {
-        stages.keySet().retainAll(List.of(Level.DURABLE.text()));
+        stages.keySet().retainAll(List.of(AckLevel.DURABLE.text()));
     }
 
     @Override
     public void see(Entry entry, Ledger ledger, Violations violations) {
         for (Claim claim : Claim.in(entry.event())) {
-            Floors floors = stages.computeIfAbsent(claim.stage(), _ -> new Floors());
+            ObservedFloors floors = stages.computeIfAbsent(claim.stage(), _ -> new ObservedFloors());
             if (entry.event() instanceof Watermarks watermarks) {
                 long floor = floors.before(watermarks.call().startMicros(), claim.partition());
                 if (claim.position() < floor) {

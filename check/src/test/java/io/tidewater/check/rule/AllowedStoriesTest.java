@@ -1,8 +1,8 @@
 package io.tidewater.check.rule;
 
-import static io.tidewater.check.history.Level.ACCEPTED;
-import static io.tidewater.check.history.Level.DURABLE;
-import static io.tidewater.check.history.Level.REPLICATED;
+import static io.tidewater.check.history.AckLevel.ACCEPTED;
+import static io.tidewater.check.history.AckLevel.DURABLE;
+import static io.tidewater.check.history.AckLevel.REPLICATED;
 import static io.tidewater.check.rule.Stories.A;
 import static io.tidewater.check.rule.Stories.B;
 import static io.tidewater.check.rule.Stories.BOTH;

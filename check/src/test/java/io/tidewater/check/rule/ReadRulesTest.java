@@ -1,7 +1,7 @@
 package io.tidewater.check.rule;
 
-import static io.tidewater.check.history.Level.ACCEPTED;
-import static io.tidewater.check.history.Level.REPLICATED;
+import static io.tidewater.check.history.AckLevel.ACCEPTED;
+import static io.tidewater.check.history.AckLevel.REPLICATED;
 import static io.tidewater.check.rule.Stories.A;
 import static io.tidewater.check.rule.Stories.B;
 import static io.tidewater.check.rule.Stories.BOTH;

@@ -1,8 +1,8 @@
 package io.tidewater.check.rule;
 
-import static io.tidewater.check.history.Level.ACCEPTED;
-import static io.tidewater.check.history.Level.DURABLE;
-import static io.tidewater.check.history.Level.REPLICATED;
+import static io.tidewater.check.history.AckLevel.ACCEPTED;
+import static io.tidewater.check.history.AckLevel.DURABLE;
+import static io.tidewater.check.history.AckLevel.REPLICATED;
 import static io.tidewater.check.rule.Stories.A;
 import static io.tidewater.check.rule.Stories.B;
 import static io.tidewater.check.rule.Stories.allows;
@@ -10,9 +10,9 @@ import static io.tidewater.check.rule.Stories.catches;
 import static io.tidewater.check.rule.Story.digestOf;
 import static io.tidewater.check.rule.Story.position;
 
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Batch;
 import io.tidewater.check.history.Digest;
-import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Receipt;
 import io.tidewater.check.history.Selection;
 import io.tidewater.check.history.Selection.Amounts;
@@ -154,7 +154,7 @@ class ShortReadRulesTest {
                         .listed(A, B));
     }
 
-    private static DynamicTest catchesSince(String rule, String name, Level follow, long cut, Digest digest) {
+    private static DynamicTest catchesSince(String rule, String name, AckLevel follow, long cut, Digest digest) {
         return catches(
                 rule,
                 name,

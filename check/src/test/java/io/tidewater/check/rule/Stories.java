@@ -1,6 +1,6 @@
 package io.tidewater.check.rule;
 
-import static io.tidewater.check.history.Level.REPLICATED;
+import static io.tidewater.check.history.AckLevel.REPLICATED;
 import static io.tidewater.check.rule.Story.at;
 import static io.tidewater.check.rule.Story.digestOf;
 import static io.tidewater.check.rule.Story.error;

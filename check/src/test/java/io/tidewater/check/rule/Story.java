@@ -1,5 +1,6 @@
 package io.tidewater.check.rule;
 
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Batch;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Call.Failure;
@@ -9,7 +10,6 @@ import io.tidewater.check.history.Event;
 import io.tidewater.check.history.Event.Cut;
 import io.tidewater.check.history.Event.Purpose;
 import io.tidewater.check.history.Event.Source;
-import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Placed;
 import io.tidewater.check.history.Receipt;
 import io.tidewater.check.history.Selection;
@@ -63,21 +63,21 @@ final class Story {
         return this;
     }
 
-    Story acknowledged(Level level, Receipt receipt) {
+    Story acknowledged(AckLevel level, Receipt receipt) {
         return acknowledged(level, level, receipt);
     }
 
-    Story acknowledged(Level asked, Level reached, Receipt receipt) {
+    Story acknowledged(AckLevel asked, AckLevel reached, Receipt receipt) {
         return add(new Event.Write(
                 call(null), receipt.batch(), Purpose.IN_ORDER, asked, 0, 3_000, reached, receipt, false, true));
     }
 
     Story failed(Batch batch, Failure failure) {
         return add(new Event.Write(
-                call(failure), batch, Purpose.IN_ORDER, Level.REPLICATED, 0, 3_000, null, null, false, true));
+                call(failure), batch, Purpose.IN_ORDER, AckLevel.REPLICATED, 0, 3_000, null, null, false, true));
     }
 
-    Story status(Batch batch, Level written) {
+    Story status(Batch batch, AckLevel written) {
         return add(new Event.Status(call(null), batch, 0, written, batch.sequence(), 1));
     }
 
@@ -130,13 +130,13 @@ final class Story {
         return add(new Event.Lookup(call(null), selection, null, null, new long[] {cut}, found, lines));
     }
 
-    Story readSince(Level follow, long since, long cut, Digest digest) {
+    Story readSince(AckLevel follow, long since, long cut, Digest digest) {
         Cut from = new Cut(0, "cut", new long[] {since});
         Map<Integer, Digest> digests = digest.rows() == 0 ? Map.of() : Map.of(0, digest);
         return add(new Event.Increment(call(null), Source.TABLE, follow, from, null, new long[] {cut}, digests));
     }
 
-    Story lostSince(Level follow, long since) {
+    Story lostSince(AckLevel follow, long since) {
         Cut from = new Cut(0, "cut", new long[] {since});
         Call lost = call(error(410, Call.POSITION_LOST, ""));
         return add(new Event.Increment(lost, Source.TABLE, follow, from, null, null, Map.of()));

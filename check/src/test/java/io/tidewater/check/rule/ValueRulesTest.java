@@ -6,13 +6,13 @@ import static io.tidewater.check.rule.Stories.allows;
 import static io.tidewater.check.rule.Stories.catches;
 import static io.tidewater.check.rule.Story.error;
 
+import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Call.Failure;
 import io.tidewater.check.history.Event;
 import io.tidewater.check.history.Event.GaugeRead;
 import io.tidewater.check.history.Gauge;
-import io.tidewater.check.history.Level;
-import io.tidewater.check.history.Reading;
+import io.tidewater.check.history.ObservedRead;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -35,17 +35,19 @@ class ValueRulesTest {
                 catches("ValuesKept", "a missing row", story -> read(story, null, false)),
                 catches("ValuesKept", "a lost token that is honoured", story -> read(story, null, true)),
                 catches("ErrorsProper", "a row lost with no restore", story -> read(story, LOST, false)),
-                allows("a replicated row lost in a restore", story -> read(write(story, Level.REPLICATED), LOST, true)),
+                allows(
+                        "a replicated row lost in a restore",
+                        story -> read(write(story, AckLevel.REPLICATED), LOST, true)),
                 catches(
                         "ValuesKept",
                         "a durable row lost in a restore",
-                        story -> read(write(story, Level.DURABLE), LOST, true)));
+                        story -> read(write(story, AckLevel.DURABLE), LOST, true)));
     }
 
     @TestFactory
     Stream<DynamicTest> corrections() {
-        List<Reading> sent = Reading.ofBatch(0);
-        List<Reading> winners = List.copyOf(sent.stream()
+        List<ObservedRead> sent = ObservedRead.ofBatch(0);
+        List<ObservedRead> winners = List.copyOf(sent.stream()
                 .collect(Collectors.toMap(
                         row -> List.of(row.meter(), row.slot()),
                         row -> row,
@@ -92,13 +94,14 @@ class ValueRulesTest {
     }
 
     /** One batch is written to two partitions, and then read. */
-    private static Story resent(Story story, long[] since, long[] cut, List<Reading> come, List<Reading> gone) {
+    private static Story resent(
+            Story story, long[] since, long[] cut, List<ObservedRead> come, List<ObservedRead> gone) {
         List<List<Long>> lines = new ArrayList<>();
         come.forEach(row -> lines.add(List.of((long) row.meter(), (long) row.slot(), (long) row.wh(), 1L)));
         gone.forEach(row -> lines.add(List.of((long) row.meter(), (long) row.slot(), (long) row.wh(), -1L)));
         for (int partition = 0; partition < 2; partition++) {
             story.add(new Event.KeyedWrite(
-                    story.call(null), "t", 0, partition, Reading.ofBatch(0).size()));
+                    story.call(null), "t", 0, partition, ObservedRead.ofBatch(0).size()));
         }
         return story.add(new Event.KeyedRead(
                 story.call(null),
@@ -113,7 +116,7 @@ class ValueRulesTest {
                 0,
                 false,
                 lines.size(),
-                Reading.hashOf(lines)));
+                ObservedRead.hashOf(lines)));
     }
 
     @TestFactory
@@ -136,7 +139,7 @@ class ValueRulesTest {
                         story -> send(status(story, false, false).listed(A).restore(), null)));
     }
 
-    private static Story write(Story story, Level level) {
+    private static Story write(Story story, AckLevel level) {
         return story.add(new Event.GaugeWrite(story.call(null), "gauges", WIDE, level));
     }
 

@@ -57,7 +57,7 @@ public record Api(
         URI fallback = null;
         String hint = "Is the cluster up?";
         for (URI node : nodes) {
-            Health health = healthOf(node);
+            HealthResponse health = healthOf(node);
             if (health.serves()) {
                 return node;
             }
@@ -70,8 +70,8 @@ public record Api(
         return fallback;
     }
 
-    public Health healthOf(URI node) {
-        return Health.of(node.resolve("/health"), caFile);
+    public HealthResponse healthOf(URI node) {
+        return HealthResponse.of(node.resolve("/health"), caFile);
     }
 
     /** Leaves the key out. */

@@ -10,7 +10,7 @@ import io.tidewater.core.JsonSeal;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Records;
 import io.tidewater.lake.commit.TableImages;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.spi.objects.ObjectStore;
 import java.io.CharConversionException;
@@ -117,7 +117,7 @@ record BackupFolder(Path root) {
     }
 
     Path fileOf(String key) {
-        if (!Keys.isVersioned(key) && !Keys.isErasure(key)) {
+        if (!ObjectKeys.isVersioned(key) && !ObjectKeys.isErasure(key)) {
             throw new IllegalArgumentException("A table has no object named " + key);
         }
         return root.resolve(key);
@@ -125,7 +125,7 @@ record BackupFolder(Path root) {
 
     /** Empty if it is missing or damaged. */
     Optional<Root> rootOf(TableImages.Image image) {
-        String key = Keys.root(image.tableId(), image.pointer().commit());
+        String key = ObjectKeys.root(image.tableId(), image.pointer().commit());
         try {
             return Optional.of(Root.fromBytes(key, Files.readAllBytes(fileOf(key))));
         } catch (IOException | TidewaterException _) {

@@ -10,7 +10,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.commit.TableImages;
-import io.tidewater.lake.format.Damage;
+import io.tidewater.lake.format.CorruptObjects;
 import io.tidewater.lake.format.Root;
 import io.tidewater.objects.s3.StoreClient;
 import io.tidewater.spi.node.Metrics;
@@ -160,7 +160,7 @@ public final class Backups implements AutoCloseable {
     }
 
     /** The earlier backup may be the only place left that has the rows which an old copy of the store lacks. */
-    private void requireNothingLost(Selection selection, List<Root> replaced, Path directory) {
+    private void requireNothingLost(BackupContents selection, List<Root> replaced, Path directory) {
         Map<Long, TableImages.Image> chosen =
                 selection.images().stream().collect(Collectors.toMap(TableImages.Image::tableId, image -> image));
         for (Root earlier : replaced) {
@@ -180,7 +180,7 @@ public final class Backups implements AutoCloseable {
 
     private Summary copy(BackupFolder folder, Map<String, Long> held, List<Root> replaced) throws IOException {
         String takenAt = Instant.now().toString();
-        Selection selection = Selection.of(this::recordOfExistingTables, images::borrow);
+        BackupContents selection = BackupContents.of(this::recordOfExistingTables, images::lease);
         requireNothingLost(selection, replaced, folder.root());
         List<TableImages.Image> tables = selection.images();
         Set<String> copied = ConcurrentHashMap.newKeySet();
@@ -214,7 +214,7 @@ public final class Backups implements AutoCloseable {
     private long fetchIntact(BackupFolder folder, TableImages.Part part) {
         long checksum = folder.fetch(part.key(), store);
         folder.damageIn(part).ifPresent(sign -> {
-            throw Damage.of(
+            throw CorruptObjects.of(
                     "The file %s is damaged (%s), so no backup was made. Put it back, or drop its table with PURGE"
                             .formatted(store.locationOf(part.key()), sign));
         });

@@ -10,12 +10,12 @@ import java.util.function.IntFunction;
  *
  * @param vectors by index, the columns that never become text. The rows have nulls in their place
  */
-record Chunk(int size, IntFunction<Row> rows, Map<Integer, ColumnVector> vectors) {
-    static Chunk of(List<Row> rows) {
+record Chunk(int size, IntFunction<FileRow> rows, Map<Integer, ColumnVector> vectors) {
+    static Chunk of(List<FileRow> rows) {
         return new Chunk(rows.size(), rows::get, Map.of());
     }
 
-    Row row(int index) {
+    FileRow row(int index) {
         return rows.apply(index);
     }
 }

@@ -22,13 +22,13 @@ final class Chunks {
     interface RowSource {
         /** Null at the end, however often it is asked. */
         @Nullable
-        Row next() throws IOException;
+        FileRow next() throws IOException;
     }
 
     private Chunks() {}
 
     /** Reading fails with an {@link UncheckedIOException}. */
-    static Stream<Chunk> of(Records records) {
+    static Stream<Chunk> of(RecordReader records) {
         return Stream.generate(() -> next(records)).takeWhile(chunk -> chunk.size() > 0);
     }
 
@@ -38,9 +38,9 @@ final class Chunks {
     }
 
     static Chunk cut(RowSource source) throws IOException {
-        List<Row> rows = new ArrayList<>();
+        List<FileRow> rows = new ArrayList<>();
         for (long weight = 0; weight < CHUNK_BYTES; ) {
-            Row row = source.next();
+            FileRow row = source.next();
             if (row == null) {
                 break;
             }
@@ -54,7 +54,7 @@ final class Chunks {
         return Chunk.of(rows);
     }
 
-    private static Chunk next(Records records) {
+    private static Chunk next(RecordReader records) {
         try {
             if (Thread.currentThread().isInterrupted()) {
                 throw new InterruptedIOException("the load was stopped");

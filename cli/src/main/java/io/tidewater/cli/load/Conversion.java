@@ -41,11 +41,11 @@ record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions opti
     }
 
     /** Fails with an {@link UncheckedIOException} that names a row, if a write would refuse the chunk. */
-    Rehearsal.Made rehearse(Chunk chunk) {
+    DryRun.Made rehearse(Chunk chunk) {
         try {
             ColumnBatch batch = toBatch(chunk);
             BatchCheck.verify(batch, schema);
-            return new Rehearsal.Made(this, batch);
+            return new DryRun.Made(this, batch);
         } catch (TidewaterException e) {
             Matcher inRow = IN_ROW.matcher(String.valueOf(e.getMessage()));
             String problem = inRow.matches()
@@ -83,12 +83,12 @@ record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions opti
         ColumnBuilder[] targets =
                 texts.stream().map(reading -> rows.column(reading.name())).toArray(ColumnBuilder[]::new);
         while (rows.rowCount() < chunk.size()) {
-            Row row = chunk.row(rows.rowCount());
+            FileRow row = chunk.row(rows.rowCount());
             for (int column = 0; column < targets.length; column++) {
                 Survey.Reading reading = texts.get(column);
                 String field = row.value(reading.index());
-                Records.Form form = row.form(reading.index());
-                if (field != null && !Trial.isNull(field, form, reading.type(), options)) {
+                RecordReader.Form form = row.form(reading.index());
+                if (field != null && !TypeTrial.isNull(field, form, reading.type(), options)) {
                     add(rows, targets[column], field, form, reading);
                 }
             }
@@ -115,12 +115,13 @@ record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions opti
         }
     }
 
-    private void add(RowAssembler rows, ColumnBuilder target, String field, Records.Form form, Survey.Reading reading) {
+    private void add(
+            RowAssembler rows, ColumnBuilder target, String field, RecordReader.Form form, Survey.Reading reading) {
         rows.beginValue(target);
         Number number = spellsNumbers ? null : typedNumber(field, form);
         if (number == null || !Convention.of(reading.type()).contains(Convention.POINT)) {
             String text = Objects.requireNonNullElse(
-                    Trial.standard(field, form, reading.type(), reading.convention()), field);
+                    TypeTrial.standard(field, form, reading.type(), reading.convention()), field);
             rows.addText(target, text.toCharArray(), 0, text.length());
             return;
         }
@@ -132,15 +133,15 @@ record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions opti
     }
 
     /** A typed number whose last digits could change on the way through text, or else null. */
-    private static @Nullable Number typedNumber(String field, Records.Form form) {
-        if (form == Records.Form.WHOLE) {
+    private static @Nullable Number typedNumber(String field, RecordReader.Form form) {
+        if (form == RecordReader.Form.WHOLE) {
             return field.length() > DIGITS_OF_A_REAL ? new BigInteger(field) : null;
         }
-        if ((form != Records.Form.REAL && form != Records.Form.DOUBLE)
+        if ((form != RecordReader.Form.REAL && form != RecordReader.Form.DOUBLE)
                 || !Character.isDigit(field.charAt(field.length() - 1))) {
             return null;
         }
-        if (form == Records.Form.REAL) {
+        if (form == RecordReader.Form.REAL) {
             return Float.valueOf(field);
         }
         return Double.valueOf(field);

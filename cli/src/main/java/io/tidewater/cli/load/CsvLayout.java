@@ -152,10 +152,10 @@ record CsvLayout(char delimiter, List<CsvLine> above, CsvLine header, List<CsvLi
             List<String> column = rows.stream()
                     .filter(row -> index < row.size())
                     .map(row -> row.fields().get(index))
-                    .filter(field -> !Trial.isNullWord(field))
+                    .filter(field -> !TypeTrial.isNullWord(field))
                     .toList();
             String word = line.fields().get(index);
-            return !Trial.isNullWord(word)
+            return !TypeTrial.isNullWord(word)
                     && !Spellings.isNumber(word)
                     && !isValue(word)
                     && !column.isEmpty()

@@ -33,7 +33,10 @@ record CsvLine(long number, List<String> fields, BitSet quoted) {
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .allowUnclosedQuote(false)
                 .skipEmptyLines(false)
-                .build(new Collector(), Records.bytesOf(file), Objects.requireNonNullElse(options.encoding(), UTF_8));
+                .build(
+                        new Collector(),
+                        RecordReader.bytesOf(file),
+                        Objects.requireNonNullElse(options.encoding(), UTF_8));
     }
 
     int size() {

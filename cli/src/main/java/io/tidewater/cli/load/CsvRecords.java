@@ -23,7 +23,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a CSV file below its header. */
-final class CsvRecords implements Records {
+final class CsvRecords implements RecordReader {
     private static final char REPLACEMENT = '\uFFFD';
 
     private final LoadOptions options;
@@ -69,7 +69,7 @@ final class CsvRecords implements Records {
     }
 
     private static void requireEncoding(Path file, Charset encoding) throws IOException {
-        try (Reader text = new InputStreamReader(Records.bytesOf(file), encoding.newDecoder())) {
+        try (Reader text = new InputStreamReader(RecordReader.bytesOf(file), encoding.newDecoder())) {
             text.transferTo(Writer.nullWriter());
         } catch (CharacterCodingException e) {
             throw new IOException("it is not " + encoding, e);
@@ -94,7 +94,7 @@ final class CsvRecords implements Records {
         return Chunks.cut(this::next);
     }
 
-    private @Nullable Row next() throws IOException {
+    private @Nullable FileRow next() throws IOException {
         try {
             for (CsvLine line = nextAboveFooter(); line != null; line = nextAboveFooter()) {
                 if (isRow(line)) {
@@ -105,7 +105,7 @@ final class CsvRecords implements Records {
                     verifyQuotes(line);
                     verifyWidth(line);
                     @Nullable String[] values = values(line);
-                    return new Row(values.length, index -> values[index], _ -> Form.FIELD, "line", line.number());
+                    return new FileRow(values.length, index -> values[index], _ -> Form.FIELD, "line", line.number());
                 }
                 passOver(line);
             }

@@ -19,18 +19,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends what earlier runs have not written of one checked file. One thread at a time uses it. */
 final class FileSender {
-    private final CheckedFile checked;
+    private final ValidatedFile checked;
     private final Path file;
     private final Table table;
     private final Producer producer;
     private final LoadOptions options;
     private final Conversion conversion;
-    private Earlier earlier = new Earlier(0, true, Trail.EMPTY);
+    private EarlierLoad earlier = new EarlierLoad(0, true, PrefixDigest.EMPTY);
 
     /** The file, read as far as earlier runs have written it. */
-    private @Nullable Records rest;
+    private @Nullable RecordReader rest;
 
-    FileSender(CheckedFile checked, Table table, Producer producer, LoadOptions options) {
+    FileSender(ValidatedFile checked, Table table, Producer producer, LoadOptions options) {
         this.checked = checked;
         this.table = table;
         this.producer = producer;
@@ -41,12 +41,12 @@ final class FileSender {
 
     /** Fails unless earlier runs wrote just what this one would have. To go on from their count of batches would double or skip rows. */
     void skipWhatIsWritten() throws IOException {
-        if (!Earlier.isComparable(producer)) {
+        if (!EarlierLoad.isComparable(producer)) {
             throw new IOException(file
                     + " was loaded before, wholly or in part, by a release before 0.4.0, and is too long to compare with what that wrote."
                     + " Nothing was added. Leave it out, or remove its rows and load it under another name");
         }
-        if (producer.nextSequence() > 0 && !resume(false) && !(Records.isParquet(file) && resume(true))) {
+        if (producer.nextSequence() > 0 && !resume(false) && !(RecordReader.isParquet(file) && resume(true))) {
             throw new IOException(
                     file
                             + " was loaded before, wholly or in part, by a release or with options that read it otherwise. Nothing was added");
@@ -59,11 +59,11 @@ final class FileSender {
 
     /** Returns a token for all of the file's rows. */
     Token send(Consumer<String> progress) throws IOException {
-        Optional<List<ColumnBatch>> kept = checked.rehearsal().batchesOf(conversion);
+        Optional<List<ColumnBatch>> kept = checked.dryRun().batchesOf(conversion);
         if (rest == null && kept.isPresent()) {
             send(kept.get().stream(), progress);
         } else {
-            try (Records records = rest == null ? Records.open(file, options, conversion.schema()) : rest) {
+            try (RecordReader records = rest == null ? RecordReader.open(file, options, conversion.schema()) : rest) {
                 send(Chunks.of(records).gather(Chunks.mapping(conversion::toBatch)), progress);
             }
         }
@@ -73,21 +73,22 @@ final class FileSender {
     private void send(Stream<ColumnBatch> batches, Consumer<String> progress) {
         long rowCount = checked.findings().rowCount();
         AtomicLong sent = new AtomicLong(earlier.rows());
-        AtomicReference<Trail> trail = new AtomicReference<>(earlier.trail());
+        AtomicReference<PrefixDigest> digest = new AtomicReference<>(earlier.digest());
         batches.forEachOrdered(batch -> {
             requireUnchanged(file, sent.addAndGet(batch.rowCount()) <= rowCount);
             producer.send(
                     batch,
-                    trail.updateAndGet(before -> before.followedBy(batch)).bookmark());
+                    digest.updateAndGet(before -> before.followedBy(batch)).bookmark());
             progress.accept("%s: sent %,d of %,d rows".formatted(file, sent.get(), rowCount));
         });
         requireUnchanged(file, sent.get() == rowCount);
     }
 
     private boolean resume(boolean isAllText) throws IOException {
-        Records records = Records.open(file, options, conversion.schema(), isAllText);
+        RecordReader records = RecordReader.open(file, options, conversion.schema(), isAllText);
         try {
-            earlier = Earlier.compare(records, conversion, checked.findings().rowCount(), table, producer);
+            earlier =
+                    EarlierLoad.compare(records, conversion, checked.findings().rowCount(), table, producer);
             rest = earlier.isSame() || wasReadWithLostColumns(earlier.rows(), isAllText) ? records : null;
             return rest != null;
         } finally {
@@ -101,7 +102,7 @@ final class FileSender {
     private boolean wasReadWithLostColumns(long rows, boolean isAllText) {
         long rowCount = checked.findings().rowCount();
         List<Schema> schemas =
-                Earlier.recall(table, producer, producer.nextSequence() - 1).schemas();
+                EarlierLoad.recall(table, producer, producer.nextSequence() - 1).schemas();
         for (int index = schemas.size() - 2; index >= 0; index--) {
             if (lostColumns(schemas.get(index), schemas.get(index + 1)).isEmpty()) {
                 continue;
@@ -109,12 +110,12 @@ final class FileSender {
             Schema before = new Schema(
                     1, schemas.get(index).columns(), schemas.getLast().lastFieldId());
             LoadOptions then = options.keeping(lostColumns(before, table.schema()));
-            try (Records surveyed = Records.open(file, then, before, isAllText);
-                    Records compared = Records.open(file, then, before, isAllText)) {
+            try (RecordReader surveyed = RecordReader.open(file, then, before, isAllText);
+                    RecordReader compared = RecordReader.open(file, then, before, isAllText)) {
                 Survey.Findings found =
                         Survey.of(surveyed, before, then, null, _ -> {}).findings(List.of());
                 Conversion asThen = new Conversion(before, found.readings(), then);
-                Earlier written = Earlier.compare(compared, asThen, rowCount, table, producer);
+                EarlierLoad written = EarlierLoad.compare(compared, asThen, rowCount, table, producer);
                 if (found.rowCount() == rowCount && written.isSame() && written.rows() == rows) {
                     return true;
                 }

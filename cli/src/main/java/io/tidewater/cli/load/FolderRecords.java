@@ -25,18 +25,19 @@ import org.jspecify.annotations.Nullable;
  * A file's rows, after the columns that its folders give, as in {@code region=north/part-0.parquet}. A folder counts unless the
  * file has that column itself or the table lacks it.
  */
-final class FolderRecords implements Records {
+final class FolderRecords implements RecordReader {
     private static final String NULL = "__HIVE_DEFAULT_PARTITION__";
 
     private static final Pattern POINTED = Pattern.compile("\\s*[+-]?\\d*\\.\\d+([eE][+-]?\\d+)?\\s*");
 
-    private final Records file;
+    private final RecordReader file;
     private final List<String> folderNames = new ArrayList<>();
     private final List<@Nullable String> folderValues = new ArrayList<>();
     private final List<Form> folderForms = new ArrayList<>();
 
     /** {@code file} is closed with this. */
-    FolderRecords(Records file, List<String> folders, LoadOptions options, @Nullable Schema schema) throws IOException {
+    FolderRecords(RecordReader file, List<String> folders, LoadOptions options, @Nullable Schema schema)
+            throws IOException {
         this.file = file;
         file.readFirstNames();
         for (String folder : folders) {
@@ -85,9 +86,9 @@ final class FolderRecords implements Records {
         return index >= folderColumnCount() && file.cutsTimes(index - folderColumnCount());
     }
 
-    private Row withFolders(Row row) {
+    private FileRow withFolders(FileRow row) {
         int added = folderColumnCount();
-        return new Row(
+        return new FileRow(
                 added + row.width(),
                 index -> index < added ? folderValues.get(index) : row.value(index - added),
                 index -> index < added ? folderForms.get(index) : row.form(index - added),

@@ -21,7 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** JSON objects, one to a line or in an array. A nested value is its JSON text. */
-final class JsonRecords implements Records {
+final class JsonRecords implements RecordReader {
     private static final JsonMapper JSON = JsonMapper.builder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -32,10 +32,10 @@ final class JsonRecords implements Records {
     private final JsonParser parser;
     private final Map<String, Integer> indexes = new HashMap<>();
     private final List<String> names = new CopyOnWriteArrayList<>();
-    private @Nullable Row first;
+    private @Nullable FileRow first;
 
     JsonRecords(Path file) throws IOException {
-        parser = JSON.createParser(Records.bytesOf(file));
+        parser = JSON.createParser(RecordReader.bytesOf(file));
     }
 
     @Override
@@ -48,9 +48,9 @@ final class JsonRecords implements Records {
         first = next();
     }
 
-    private @Nullable Row next() throws IOException {
+    private @Nullable FileRow next() throws IOException {
         if (first != null) {
-            Row row = first;
+            FileRow row = first;
             first = null;
             return row;
         }
@@ -68,7 +68,7 @@ final class JsonRecords implements Records {
         }
     }
 
-    private Row readRow() throws IOException {
+    private FileRow readRow() throws IOException {
         int line = parser.currentTokenLocation().getLineNr();
         if (parser.currentToken() != JsonToken.START_OBJECT) {
             throw new IOException("line %d: a row must be a JSON object".formatted(line));
@@ -88,7 +88,7 @@ final class JsonRecords implements Records {
                 values.set(index, token.isStructStart() ? JSON.readTree(parser).toString() : parser.getText());
             }
         }
-        return new Row(
+        return new FileRow(
                 values.size(), values::get, index -> strings.get(index) ? Form.STRING : Form.LITERAL, "line", line);
     }
 

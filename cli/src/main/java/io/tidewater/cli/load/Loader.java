@@ -46,7 +46,7 @@ public final class Loader {
     private static final long MAX_KEPT_BYTES = 1L << 30;
 
     /** A file with its producer's ID, and the one that it would have without its folders. */
-    private record Ready(CheckedFile checked, String plainId, String id) {}
+    private record Ready(ValidatedFile checked, String plainId, String id) {}
 
     private record Sending(String plainId, List<String> summary, CompletableFuture<Token> result) {}
 
@@ -70,7 +70,7 @@ public final class Loader {
 
     /** Starts what takes as long as connecting does. A failure comes again when a file is read. */
     public static void warmUp(List<Path> files) {
-        if (files.stream().anyMatch(Records::isParquet)) {
+        if (files.stream().anyMatch(RecordReader::isParquet)) {
             var _ = inBackground(EmbeddedDatabase::shared);
         }
     }
@@ -105,7 +105,7 @@ public final class Loader {
                 / Math.min(files.size(), 2 * FILES_AT_ONCE + 1);
         try {
             Table table = existing.orElseGet(() -> createFrom(files, keptBytes));
-            CheckedFile.Checker checker = new CheckedFile.Checker(table.schema(), options, keptBytes, this::report);
+            ValidatedFile.Checker checker = new ValidatedFile.Checker(table.schema(), options, keptBytes, this::report);
             files.stream()
                     .skip(existing.isPresent() ? 0 : 1)
                     .gather(Gatherers.mapConcurrent(FILES_AT_ONCE, file -> prepare(file, checker, List.of())))
@@ -119,7 +119,7 @@ public final class Loader {
 
     /** Also starts sending the first file. */
     private Table createFrom(List<Path> files, long keptBytes) {
-        CheckedFile.Checker checker = new CheckedFile.Checker(null, options, keptBytes, this::report);
+        ValidatedFile.Checker checker = new ValidatedFile.Checker(null, options, keptBytes, this::report);
         List<Survey.Later> later = files.stream()
                 .skip(1)
                 .gather(Gatherers.mapConcurrent(FILES_AT_ONCE, checker::surveyLater))
@@ -130,7 +130,7 @@ public final class Loader {
         return table;
     }
 
-    private static Ready prepare(Path file, CheckedFile.Checker checker, List<Survey.Later> later) {
+    private static Ready prepare(Path file, ValidatedFile.Checker checker, List<Survey.Later> later) {
         List<Object> version = Uncheck.get(() -> versionOf(file));
         List<String> folders = FolderRecords.foldersOf(file);
         CompletableFuture<String> plainId = inBackground(() -> producerId(file, List.of()));
@@ -153,7 +153,7 @@ public final class Loader {
                 || (!sending.isEmpty() && sending.element().result().isDone())) {
             finishOldest();
         }
-        CheckedFile checked = ready.checked();
+        ValidatedFile checked = ready.checked();
         Producer producer = producerOf(ready, table);
         FileSender sender = new FileSender(checked, table, producer, options);
         try {
@@ -175,7 +175,7 @@ public final class Loader {
         oldest.summary().forEach(out::println);
     }
 
-    private static List<String> summaryOf(CheckedFile checked, long skipped) {
+    private static List<String> summaryOf(ValidatedFile checked, long skipped) {
         String count = "loaded %,d rows".formatted(checked.findings().rowCount() - skipped)
                 + (skipped == 0 ? "" : "; an earlier run had loaded %,d".formatted(skipped));
         return Stream.concat(Stream.of(count), checked.notes().stream())
@@ -239,7 +239,7 @@ public final class Loader {
         MessageDigest digest = DigestUtils.getSha256Digest();
         folders.forEach(folder -> DigestUtils.updateDigest(digest, folder + "/"));
         DigestUtils.updateDigest(digest, file.getFileName().toString().replaceFirst("(?i)\\.gz$", "") + "/");
-        try (InputStream content = Records.bytesOf(file)) {
+        try (InputStream content = RecordReader.bytesOf(file)) {
             return "load-1-" + HexFormat.of().formatHex(DigestUtils.digest(digest, content), 0, 16);
         }
     }

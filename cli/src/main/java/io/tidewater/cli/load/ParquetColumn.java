@@ -83,15 +83,15 @@ final class ParquetColumn {
                 : text;
     }
 
-    Records.Form form() {
+    RecordReader.Form form() {
         return switch (type.kind()) {
-            case TEXT -> Records.Form.TEXT;
-            case BLOB -> Records.Form.BYTES;
-            case INTEGER, BIGINT -> Records.Form.WHOLE;
-            case DECIMAL -> type.scale() == 0 ? Records.Form.WHOLE : Records.Form.DECIMAL;
-            case REAL -> Records.Form.REAL;
-            case DOUBLE -> Records.Form.DOUBLE;
-            default -> Records.Form.LITERAL;
+            case TEXT -> RecordReader.Form.TEXT;
+            case BLOB -> RecordReader.Form.BYTES;
+            case INTEGER, BIGINT -> RecordReader.Form.WHOLE;
+            case DECIMAL -> type.scale() == 0 ? RecordReader.Form.WHOLE : RecordReader.Form.DECIMAL;
+            case REAL -> RecordReader.Form.REAL;
+            case DOUBLE -> RecordReader.Form.DOUBLE;
+            default -> RecordReader.Form.LITERAL;
         };
     }
 

@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of any writer's Parquet file, read by DuckDB. A nested value is its JSON text. */
-final class ParquetRecords implements Records {
+final class ParquetRecords implements RecordReader {
     private static final int MAX_DECIMAL_DIGITS = 38;
 
     private final Path file;
@@ -50,16 +50,16 @@ final class ParquetRecords implements Records {
 
     private final EmbeddedDatabase.Cursor cursor;
     private final ParquetChunks batches;
-    private Iterator<Row> uncutRows = Collections.emptyIterator();
+    private Iterator<FileRow> uncutRows = Collections.emptyIterator();
     private long rowCount;
 
     ParquetRecords(Path given, LoadOptions options, @Nullable Schema schema, boolean isAllText) throws IOException {
         this.isAllText = isAllText;
         // Parquet is read from its end, so a gzipped file is unpacked first.
-        unpacked = Records.isGzipped(given);
+        unpacked = RecordReader.isGzipped(given);
         file = unpacked ? Files.createTempFile("tidewater-", ".parquet") : given;
         if (unpacked) {
-            try (InputStream bytes = Records.bytesOf(given)) {
+            try (InputStream bytes = RecordReader.bytesOf(given)) {
                 Files.copy(bytes, file, StandardCopyOption.REPLACE_EXISTING);
             }
         }
@@ -273,7 +273,7 @@ final class ParquetRecords implements Records {
         }
     }
 
-    private @Nullable Row nextRow() {
+    private @Nullable FileRow nextRow() {
         if (!uncutRows.hasNext()) {
             Chunk chunk = readChunk();
             uncutRows = IntStream.range(0, chunk.size()).mapToObj(chunk::row).iterator();
@@ -292,7 +292,7 @@ final class ParquetRecords implements Records {
         rowCount += batch.rowCount();
         return new Chunk(
                 batch.rowCount(),
-                row -> new Row(
+                row -> new FileRow(
                         names.size(),
                         index -> textAt(vectors, index, row, before),
                         this::form,

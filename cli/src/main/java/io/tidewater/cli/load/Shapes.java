@@ -11,10 +11,10 @@ final class Shapes {
     private static final int SLOTS = 61;
 
     private final @Nullable String[] fields = new String[SLOTS];
-    private final Records.@Nullable Form[] forms = new Records.Form[SLOTS];
+    private final RecordReader.@Nullable Form[] forms = new RecordReader.Form[SLOTS];
 
     /** False only if an earlier field had this shape. A leading zero counts, and so do all the digits of what could be an address. */
-    boolean add(String field, Records.Form form) {
+    boolean add(String field, RecordReader.Form form) {
         if (field.length() > MAX_CHARS) {
             return true;
         }

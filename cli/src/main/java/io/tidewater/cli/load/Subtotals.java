@@ -36,7 +36,7 @@ final class Subtotals {
         }
     }
 
-    private record Mark(Row row, double number, Run below) {}
+    private record Mark(FileRow row, double number, Run below) {}
 
     /** What one chunk of the file holds. Chunks are read side by side, and then judged in order. */
     static final class Chunk {
@@ -44,7 +44,7 @@ final class Subtotals {
         private final List<Mark> marks = new ArrayList<>();
         private Run last = first;
 
-        void add(Row row, double number, boolean isMarked) {
+        void add(FileRow row, double number, boolean isMarked) {
             if (isMarked) {
                 last = new Run();
                 marks.add(new Mark(row, number, last));
@@ -61,7 +61,7 @@ final class Subtotals {
      *
      * @param couldBeChance whether they are small counts like the column's others, or one ordinary sum of few rows, as the 3 after 1 and 2
      */
-    record Found(Row first, long count, boolean couldBeChance) {}
+    record Found(FileRow first, long count, boolean couldBeChance) {}
 
     private final Run whole = new Run();
     private Run run = new Run();

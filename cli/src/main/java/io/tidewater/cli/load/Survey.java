@@ -58,45 +58,45 @@ final class Survey {
      * @param target null for a table that is yet to be made, and for a column that is left out
      * @param witnesses trials that only show how the file spells its other columns
      */
-    private record Source(String name, @Nullable Column target, List<Trial> trials, List<Trial> witnesses) {
-        Source(String name, @Nullable Column target, List<Trial> trials) {
+    private record Source(String name, @Nullable Column target, List<TypeTrial> trials, List<TypeTrial> witnesses) {
+        Source(String name, @Nullable Column target, List<TypeTrial> trials) {
             this(name, target, trials, List.of());
         }
 
-        List<Trial> allTrials() {
+        List<TypeTrial> allTrials() {
             return Stream.concat(trials.stream(), witnesses.stream()).toList();
         }
     }
 
-    private final Records records;
+    private final RecordReader records;
     private final @Nullable Schema schema;
     private final LoadOptions options;
     private final List<Source> sources = new ArrayList<>();
     /** By field ID. */
     private final long[] lastRowWithValue;
 
-    private final Totals totals;
+    private final TotalRowDetector totals;
     private long rowCount;
-    private Rehearsal.@Nullable Made made;
+    private DryRun.@Nullable Made made;
 
-    private Survey(Records records, @Nullable Schema schema, LoadOptions options) {
+    private Survey(RecordReader records, @Nullable Schema schema, LoadOptions options) {
         this.records = records;
         this.schema = schema;
         this.options = options;
         this.lastRowWithValue = new long[schema == null ? 0 : schema.lastFieldId() + 1];
-        this.totals = new Totals(looksForTotals() ? records.names() : List.of(), records.folderColumnCount());
+        this.totals = new TotalRowDetector(looksForTotals() ? records.names() : List.of(), records.folderColumnCount());
     }
 
     /**
      * Without a schema, it guesses one. An IOException, checked or not, says where the file is wrong or ambiguous.
      *
-     * @param rehearsal gets each chunk converted as if it were the whole file, which is nearly always how the file is read
+     * @param dryRun gets each chunk converted as if it were the whole file, which is nearly always how the file is read
      */
     static Survey of(
-            Records records,
+            RecordReader records,
             @Nullable Schema schema,
             LoadOptions options,
-            @Nullable Rehearsal rehearsal,
+            @Nullable DryRun dryRun,
             LongConsumer progress)
             throws IOException {
         Survey whole = new Survey(records, schema, options);
@@ -104,13 +104,13 @@ final class Survey {
         Chunks.of(records)
                 .gather(Chunks.mapping(chunk -> {
                     Survey part = new Survey(records, schema, options).see(chunk);
-                    part.made = rehearsal == null ? null : part.rehearse(chunk);
+                    part.made = dryRun == null ? null : part.rehearse(chunk);
                     return part;
                 }))
                 .forEachOrdered(part -> {
                     whole.append(part);
-                    if (rehearsal != null) {
-                        rehearsal.add(part.made);
+                    if (dryRun != null) {
+                        dryRun.add(part.made);
                     }
                     progress.accept(whole.rowCount);
                 });
@@ -130,7 +130,7 @@ final class Survey {
     }
 
     private boolean isTextByLastRow(int column) {
-        List<Trial> trials = sources.get(column).trials();
+        List<TypeTrial> trials = sources.get(column).trials();
         return schema == null
                 && trials.stream().allMatch(trial -> trial.isHopeless() || trial.type.equals(ColumnType.TEXT))
                 && trials.stream().anyMatch(trial -> trial.failsFirstAt(totals.lastRowNumber()));
@@ -154,7 +154,7 @@ final class Survey {
             return Optional.of("INT96 times were cut to the microsecond, if they were finer");
         }
         if (records.cutsTimes(reading.index())) {
-            return Optional.of(Trial.CUT_TIMES);
+            return Optional.of(TypeTrial.CUT_TIMES);
         }
         return sources.get(reading.index()).trials().stream()
                 .filter(trial -> trial.type.equals(reading.type()))
@@ -171,7 +171,7 @@ final class Survey {
                         allows(column, ColumnType.BIGINT)
                                 || allows(column, ColumnType.DOUBLE)
                                 || has(column, trial -> trial.type.kind() == ColumnType.Kind.DECIMAL);
-                    case REAL, DOUBLE -> has(column, Trial::isDeclaredWhole);
+                    case REAL, DOUBLE -> has(column, TypeTrial::isDeclaredWhole);
                     case TIMESTAMP, TIMESTAMPTZ ->
                         Stream.of(ColumnType.DATE, ColumnType.TIMESTAMP, ColumnType.TIMESTAMPTZ)
                                 .anyMatch(time -> allows(column, time));
@@ -184,7 +184,7 @@ final class Survey {
         return has(column, trial -> trial.type.fitsIn(type));
     }
 
-    private boolean has(String column, Predicate<Trial> isWanted) {
+    private boolean has(String column, Predicate<TypeTrial> isWanted) {
         return sourcesOf(column).stream()
                 .allMatch(source -> source.trials().stream().anyMatch(isWanted.and(this::isPossible)));
     }
@@ -192,11 +192,11 @@ final class Survey {
     private List<Source> sourcesOf(String column) {
         return sources.stream()
                 .filter(source -> source.name().equalsIgnoreCase(column) || ColumnNames.areAlike(source.name(), column))
-                .filter(source -> source.trials().stream().anyMatch(Trial::hasValues))
+                .filter(source -> source.trials().stream().anyMatch(TypeTrial::hasValues))
                 .toList();
     }
 
-    private boolean isPossible(Trial trial) {
+    private boolean isPossible(TypeTrial trial) {
         return !trial.isHopeless() && !trial.isDoubtful(options.given());
     }
 
@@ -216,7 +216,7 @@ final class Survey {
 
     private boolean holdsAsSpelled(String column, ColumnType type) throws IOException {
         for (Source source : sourcesOf(column)) {
-            for (Trial trial : source.trials()) {
+            for (TypeTrial trial : source.trials()) {
                 if (trial.type.equals(type)
                         && isPossible(trial)
                         && trial.failure(column, conventionOf(source, trial), options.given())
@@ -228,7 +228,7 @@ final class Survey {
         return true;
     }
 
-    private Convention conventionOf(Source source, Trial trial) throws IOException {
+    private Convention conventionOf(Source source, TypeTrial trial) throws IOException {
         Set<Convention> proven = sources.stream()
                 .flatMap(each -> each.allTrials().stream())
                 .filter(this::isPossible)
@@ -238,7 +238,7 @@ final class Survey {
     }
 
     /** Null if the chunk fails by itself. The whole file decides whether that stands. */
-    private Rehearsal.@Nullable Made rehearse(Chunk chunk) {
+    private DryRun.@Nullable Made rehearse(Chunk chunk) {
         try {
             Findings findings = findings(List.of());
             return findings.readings().isEmpty()
@@ -284,12 +284,12 @@ final class Survey {
         rowCount += later.rowCount;
         totals.append(later.totals);
         for (int index = 0; index < later.sources.size(); index++) {
-            List<Trial> trials = later.sources.get(index).allTrials();
+            List<TypeTrial> trials = later.sources.get(index).allTrials();
             if (index == sources.size()) {
                 sources.add(later.sources.get(index));
                 continue;
             }
-            List<Trial> own = sources.get(index).allTrials();
+            List<TypeTrial> own = sources.get(index).allTrials();
             for (int trial = 0; trial < trials.size(); trial++) {
                 own.get(trial).append(trials.get(trial));
             }
@@ -306,7 +306,7 @@ final class Survey {
             } else if (schema != null) {
                 Column target = targetOf(name, schema, place);
                 sources.add(new Source(
-                        target.name(), target, List.of(new Trial(target.type(), false)), witnessesFor(target)));
+                        target.name(), target, List.of(new TypeTrial(target.type(), false)), witnessesFor(target)));
             } else if (sources.stream().anyMatch(source -> source.name().equalsIgnoreCase(name))) {
                 throw new IOException("%s: two columns are named %s".formatted(place, name));
             } else {
@@ -314,9 +314,9 @@ final class Survey {
                         name,
                         null,
                         records.declaredType(sources.size())
-                                .map(type -> List.of(new Trial(type, false)))
+                                .map(type -> List.of(new TypeTrial(type, false)))
                                 .orElseGet(() -> GUESSES.stream()
-                                        .map(type -> new Trial(type, true))
+                                        .map(type -> new TypeTrial(type, true))
                                         .toList())));
             }
         }
@@ -326,7 +326,7 @@ final class Survey {
      * A TEXT column proves what it would have as a new table's column. Its numbers may be lists or versions, so they
      * count only where the column may be TEXT for another file's sake.
      */
-    private List<Trial> witnessesFor(Column target) {
+    private List<TypeTrial> witnessesFor(Column target) {
         if (!target.type().equals(ColumnType.TEXT)
                 || records.declaredType(sources.size()).isPresent()) {
             return List.of();
@@ -334,7 +334,7 @@ final class Survey {
         return GUESSES.stream()
                 .filter(type -> Convention.of(type).contains(Convention.DAY_FIRST)
                         || (options.create() && Convention.of(type).contains(Convention.POINT)))
-                .map(type -> new Trial(type, true))
+                .map(type -> new TypeTrial(type, true))
                 .toList();
     }
 
@@ -350,7 +350,7 @@ final class Survey {
         return alike.getFirst();
     }
 
-    private void see(Row row, List<Column> required) throws IOException {
+    private void see(FileRow row, List<Column> required) throws IOException {
         rowCount++;
         if (sources.size() < row.width()) {
             addSources(row.width(), row.place());
@@ -367,18 +367,18 @@ final class Survey {
                                         field,
                                         records.headerPlace()));
             }
-            for (Trial trial : source.trials()) {
+            for (TypeTrial trial : source.trials()) {
                 if (field != null
                         && (schema != null || !trial.isHopeless())
-                        && !Trial.isNull(field, row.form(index), trial.type, options)) {
+                        && !TypeTrial.isNull(field, row.form(index), trial.type, options)) {
                     trial.see(field, row, index);
                     noteValue(source, row);
                 }
             }
-            for (Trial witness : source.witnesses()) {
+            for (TypeTrial witness : source.witnesses()) {
                 if (field != null
                         && !witness.isHopeless()
-                        && !Trial.isNull(field, row.form(index), witness.type, options)) {
+                        && !TypeTrial.isNull(field, row.form(index), witness.type, options)) {
                     witness.see(field, row, index);
                 }
             }
@@ -390,7 +390,7 @@ final class Survey {
         }
     }
 
-    private void noteValue(Source source, Row row) throws IOException {
+    private void noteValue(Source source, FileRow row) throws IOException {
         Column target = source.target();
         if (target == null) {
             return;
@@ -405,7 +405,7 @@ final class Survey {
         List<Reading> readings = new ArrayList<>();
         for (int index = 0; index < sources.size(); index++) {
             Source source = sources.get(index);
-            for (Trial trial : source.trials()) {
+            for (TypeTrial trial : source.trials()) {
                 boolean lastResort = trial.equals(source.trials().getLast());
                 boolean isGoodGuess = trial.hasValues()
                         && isPossible(trial)

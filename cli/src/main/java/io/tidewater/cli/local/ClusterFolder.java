@@ -45,24 +45,24 @@ record ClusterFolder(Path root) {
         return root.resolve("tmp/" + name);
     }
 
-    Optional<Plan> plan() {
-        return read(root.resolve("conf/plan.json"), Plan.class);
+    Optional<ClusterSpec> plan() {
+        return read(root.resolve("conf/plan.json"), ClusterSpec.class);
     }
 
-    Roster roster() {
-        return read(root.resolve("cluster.json"), Roster.class).orElse(Roster.EMPTY);
+    ProcessList processList() {
+        return read(root.resolve("cluster.json"), ProcessList.class).orElse(ProcessList.EMPTY);
     }
 
-    void save(Plan plan) throws IOException {
+    void save(ClusterSpec plan) throws IOException {
         replace(
                 root.resolve("conf/plan.json"),
                 JSON.writerWithDefaultPrettyPrinter().writeValueAsString(plan));
     }
 
-    void save(Roster roster) throws IOException {
+    void save(ProcessList processList) throws IOException {
         replace(
                 root.resolve("cluster.json"),
-                JSON.writerWithDefaultPrettyPrinter().writeValueAsString(roster));
+                JSON.writerWithDefaultPrettyPrinter().writeValueAsString(processList));
     }
 
     Path saveSettings(String nodeId, Map<String, String> settings) throws IOException {

@@ -3,7 +3,7 @@ package io.tidewater.cli.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.cli.api.Api;
-import io.tidewater.cli.api.Health;
+import io.tidewater.cli.api.HealthResponse;
 import io.tidewater.control.ControlPart;
 import io.tidewater.core.Deadline;
 import io.tidewater.objects.s3.StoreClient;
@@ -67,7 +67,7 @@ public final class LocalCluster {
     }
 
     /** Throws an IllegalArgumentException if the nodes would refuse their settings. {@link #secure} may still complete some. */
-    public static void verify(Plan plan, boolean toBeSecured) {
+    public static void verify(ClusterSpec plan, boolean toBeSecured) {
         String id = plan.nodeIds().getFirst();
         Map<String, String> settings = settingsOf(plan, id, Path.of(id));
         if (toBeSecured) {
@@ -78,9 +78,9 @@ public final class LocalCluster {
     }
 
     /** Records a new cluster, and starts nothing. */
-    public static LocalCluster create(Path directory, Plan plan) {
+    public static LocalCluster create(Path directory, ClusterSpec plan) {
         NodeSize.of(plan);
-        Ports.requireFree(plan.port(), Plan.portsFor(plan.nodes()), Deadline.afterMillis(1_000));
+        Ports.requireFree(plan.port(), ClusterSpec.portsFor(plan.nodes()), Deadline.afterMillis(1_000));
         ClusterFolder folder = new ClusterFolder(directory);
         folder.locked(() -> {
             if (folder.plan().isPresent()) {
@@ -100,7 +100,7 @@ public final class LocalCluster {
         return folder.root();
     }
 
-    public Plan plan() {
+    public ClusterSpec plan() {
         return folder.plan().orElseThrow(() -> new LaunchException("The cluster in " + directory() + " is gone"));
     }
 
@@ -111,7 +111,7 @@ public final class LocalCluster {
                 throw new IllegalArgumentException(
                         "This cluster has %d nodes, and --nodes can only add to them".formatted(plan().nodes()));
             }
-            Plan changed = plan().with(nodes, settings);
+            ClusterSpec changed = plan().with(nodes, settings);
             NodeSize.of(changed);
             folder.save(changed);
         });
@@ -128,7 +128,7 @@ public final class LocalCluster {
             Files.setPosixFilePermissions(directory(), PosixFilePermissions.fromString("rwx------"));
             Map<String, String> settings = new HashMap<>(plan().settings());
             if (!plan().usesTls()) {
-                Certificates made = Certificates.issue(List.of(Plan.HOST, "localhost"));
+                Certificates made = Certificates.issue(List.of(ClusterSpec.HOST, "localhost"));
                 settings.put(
                         "tls.ca_file",
                         folder.saveSecret("ca.pem", made.authority()).toString());
@@ -145,8 +145,8 @@ public final class LocalCluster {
         });
     }
 
-    public Roster roster() {
-        return folder.roster();
+    public ProcessList processList() {
+        return folder.processList();
     }
 
     /** The store, if the cluster has its own, and then the nodes. */
@@ -171,11 +171,12 @@ public final class LocalCluster {
         return URI.create(
                 name.equals(STORE)
                         ? plan().storeUrl()
-                        : (plan().usesTls() ? "https://" : "http://") + Plan.HOST + ":" + plan().firstPortOf(name));
+                        : (plan().usesTls() ? "https://" : "http://") + ClusterSpec.HOST + ":"
+                                + plan().firstPortOf(name));
     }
 
-    public Health healthOf(String name) {
-        return Health.of(urlOf(name).resolve(name.equals(STORE) ? "/_faults" : "/health"), plan().caFile());
+    public HealthResponse healthOf(String name) {
+        return HealthResponse.of(urlOf(name).resolve(name.equals(STORE) ? "/_faults" : "/health"), plan().caFile());
     }
 
     /** Starts whichever processes are not running, and returns when all serve. */
@@ -300,7 +301,7 @@ public final class LocalCluster {
      * store is this folder's, and none of its nodes was running or had a log.
      */
     private void confirmRestore(Deadline deadline) {
-        Plan plan = plan();
+        ClusterSpec plan = plan();
         List<URI> nodes = plan.nodeIds().stream().map(this::urlOf).toList();
         try {
             new Api(
@@ -335,7 +336,7 @@ public final class LocalCluster {
                 () -> names.stream().allMatch(name -> processes.find(name).isEmpty()));
     }
 
-    private static Map<String, String> settingsOf(Plan plan, String id, Path state) {
+    private static Map<String, String> settingsOf(ClusterSpec plan, String id, Path state) {
         NodeSize size = NodeSize.of(plan);
         Map<String, String> settings = plan.settingsOf(id);
         settings.put("node.dir", state.toString());
@@ -344,28 +345,30 @@ public final class LocalCluster {
         return settings;
     }
 
-    private Roster startStore() throws IOException {
-        Plan plan = plan();
+    private ProcessList startStore() throws IOException {
+        ClusterSpec plan = plan();
         Ports.requireFree(plan.port(), 1, Deadline.afterMillis(PORT_WAIT_MILLIS));
         long pid = processes.start(
                 STORE,
                 List.of("-Xmx512m"),
                 List.of("store", "--dir", stateOf(STORE).toString(), "--port", Integer.toString(plan.port())),
                 Map.of("TIDEWATER_STORE_ACCESS_KEY", plan.accessKey(), "TIDEWATER_STORE_SECRET_KEY", plan.secretKey()));
-        return new Roster(
-                roster().nodes(),
-                new Roster.StoreEntry(pid, plan.storeUrl(), Plan.BUCKET, plan.accessKey(), plan.secretKey()));
+        return new ProcessList(
+                processList().nodes(),
+                new ProcessList.StoreEntry(
+                        pid, plan.storeUrl(), ClusterSpec.BUCKET, plan.accessKey(), plan.secretKey()));
     }
 
-    private Roster startNode(String id) throws IOException {
-        Plan plan = plan();
+    private ProcessList startNode(String id) throws IOException {
+        ClusterSpec plan = plan();
         int port = plan.firstPortOf(id);
-        Ports.requireFree(port, Plan.PORTS_PER_NODE, Deadline.afterMillis(PORT_WAIT_MILLIS));
+        Ports.requireFree(port, ClusterSpec.PORTS_PER_NODE, Deadline.afterMillis(PORT_WAIT_MILLIS));
         NodeSize size = NodeSize.of(plan);
         Path config = folder.saveSettings(id, settingsOf(plan, id, stateOf(id)));
         long pid = processes.start(id, size.jvmFlags(), List.of("node", "--config", config.toString()), Map.of());
-        String host = Plan.HOST + ":";
-        return roster().with(new Roster.NodeEntry(
-                id, pid, stateOf(id).toString(), host + port, host + (port + 1), host + (port + 2)));
+        String host = ClusterSpec.HOST + ":";
+        return processList()
+                .with(new ProcessList.NodeEntry(
+                        id, pid, stateOf(id).toString(), host + port, host + (port + 1), host + (port + 2)));
     }
 }

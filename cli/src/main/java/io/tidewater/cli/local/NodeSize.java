@@ -14,13 +14,13 @@ record NodeSize(int cores, long memoryBytes) {
     private static final long MIN_MEMORY_BYTES = 512 << 20;
     private static final long MAX_MEMORY_BYTES = 4L << 30;
 
-    static NodeSize of(Plan plan) {
+    static NodeSize of(ClusterSpec plan) {
         var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
         return of(plan, system.getAvailableProcessors(), system.getTotalMemorySize());
     }
 
     /** A fifth of the memory is left for the store, the clients and the system. The operator's figures win. */
-    static NodeSize of(Plan plan, int machineCores, long machineBytes) {
+    static NodeSize of(ClusterSpec plan, int machineCores, long machineBytes) {
         Settings given = new Settings(plan.settings());
         int cores = given.get(Setting.count("node.cores", 0, ""));
         long memoryBytes = given.get(Setting.bytes("node.memory", "0", ""));

@@ -54,7 +54,7 @@ final class Ports {
 
     private static boolean isBusy(int port) {
         try (ServerSocket socket = new ServerSocket()) {
-            socket.bind(new InetSocketAddress(Plan.HOST, port));
+            socket.bind(new InetSocketAddress(ClusterSpec.HOST, port));
             return false;
         } catch (IOException _) {
             return true;

@@ -76,7 +76,7 @@ final class Processes {
 
     /** The running process of this name, if there is one. */
     Optional<ProcessHandle> find(String name) {
-        return folder.roster().pidOf(name).flatMap(pid -> {
+        return folder.processList().pidOf(name).flatMap(pid -> {
             Process child = children.get(pid);
             if (child != null) {
                 return Optional.of(child.toHandle()).filter(ProcessHandle::isAlive);

@@ -17,7 +17,7 @@ import io.tidewater.core.wire.Records;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.commit.TableImages;
 import io.tidewater.lake.format.CommitId;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.format.Root;
 import io.tidewater.objects.s3.StoreClient;
@@ -169,10 +169,13 @@ class BackupsTest {
                 .tables()
                 .getFirst();
         try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
-            client.store().delete(List.of(Keys.pointer(table.id())), Deadline.afterMillis(60_000));
+            client.store().delete(List.of(ObjectKeys.pointer(table.id())), Deadline.afterMillis(60_000));
             Root empty = Root.beforeFirst(table).reissued(new CommitId(1, 1), List.of());
             client.store()
-                    .put(Keys.root(table.id(), new CommitId(1, 1)), empty.toBytes(), Deadline.afterMillis(60_000));
+                    .put(
+                            ObjectKeys.root(table.id(), new CommitId(1, 1)),
+                            empty.toBytes(),
+                            Deadline.afterMillis(60_000));
             new TableImages(client.store(), settings("first"))
                     .install(new TableImages.Image(table.id(), Pointer.to(new CommitId(1, 1), 1, 0, "")), 1, () -> {});
         }
@@ -197,7 +200,7 @@ class BackupsTest {
             editRecord(client, record -> record.putArray("tables"));
             assertThatThrownBy(() -> take("first")).hasMessageContaining("lacks rows of table");
 
-            new TableStore(client.store()).bury(tableId, Deadline.afterMillis(60_000));
+            new TableStore(client.store()).writeTombstone(tableId, Deadline.afterMillis(60_000));
         }
 
         take("first");
@@ -343,7 +346,7 @@ class BackupsTest {
                 .getFirst();
         byte[] condition = Records.toBytes(ErasureCondition.upTo(List.of(1L), "true", List.of(), List.of()));
         int version = table.schema().version() + 1;
-        String key = Keys.erasure(table.id(), version, 1);
+        String key = ObjectKeys.erasure(table.id(), version, 1);
         TableDefinition erasing = table.withErasure(new Erasure(
                 key,
                 condition.length,

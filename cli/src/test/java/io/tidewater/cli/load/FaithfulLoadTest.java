@@ -313,7 +313,7 @@ class FaithfulLoadTest {
 
     @Test
     void theLinesInsideAValueOfTheOnlyColumnAreNamed() throws IOException {
-        try (Records records = Records.open(write("notes.csv", "s¶\"hum¶ok¶5\"¶x"), optionsOf(""), null)) {
+        try (RecordReader records = RecordReader.open(write("notes.csv", "s¶\"hum¶ok¶5\"¶x"), optionsOf(""), null)) {
             assertThat(Chunks.of(records).mapToInt(Chunk::size).sum()).isEqualTo(2);
             assertThat(records.passedOver()).contains("2 lines between 3 and 4");
         }
@@ -386,8 +386,8 @@ class FaithfulLoadTest {
     private static String load(Path file, @Nullable String columns, @Nullable String option) throws IOException {
         LoadOptions options = optionsOf(String.valueOf(option));
         Schema existing = columns == null ? null : schemaOf(Arrays.asList(columns.split(", ")));
-        try (Records first = Records.open(file, options, existing);
-                Records second = Records.open(file, options, existing)) {
+        try (RecordReader first = RecordReader.open(file, options, existing);
+                RecordReader second = RecordReader.open(file, options, existing)) {
             List<Survey.Reading> readings = Survey.of(first, existing, options, null, _ -> {})
                     .findings(List.of())
                     .readings();

@@ -118,7 +118,7 @@ class SurveyTest {
                 1,01234,1,yes,2027-01-05,2027-01-05 00:00,2027-01-05T10:00Z,+4912345678,12345678901234567890,,NA
                 NA,12345,0.5,FALSE,5 Jan 2027,2027-01-05,2027-01-05T10:00+01,+4912345679,1,,x
                 """);
-        try (Records records = Records.open(file, DEFAULTS, null)) {
+        try (RecordReader records = RecordReader.open(file, DEFAULTS, null)) {
             assertThat(Survey.of(records, null, DEFAULTS, null, _ -> {}).findings(List.of()).readings().stream()
                             .map(reading -> reading.name() + " " + reading.type()))
                     .containsExactly(
@@ -138,8 +138,8 @@ class SurveyTest {
 
     private List<String> read(String name, String content, LoadOptions options) throws IOException {
         Path file = Files.writeString(directory.resolve(name), content);
-        try (Records first = Records.open(file, options, SCHEMA);
-                Records second = Records.open(file, options, SCHEMA)) {
+        try (RecordReader first = RecordReader.open(file, options, SCHEMA);
+                RecordReader second = RecordReader.open(file, options, SCHEMA)) {
             Survey.Findings findings =
                     Survey.of(first, SCHEMA, options, null, _ -> {}).findings(List.of());
             ColumnBatch batch = new Conversion(SCHEMA, findings.readings(), options).toBatch(second.nextChunk());

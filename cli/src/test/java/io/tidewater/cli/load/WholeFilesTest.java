@@ -273,7 +273,7 @@ class WholeFilesTest {
                 false, Level.REPLICATED, null, null, 0, null, null, null, Set.of(), List.of(), List.of(), false);
         try (TidewaterClient client =
                         TidewaterClient.builder(cluster.nativeAddresses()).build();
-                Records records = Records.open(file, options, null)) {
+                RecordReader records = RecordReader.open(file, options, null)) {
             Table table = client.table("widened");
             try (Producer killed = table.producer(Loader.producerId(file, List.of()))) {
                 BatchBuilder first = table.newBatch();
@@ -379,19 +379,19 @@ class WholeFilesTest {
         try (TidewaterClient client =
                 TidewaterClient.builder(cluster.nativeAddresses()).build()) {
             Table table = client.table(name);
-            try (Records surveyed = Records.open(file, options, table.schema());
-                    Records records = Records.open(file, options, table.schema(), isAllText);
+            try (RecordReader surveyed = RecordReader.open(file, options, table.schema());
+                    RecordReader records = RecordReader.open(file, options, table.schema(), isAllText);
                     Producer killed = table.producer(Loader.producerId(file, List.of()))) {
                 Survey.Findings found = Survey.of(surveyed, table.schema(), options, null, _ -> {})
                         .findings(List.of());
                 Conversion conversion = new Conversion(table.schema(), found.readings(), options, isOfAnEarlierRelease);
-                Trail trail = Trail.EMPTY;
+                PrefixDigest digest = PrefixDigest.EMPTY;
                 for (ColumnBatch batch : Chunks.of(records)
                         .limit(batches)
                         .map(conversion::toBatch)
                         .toList()) {
-                    trail = trail.followedBy(batch);
-                    killed.send(batch, isOfAnEarlierRelease ? "" : trail.bookmark());
+                    digest = digest.followedBy(batch);
+                    killed.send(batch, isOfAnEarlierRelease ? "" : digest.bookmark());
                 }
             }
         }

@@ -21,7 +21,7 @@ class LocalClusterTest {
 
     @Test
     void anotherCommandFindsAndStopsAPausedProcess() {
-        LocalCluster starter = LocalCluster.create(directory, Plan.onFreePorts(3, Map.of()));
+        LocalCluster starter = LocalCluster.create(directory, ClusterSpec.onFreePorts(3, Map.of()));
         try {
             starter.up(List.of(STORE), Deadline.afterMillis(60_000), _ -> {});
             LocalCluster other = LocalCluster.find(directory).orElseThrow();
@@ -39,11 +39,11 @@ class LocalClusterTest {
 
     @Test
     void pidThatNowBelongsToAnotherProcessIsLeftAlone() throws IOException {
-        LocalCluster cluster = LocalCluster.create(directory, Plan.onFreePorts(3, Map.of()));
+        LocalCluster cluster = LocalCluster.create(directory, ClusterSpec.onFreePorts(3, Map.of()));
         Process bystander = new ProcessBuilder("sleep", "600").start();
         try {
             new ClusterFolder(directory)
-                    .save(Roster.EMPTY.with(new Roster.NodeEntry("n1", bystander.pid(), "", "", "", "")));
+                    .save(ProcessList.EMPTY.with(new ProcessList.NodeEntry("n1", bystander.pid(), "", "", "", "")));
             assertThat(cluster.pidOf("n1")).isEmpty();
             cluster.down();
             cluster.kill(List.of("n1"));
@@ -55,7 +55,7 @@ class LocalClusterTest {
 
     @Test
     void aRemovedNodeIsNotStartedAgainAndTheOthersKeepTheirPorts() {
-        LocalCluster cluster = LocalCluster.create(directory, Plan.onFreePorts(5, Map.of()));
+        LocalCluster cluster = LocalCluster.create(directory, ClusterSpec.onFreePorts(5, Map.of()));
         URI before = cluster.urlOf("n5");
         cluster.forget("n4");
         cluster.replan(5, Map.of("gc.grace", "1s"));
@@ -65,7 +65,7 @@ class LocalClusterTest {
 
     @Test
     void busyPortIsNamedAndNothingIsRecorded() throws IOException {
-        Plan plan = Plan.onFreePorts(3, Map.of());
+        ClusterSpec plan = ClusterSpec.onFreePorts(3, Map.of());
         try (ServerSocket taken = new ServerSocket(plan.port() + 6, 1, InetAddress.getLoopbackAddress())) {
             assertThatThrownBy(() -> LocalCluster.create(directory, plan))
                     .hasMessageContaining("Port " + taken.getLocalPort());
@@ -75,7 +75,7 @@ class LocalClusterTest {
 
     @Test
     void firstThreeNodesVoteAndAllShareTheMachine() {
-        Plan plan = Plan.of(5, 7400, Map.of());
+        ClusterSpec plan = ClusterSpec.of(5, 7400, Map.of());
         assertThat(plan.settingsOf("n5"))
                 .containsEntry("node.port", "7417")
                 .containsEntry("node.roles", "ingest,query")

@@ -2,8 +2,8 @@ package io.tidewater.columns.filter;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidewater.columns.vector.Extent;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
+import io.tidewater.columns.vector.ValueRange;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.ColumnFilter;
@@ -19,13 +19,13 @@ import org.jspecify.annotations.Nullable;
 sealed interface Condition {
     Column column();
 
-    boolean overlaps(Extent extent);
+    boolean overlaps(ValueRange extent);
 
     /** Keeps those of {@code rows[0..count)} that meet it, and returns how many they are. */
-    int narrow(Values values, int[] rows, int count);
+    int narrow(ColumnValues values, int[] rows, int count);
 
     /** See {@link RowFilter#nextNamed}. */
-    int next(Values values, int fromRow, int step);
+    int next(ColumnValues values, int fromRow, int step);
 
     /** The wanted values as {@link KeyIndex} knows them; empty if the condition is only a range. */
     long[] hashes();
@@ -46,7 +46,7 @@ sealed interface Condition {
                 ? List.of(all.getFirst())
                 : filter.anyOf();
         ColumnType type = column.type();
-        if (Values.isIntegral(type)) {
+        if (ColumnValues.isIntegral(type)) {
             for (Object value : all) {
                 if (!(value instanceof Long)) {
                     return null;
@@ -74,7 +74,8 @@ sealed interface Condition {
                 bytesOf(type, filter.upper()),
                 wanted,
                 Arrays.stream(wanted)
-                        .mapToLong(value -> Values.hashOf(Arrays.copyOf(value, value.length + 8), 0, value.length))
+                        .mapToLong(
+                                value -> ColumnValues.hashOf(Arrays.copyOf(value, value.length + 8), 0, value.length))
                         .toArray());
     }
 
@@ -95,19 +96,22 @@ sealed interface Condition {
     /** @param hashes the wanted values themselves, in order */
     record OnNumbers(Column column, long lower, long upper, long[] hashes) implements Condition {
         @Override
-        public boolean overlaps(Extent extent) {
-            return extent instanceof Extent.Numbers numbers
+        public boolean overlaps(ValueRange extent) {
+            return extent instanceof ValueRange.Numbers numbers
                     ? overlaps(Math.max(lower, numbers.lower()), Math.min(upper, numbers.upper()))
-                    : !extent.equals(Extent.Special.EMPTY);
+                    : !extent.equals(ValueRange.Special.EMPTY);
         }
 
         private boolean overlaps(long from, long to) {
+            if (hashes.length == 1) {
+                return from <= hashes[0] && hashes[0] <= to;
+            }
             int found = hashes.length == 0 ? 0 : Arrays.binarySearch(hashes, from);
             return from <= to && (found >= 0 || (~found < hashes.length && hashes[~found] <= to));
         }
 
         @Override
-        public int next(Values values, int fromRow, int step) {
+        public int next(ColumnValues values, int fromRow, int step) {
             long least = hashes[0];
             long width = hashes[hashes.length - 1] - least;
             long[] words = values.words;
@@ -120,7 +124,7 @@ sealed interface Condition {
         }
 
         @Override
-        public int narrow(Values values, int[] rows, int count) {
+        public int narrow(ColumnValues values, int[] rows, int count) {
             long from = hashes.length == 0 ? lower : Math.max(lower, hashes[0]);
             long to = hashes.length == 0 ? upper : Math.min(upper, hashes[hashes.length - 1]);
             long[] words = values.words;
@@ -151,9 +155,9 @@ sealed interface Condition {
     record OnStrings(Column column, byte[] lower, byte @Nullable [] upper, byte[][] anyOf, long[] hashes)
             implements Condition {
         @Override
-        public boolean overlaps(Extent extent) {
-            if (!(extent instanceof Extent.Strings(byte[] from, byte[] to))) {
-                return !extent.equals(Extent.Special.EMPTY);
+        public boolean overlaps(ValueRange extent) {
+            if (!(extent instanceof ValueRange.Strings(byte[] from, byte[] to))) {
+                return !extent.equals(ValueRange.Special.EMPTY);
             }
             int found = anyOf.length == 0 ? 0 : Arrays.binarySearch(anyOf, from, Arrays::compareUnsigned);
             return Arrays.compareUnsigned(lower, to) <= 0
@@ -162,7 +166,7 @@ sealed interface Condition {
         }
 
         @Override
-        public int narrow(Values values, int[] rows, int count) {
+        public int narrow(ColumnValues values, int[] rows, int count) {
             int kept = 0;
             for (int index = 0; index < count; index++) {
                 if (admits(values, rows[index])) {
@@ -173,7 +177,7 @@ sealed interface Condition {
         }
 
         @Override
-        public int next(Values values, int fromRow, int step) {
+        public int next(ColumnValues values, int fromRow, int step) {
             int row = fromRow;
             while (row >= 0 && row < values.size && !admits(values, row)) {
                 row += step;
@@ -181,7 +185,7 @@ sealed interface Condition {
             return row;
         }
 
-        private boolean admits(Values values, int row) {
+        private boolean admits(ColumnValues values, int row) {
             long span = values.words[row];
             return !values.nulls[row]
                     && (anyOf.length == 0 || isListed(values, span))
@@ -189,7 +193,7 @@ sealed interface Condition {
                     && (upper == null || compare(values, span, upper) <= 0);
         }
 
-        private boolean isListed(Values values, long span) {
+        private boolean isListed(ColumnValues values, long span) {
             for (int low = 0, high = anyOf.length; low < high; ) {
                 int middle = (low + high) >>> 1;
                 int order = compare(values, span, anyOf[middle]);
@@ -204,10 +208,10 @@ sealed interface Condition {
             return false;
         }
 
-        private static int compare(Values values, long span, byte[] other) {
-            int offset = Values.offsetOf(span);
+        private static int compare(ColumnValues values, long span, byte[] other) {
+            int offset = ColumnValues.offsetOf(span);
             return Arrays.compareUnsigned(
-                    values.heap.array, offset, offset + Values.lengthOf(span), other, 0, other.length);
+                    values.heap.array, offset, offset + ColumnValues.lengthOf(span), other, 0, other.length);
         }
     }
 }

@@ -1,8 +1,8 @@
 package io.tidewater.columns.filter;
 
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.columns.vector.Columns;
-import io.tidewater.columns.vector.Extent;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ValueRange;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import java.util.ArrayList;
@@ -25,10 +25,10 @@ public record KeyFilter(List<Column> columns, long[] bloom, long[] points) {
     private static final int KEYS_PER_WORD = 4;
 
     /** Whether rows may pass, given the extent of each field ID. */
-    boolean mayMatch(IntFunction<Extent> extents) {
+    boolean mayMatch(IntFunction<ValueRange> extents) {
         if (points.length == 0
-                || !(extents.apply(columns.getFirst().fieldId()) instanceof Extent.Numbers first)
-                || !(extents.apply(secondOf(columns).fieldId()) instanceof Extent.Numbers second)) {
+                || !(extents.apply(columns.getFirst().fieldId()) instanceof ValueRange.Numbers first)
+                || !(extents.apply(secondOf(columns).fieldId()) instanceof ValueRange.Numbers second)) {
             return true;
         }
         for (int at = search(first.lower(), Long.MIN_VALUE);
@@ -59,18 +59,18 @@ public record KeyFilter(List<Column> columns, long[] bloom, long[] points) {
         return columns.get(Math.min(1, columns.size() - 1));
     }
 
-    private static long hashOf(List<Values> key, int row) {
+    private static long hashOf(List<ColumnValues> key, int row) {
         long hash = 0;
         for (int index = 0; index < key.size(); index++) {
-            Values values = key.get(index);
-            hash = mix(hash, Values.isBinary(values.type) ? values.hashOf(values.words[row]) : values.words[row]);
+            ColumnValues values = key.get(index);
+            hash = mix(hash, ColumnValues.isBinary(values.type) ? values.hashOf(values.words[row]) : values.words[row]);
         }
         return hash;
     }
 
     public static long mix(long hash, long word) {
-        long product = (hash ^ word) * Values.GOLDEN_RATIO;
-        return (product ^ product >>> 32) * Values.GOLDEN_RATIO;
+        long product = (hash ^ word) * ColumnValues.GOLDEN_RATIO;
+        return (product ^ product >>> 32) * ColumnValues.GOLDEN_RATIO;
     }
 
     private static int wordOf(long hash, int wordCount) {
@@ -84,12 +84,12 @@ public record KeyFilter(List<Column> columns, long[] bloom, long[] points) {
     /** One thread's use of a filter. */
     static final class Probe {
         final KeyFilter filter;
-        private final List<Values> key;
+        private final List<ColumnValues> key;
         private long[] hashes = new long[0];
 
         Probe(KeyFilter filter) {
             this.filter = filter;
-            key = filter.columns.stream().map(_ -> new Values(true)).toList();
+            key = filter.columns.stream().map(_ -> new ColumnValues(true)).toList();
         }
 
         /** Keeps those of {@code rows[0..count)} that pass, and returns how many they are. */
@@ -97,8 +97,8 @@ public record KeyFilter(List<Column> columns, long[] bloom, long[] points) {
             hashes = hashes.length < count ? new long[count] : hashes;
             Arrays.fill(hashes, 0, count, 0);
             for (int column = 0; column < key.size(); column++) {
-                Values values = Columns.of(source, key.get(column)).load(filter.columns.get(column));
-                boolean isBinary = Values.isBinary(values.type);
+                ColumnValues values = Columns.of(source, key.get(column)).load(filter.columns.get(column));
+                boolean isBinary = ColumnValues.isBinary(values.type);
                 for (int index = 0; index < count; index++) {
                     long word = values.words[rows[index]];
                     hashes[index] = mix(hashes[index], isBinary ? values.hashOf(word) : word);
@@ -127,7 +127,7 @@ public record KeyFilter(List<Column> columns, long[] bloom, long[] points) {
     /** It takes 8 bytes of heap for each key, and the filter 2. One thread uses it. */
     public static final class Builder {
         private final List<Column> columns;
-        private final List<Values> key;
+        private final List<ColumnValues> key;
         private final LongStream.Builder hashes = LongStream.builder();
         private final List<long[]> points = new ArrayList<>();
         private final boolean takesPoints;
@@ -136,8 +136,8 @@ public record KeyFilter(List<Column> columns, long[] bloom, long[] points) {
         /** The columns by which files are ordered should come first. */
         public Builder(List<Column> columns) {
             this.columns = columns;
-            key = columns.stream().map(_ -> new Values(true)).toList();
-            takesPoints = columns.stream().limit(2).allMatch(column -> Values.isIntegral(column.type()));
+            key = columns.stream().map(_ -> new ColumnValues(true)).toList();
+            takesPoints = columns.stream().limit(2).allMatch(column -> ColumnValues.isIntegral(column.type()));
         }
 
         /** The batch starts with the key's columns. */

@@ -1,6 +1,6 @@
 package io.tidewater.columns.filter;
 
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.log.HotBatch;
@@ -34,9 +34,9 @@ public final class KeyIndex {
         }
     }
 
-    private final Values times = new Values(true);
+    private final ColumnValues times = new ColumnValues(true);
     private final List<Segment> segments = new ArrayList<>();
-    private final Values keys = new Values(true);
+    private final ColumnValues keys = new ColumnValues(true);
 
     /** Some rows of one batch. */
     private record Span(int partition, long after, long through) {}
@@ -68,7 +68,7 @@ public final class KeyIndex {
 
     private int loadKeys(Column key, HotBatch span) {
         keys.reset(key.type()).add(key.fieldId(), span);
-        if (Values.isBinary(key.type())) {
+        if (ColumnValues.isBinary(key.type())) {
             for (int row = 0; row < keys.size; row++) {
                 keys.words[row] = keys.hashOf(keys.words[row]);
             }
@@ -123,8 +123,8 @@ public final class KeyIndex {
     }
 
     private static long mix(long key) {
-        long hash = key * Values.GOLDEN_RATIO;
-        return (hash ^ hash >>> 32) * Values.GOLDEN_RATIO;
+        long hash = key * ColumnValues.GOLDEN_RATIO;
+        return (hash ^ hash >>> 32) * ColumnValues.GOLDEN_RATIO;
     }
 
     private static int slotOf(long hash) {

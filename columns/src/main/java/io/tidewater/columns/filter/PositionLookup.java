@@ -1,6 +1,6 @@
 package io.tidewater.columns.filter;
 
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -77,7 +77,7 @@ public final class PositionLookup implements RowFilter.Positions {
 
     /** The block's slot, or the free one that it would take. */
     private int slotOf(int partition, long block) {
-        int slot = (int) (((block + ((long) partition << 24)) * Values.GOLDEN_RATIO) >>> 44) & (slots.length - 2);
+        int slot = (int) (((block + ((long) partition << 24)) * ColumnValues.GOLDEN_RATIO) >>> 44) & (slots.length - 2);
         while ((slots[slot] != block || slots[slot + 1] >>> 32 != partition) && slots[slot + 1] != 0) {
             slot = (slot + 2) & (slots.length - 2);
         }

@@ -2,9 +2,9 @@ package io.tidewater.columns.filter;
 
 import io.tidewater.columns.rollup.Groups;
 import io.tidewater.columns.rollup.Rollup;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.columns.vector.Columns;
-import io.tidewater.columns.vector.Extent;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ValueRange;
 import io.tidewater.core.Floors;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
@@ -12,7 +12,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.log.HotBatch;
-import io.tidewater.spi.log.Steps;
+import io.tidewater.spi.log.HotRowChunker;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -61,9 +61,9 @@ public final class RowFilter {
     private final List<Condition> conditions = new ArrayList<>();
 
     private final Consumer<ColumnBatch> batches;
-    private final Values values = new Values(true);
-    private final Values partitions = new Values(true);
-    private final Values positions = new Values(true);
+    private final ColumnValues values = new ColumnValues(true);
+    private final ColumnValues partitions = new ColumnValues(true);
+    private final ColumnValues positions = new ColumnValues(true);
     private final boolean usesEveryFilter;
     private List<Column> columns;
     private BatchBuilder output;
@@ -75,7 +75,7 @@ public final class RowFilter {
     private int loadedFieldId;
     private boolean hasEnough;
     private @Nullable Removal removal;
-    private @Nullable Contest contest;
+    private @Nullable TopNThreshold threshold;
     private @Nullable PositionLookup mask;
     private KeyFilter.@Nullable Probe keys;
 
@@ -135,7 +135,7 @@ public final class RowFilter {
     }
 
     /** Whether it reads the positions of rows with these extents even if it is not told to test them. */
-    public boolean needsPositions(IntFunction<Extent> extents) {
+    public boolean needsPositions(IntFunction<ValueRange> extents) {
         return removal != null && removal.needsPositions(extents);
     }
 
@@ -157,17 +157,25 @@ public final class RowFilter {
     }
 
     /** Whether such a value may lie within this extent. */
-    public boolean mayName(Extent extent) {
+    public boolean mayName(ValueRange extent) {
         return conditions.getFirst().overlaps(extent);
     }
 
+    /** From the least such value to the greatest. Null unless they are numbers. */
+    public ValueRange.@Nullable Numbers namedNumbers() {
+        long[] named = conditions.getFirst().hashes();
+        return conditions.getFirst() instanceof Condition.OnNumbers
+                ? new ValueRange.Numbers(named[0], named[named.length - 1])
+                : null;
+    }
+
     /** From a row on, in steps of 1 or -1, the first in which that column may have such a value, or else one past the end. */
-    public int nextNamed(Values named, int fromRow, int step) {
+    public int nextNamed(ColumnValues named, int fromRow, int step) {
         return conditions.getFirst().next(named, fromRow, step);
     }
 
     /** Whether rows may meet the filters, given the extent of each field ID and whether it may have nulls. */
-    public boolean mayMatch(IntFunction<Extent> extents, IntPredicate hasNulls) {
+    public boolean mayMatch(IntFunction<ValueRange> extents, IntPredicate hasNulls) {
         for (Condition condition : conditions) {
             if (!condition.overlaps(extents.apply(condition.column().fieldId()))) {
                 return false;
@@ -176,14 +184,14 @@ public final class RowFilter {
         if (keys != null && !keys.filter.mayMatch(extents)) {
             return false;
         }
-        if (contest == null) {
+        if (threshold == null) {
             return true;
         }
-        int ranked = contest.top().by().fieldId();
-        return contest.isOpenTo(extents.apply(ranked), hasNulls.test(ranked));
+        int ranked = threshold.top().by().fieldId();
+        return threshold.isOpenTo(extents.apply(ranked), hasNulls.test(ranked));
     }
 
-    /** The distinct values that a filter names, in order: whole numbers as they are, and others by {@link Values#hashOf}. */
+    /** The distinct values that a filter names, in order: whole numbers as they are, and others by {@link ColumnValues#hashOf}. */
     public static long[] wordsOf(Column column, ColumnFilter filter) {
         Condition condition = Condition.of(column, filter);
         long[] words = condition == null ? new long[0] : condition.hashes();
@@ -236,17 +244,17 @@ public final class RowFilter {
     }
 
     /** Also leaves out rows that earlier ones have beaten. It returns false, and changes nothing, if a filter has been ignored. */
-    public boolean keepTop(Top top) {
+    public boolean keepTop(TopN top) {
         if (usesEveryFilter) {
-            contest = new Contest(top);
+            threshold = new TopNThreshold(top);
             columns = top.columns();
             output = new BatchBuilder(columns);
         }
         return usesEveryFilter;
     }
 
-    public @Nullable Top top() {
-        return contest == null ? null : contest.top();
+    public @Nullable TopN top() {
+        return threshold == null ? null : threshold.top();
     }
 
     /** Tiny batches are taken several at a time, and large ones in parts. {@code check} runs now and then, and throws to stop. */
@@ -255,13 +263,13 @@ public final class RowFilter {
     }
 
     private void addAll(List<HotBatch> hot, Runnable check, boolean isBarKnown) {
-        for (Steps.Step step : Steps.cut(hot, columnsRead(false), ROW_BYTES, STEP_BYTES)) {
+        for (HotRowChunker.Step step : HotRowChunker.cut(hot, columnsRead(false), ROW_BYTES, STEP_BYTES)) {
             if (hasEnough) {
                 return;
             }
             check.run();
-            if (!isBarKnown && contest != null && contest.keepsTooMany(fixedRowBytes())) {
-                contest.heed(trialOf(contest.top(), hot, check));
+            if (!isBarKnown && threshold != null && threshold.keepsTooMany(fixedRowBytes())) {
+                threshold.heed(trialOf(threshold.top(), hot, check));
                 isBarKnown = true;
             }
             addStep(step.batches(), step.rowCount());
@@ -269,14 +277,14 @@ public final class RowFilter {
     }
 
     /** Finds the best values ahead. Otherwise each step could give its winners, and DuckDB needs much memory to sort wide rows. */
-    private Contest trialOf(Top top, List<HotBatch> hot, Runnable check) {
-        Contest trial = new Contest(top);
+    private TopNThreshold trialOf(TopN top, List<HotBatch> hot, Runnable check) {
+        TopNThreshold trial = new TopNThreshold(top);
         RowFilter ranks = new RowFilter(List.of(), List.of(), List.of(top.by()), _ -> {});
         ranks.conditions.addAll(conditions);
         ranks.removal = removal;
         ranks.mask = mask;
         ranks.keys = keys;
-        ranks.contest = trial;
+        ranks.threshold = trial;
         ranks.addAll(hot, check, true);
         return trial;
     }
@@ -357,8 +365,8 @@ public final class RowFilter {
         if (removal != null) {
             read.add(removal.time());
         }
-        if (contest != null) {
-            read.add(contest.top().by());
+        if (threshold != null) {
+            read.add(threshold.top().by());
         }
         if (keys != null) {
             read.addAll(keys.filter.columns());
@@ -400,8 +408,8 @@ public final class RowFilter {
         if (count > 0 && mask != null) {
             count = keepMasked(mask, rows, rowCount, count);
         }
-        if (count > 0 && contest != null) {
-            count = contest.narrow(source.load(contest.top().by()), selected, count);
+        if (count > 0 && threshold != null) {
+            count = threshold.narrow(source.load(threshold.top().by()), selected, count);
         }
         if (count > 0) {
             takeInParts(source, rows, only, count);
@@ -439,7 +447,7 @@ public final class RowFilter {
     }
 
     /** A merged page may also hold rows that are later than the cut, and wider than its types. No other row may be. */
-    private <E extends Exception> void requireFit(Values loaded, Columns.Loader<E> rows, @Nullable Positions only)
+    private <E extends Exception> void requireFit(ColumnValues loaded, Columns.Loader<E> rows, @Nullable Positions only)
             throws E {
         if (only != null && loaded.hasMisfits()) {
             Columns.of(rows, partitions).load(Column.PARTITION);
@@ -512,7 +520,7 @@ public final class RowFilter {
                 long[] spans = source.load(column).words;
                 long sum = 0;
                 for (int index = 0; index < count; index++) {
-                    sum += Values.lengthOf(spans[selected[index]]);
+                    sum += ColumnValues.lengthOf(spans[selected[index]]);
                     before[index + 1] += sum;
                 }
             }

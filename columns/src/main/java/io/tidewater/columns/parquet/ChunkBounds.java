@@ -1,6 +1,6 @@
 package io.tidewater.columns.parquet;
 
-import io.tidewater.columns.vector.Extent;
+import io.tidewater.columns.vector.ValueRange;
 import io.tidewater.core.schema.ColumnType;
 import java.util.HexFormat;
 import java.util.List;
@@ -19,31 +19,31 @@ final class ChunkBounds {
 
     private ChunkBounds() {}
 
-    static void write(ColumnType type, Extent extent, ColumnMetaData chunk) {
-        if (type.equals(ColumnType.UUID) && extent instanceof Extent.Strings(byte[] lower, byte[] upper)) {
+    static void write(ColumnType type, ValueRange extent, ColumnMetaData chunk) {
+        if (type.equals(ColumnType.UUID) && extent instanceof ValueRange.Strings(byte[] lower, byte[] upper)) {
             chunk.setKey_value_metadata(List.of(
                     new KeyValue(LOWER_KEY).setValue(HEX.formatHex(lower)),
                     new KeyValue(UPPER_KEY).setValue(HEX.formatHex(upper))));
             return;
         }
         Statistics statistics = chunk.getStatistics()
-                .setMin_value(Storage.boundOf(extent, type, false))
-                .setMax_value(Storage.boundOf(extent, type, true));
-        if (extent instanceof Extent.Strings) {
+                .setMin_value(PhysicalType.boundOf(extent, type, false))
+                .setMax_value(PhysicalType.boundOf(extent, type, true));
+        if (extent instanceof ValueRange.Strings) {
             statistics.setIs_min_value_exact(false).setIs_max_value_exact(false);
         }
     }
 
-    static Extent read(ColumnType type, ColumnMetaData chunk) {
+    static ValueRange read(ColumnType type, ColumnMetaData chunk) {
         if (chunk.isSetKey_value_metadata()) {
             List<KeyValue> bounds = chunk.getKey_value_metadata();
-            return new Extent.Strings(
+            return new ValueRange.Strings(
                     HEX.parseHex(bounds.getFirst().getValue()),
                     HEX.parseHex(bounds.getLast().getValue()));
         }
         Statistics statistics = chunk.getStatistics();
         return statistics.getNull_count() == chunk.getNum_values()
-                ? Extent.Special.EMPTY
-                : Extent.parse(type, statistics.getMin_value(), statistics.getMax_value());
+                ? ValueRange.Special.EMPTY
+                : ValueRange.parse(type, statistics.getMin_value(), statistics.getMax_value());
     }
 }

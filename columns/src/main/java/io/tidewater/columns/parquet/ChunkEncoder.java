@@ -3,8 +3,8 @@ package io.tidewater.columns.parquet;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.tidewater.columns.vector.Bytes;
-import io.tidewater.columns.vector.Extent;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
+import io.tidewater.columns.vector.ValueRange;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import java.io.IOException;
@@ -43,7 +43,7 @@ final class ChunkEncoder implements AutoCloseable {
      *
      * @param offset from the start of the chunk
      */
-    record Page(int offset, int firstRow, int nullCount, Extent extent) {}
+    record Page(int offset, int firstRow, int nullCount, ValueRange extent) {}
 
     /** A dictionary page, if there is one, and the data pages. Their bytes are those of {@code parts}, in order. */
     record Chunk(
@@ -57,8 +57,8 @@ final class ChunkEncoder implements AutoCloseable {
             return length + (1L + pages.size()) * PAGE_HEAP_BYTES;
         }
 
-        Extent extent() {
-            return pages.stream().map(Page::extent).reduce(Extent.Special.EMPTY, Extent::union);
+        ValueRange extent() {
+            return pages.stream().map(Page::extent).reduce(ValueRange.Special.EMPTY, ValueRange::union);
         }
 
         long nullCount() {
@@ -66,7 +66,7 @@ final class ChunkEncoder implements AutoCloseable {
         }
     }
 
-    private record Rows(Column column, Values values, int[] order, int[] breaks) {
+    private record Rows(Column column, ColumnValues values, int[] order, int[] breaks) {
         int pageCount() {
             return breaks.length - 1;
         }
@@ -79,10 +79,10 @@ final class ChunkEncoder implements AutoCloseable {
     /** A page's place among the dictionary's values, and among the levels. */
     private record Numbered(int first, int count, int levelsStart, int levelsEnd) {}
 
-    private record Content(int valueCount, Extent extent) {}
+    private record Content(int valueCount, ValueRange extent) {}
 
     private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(1);
-    private final Packing packing = new Packing();
+    private final BitPacking packing = new BitPacking();
     private final Dictionary dictionary = new Dictionary();
     private final Bytes page = new Bytes();
     private final Bytes entries = new Bytes();
@@ -107,12 +107,12 @@ final class ChunkEncoder implements AutoCloseable {
      * @return null as soon as the chunk would take more than {@code maxBytes}
      */
     @Nullable
-    Chunk encode(Column column, Values values, int[] order, int[] breaks, long maxBytes) throws IOException {
+    Chunk encode(Column column, ColumnValues values, int[] order, int[] breaks, long maxBytes) throws IOException {
         Rows rows = new Rows(column, values, order, breaks);
         List<Numbered> numbered = numberValues(rows);
         Encoding encoding = !numbered.isEmpty()
                 ? Encoding.RLE_DICTIONARY
-                : Values.isWhole(values.type) && rows.hasValue() ? Encoding.DELTA_BINARY_PACKED : Encoding.PLAIN;
+                : ColumnValues.isWhole(values.type) && rows.hasValue() ? Encoding.DELTA_BINARY_PACKED : Encoding.PLAIN;
         parts.clear();
         out.at = 0;
         length = 0;
@@ -155,7 +155,7 @@ final class ChunkEncoder implements AutoCloseable {
     private List<Numbered> numberValues(Rows rows) {
         int fieldId = rows.column().fieldId();
         ColumnType type = rows.values().type;
-        if (Values.isWhole(type)
+        if (ColumnValues.isWhole(type)
                 || type.equals(ColumnType.BOOLEAN)
                 || plainChunksLeft.merge(fieldId, -1, Integer::sum) >= 0) {
             return List.of();
@@ -188,26 +188,27 @@ final class ChunkEncoder implements AutoCloseable {
 
     private Content fillPage(Rows rows, int number, Encoding encoding) {
         gather(rows, number, page);
-        Values values = rows.values();
+        ColumnValues values = rows.values();
         if (encoding == Encoding.DELTA_BINARY_PACKED) {
-            packing.writeDeltas(gathered.words, 0, gathered.count, Storage.physical(values.type) == Type.INT32, page);
+            packing.writeDeltas(
+                    gathered.words, 0, gathered.count, PhysicalType.physical(values.type) == Type.INT32, page);
         } else {
-            Plain.write(values, gathered.words, 0, gathered.count, page);
+            PlainEncoding.write(values, gathered.words, 0, gathered.count, page);
         }
-        return new Content(gathered.count, Extent.of(values, gathered.words, 0, gathered.count));
+        return new Content(gathered.count, ValueRange.of(values, gathered.words, 0, gathered.count));
     }
 
-    private Content fillPage(Values values, Numbered numbered) {
+    private Content fillPage(ColumnValues values, Numbered numbered) {
         page.write(levels.array, numbered.levelsStart(), numbered.levelsEnd() - numbered.levelsStart());
-        int width = Math.max(1, Packing.bitsOf(dictionary.size - 1));
+        int width = Math.max(1, BitPacking.bitsOf(dictionary.size - 1));
         page.write(width);
         dictionary.numbersOf(numbered.first(), numbered.count(), gathered.words);
-        Packing.writeRun(gathered.words, 0, numbered.count(), width, page);
+        BitPacking.writeRun(gathered.words, 0, numbered.count(), width, page);
         return new Content(numbered.count(), dictionary.extentOf(values, numbered.first(), numbered.count()));
     }
 
-    private void writeDictionary(Values values, boolean compress) throws IOException {
-        Plain.write(values, dictionary.entries, 0, dictionary.size, entries);
+    private void writeDictionary(ColumnValues values, boolean compress) throws IOException {
+        PlainEncoding.write(values, dictionary.entries, 0, dictionary.size, entries);
         writePage(
                 new PageHeader()
                         .setType(PageType.DICTIONARY_PAGE)

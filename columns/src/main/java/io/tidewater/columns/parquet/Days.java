@@ -1,7 +1,7 @@
 package io.tidewater.columns.parquet;
 
-import io.tidewater.columns.vector.Extent;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
+import io.tidewater.columns.vector.ValueRange;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.ParquetFiles;
@@ -42,7 +42,7 @@ final class Days {
     /** Misra and Gries's count, which is exact until there are too many days, and then still finds all the heavy ones. */
     static Days count(List<Slice> slices, Column time) throws IOException {
         Tally tally = new Tally();
-        Values times = new Values(false).reset(time.type());
+        ColumnValues times = new ColumnValues(false).reset(time.type());
         for (Slice slice : slices) {
             slice.open().get().load(time.fieldId(), times, () -> {
                 for (int row = 0; row < times.size; row++) {
@@ -59,8 +59,8 @@ final class Days {
     }
 
     /** Every day between the bounds of some times, if those are few enough to need no count. Otherwise null. */
-    static @Nullable Days within(Extent times, Column time) {
-        if (!(times instanceof Extent.Numbers(long lower, long upper))) {
+    static @Nullable Days within(ValueRange times, Column time) {
+        if (!(times instanceof ValueRange.Numbers(long lower, long upper))) {
             return null;
         }
         long first = of(time.type(), lower);
@@ -115,7 +115,7 @@ final class Days {
         return (int) day & (SLOTS - 1);
     }
 
-    static long of(Values times, int row) {
+    static long of(ColumnValues times, int row) {
         return times.nulls[row] ? NONE : of(times.type, times.words[row]);
     }
 

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.columns.filter.Removal;
 import io.tidewater.columns.filter.RowFilter;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.ParquetFiles;
@@ -45,9 +45,9 @@ public final class DeleteFiles {
                                 Column.POSITION.fieldId(),
                                 removal.time().fieldId())));
         BitSet hidden = new BitSet(Math.toIntExact(footer.rowCount()));
-        Values partitions = new Values(false);
-        Values positions = new Values(false);
-        Values times = new Values(false);
+        ColumnValues partitions = new ColumnValues(false);
+        ColumnValues positions = new ColumnValues(false);
+        ColumnValues times = new ColumnValues(false);
         int firstRow = 0;
         try (PageDecoder decoder = PageDecoder.take()) {
             for (Footer.Group group : footer.groups) {
@@ -84,8 +84,8 @@ public final class DeleteFiles {
     public static ParquetFiles.Written write(Path path, TableDefinition table, String location, BitSet rows)
             throws IOException {
         byte[] name = location.getBytes(UTF_8);
-        Values names = new Values(false);
-        Values numbers = new Values(false);
+        ColumnValues names = new ColumnValues(false);
+        ColumnValues numbers = new ColumnValues(false);
         PrimitiveIterator.OfInt next = rows.stream().iterator();
         try (ChunkEncoder encoder = new ChunkEncoder()) {
             OutputFile file =
@@ -93,7 +93,7 @@ public final class DeleteFiles {
             for (int left = rows.cardinality(); left > 0; left -= GROUP_ROWS) {
                 int count = Math.min(left, GROUP_ROWS);
                 names.reset(FILE_PATH.type()).grow(count);
-                Arrays.fill(names.words, 0, count, Values.span(names.heap.at, name.length));
+                Arrays.fill(names.words, 0, count, ColumnValues.span(names.heap.at, name.length));
                 names.heap.write(name, 0, name.length);
                 numbers.reset(POS.type()).grow(count);
                 for (int row = 0; row < count; row++) {
@@ -109,7 +109,8 @@ public final class DeleteFiles {
         }
     }
 
-    private static ChunkEncoder.Chunk encode(ChunkEncoder encoder, Column column, Values values) throws IOException {
+    private static ChunkEncoder.Chunk encode(ChunkEncoder encoder, Column column, ColumnValues values)
+            throws IOException {
         int[] breaks = IntStream.rangeClosed(0, Math.ceilDiv(values.size, PAGE_ROWS))
                 .map(page -> Math.min(values.size, page * PAGE_ROWS))
                 .toArray();

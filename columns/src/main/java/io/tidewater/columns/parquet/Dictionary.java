@@ -1,7 +1,7 @@
 package io.tidewater.columns.parquet;
 
-import io.tidewater.columns.vector.Extent;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
+import io.tidewater.columns.vector.ValueRange;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -40,8 +40,8 @@ final class Dictionary {
     }
 
     /** Adds {@code words[0..count)}, or gives up. */
-    boolean add(Values column, long[] words, int count) {
-        boolean fits = Values.isBinary(column.type) ? addSpans(column, words, count) : addWords(words, count);
+    boolean add(ColumnValues column, long[] words, int count) {
+        boolean fits = ColumnValues.isBinary(column.type) ? addSpans(column, words, count) : addWords(words, count);
         valueCount += count;
         return fits;
     }
@@ -54,16 +54,16 @@ final class Dictionary {
     }
 
     /** The bounds of those values. Comparing strings is dear, so each entry is compared once. */
-    Extent extentOf(Values column, int first, int count) {
-        if (count == 0 || !Values.isBinary(column.type)) {
-            return count == 0 ? Extent.Special.EMPTY : Extent.Special.UNKNOWN;
+    ValueRange extentOf(ColumnValues column, int first, int count) {
+        if (count == 0 || !ColumnValues.isBinary(column.type)) {
+            return count == 0 ? ValueRange.Special.EMPTY : ValueRange.Special.UNKNOWN;
         }
         BitSet isUsed = new BitSet(size);
         for (int index = first; index < first + count; index++) {
             isUsed.set(numbers[index]);
         }
         long[] used = isUsed.stream().mapToLong(entry -> entries[entry]).toArray();
-        return Extent.of(column, used, 0, used.length);
+        return ValueRange.of(column, used, 0, used.length);
     }
 
     private boolean addWords(long[] words, int count) {
@@ -81,10 +81,10 @@ final class Dictionary {
         return true;
     }
 
-    private boolean addSpans(Values column, long[] words, int count) {
+    private boolean addSpans(ColumnValues column, long[] words, int count) {
         for (int index = 0; index < count; index++) {
             long span = words[index];
-            if (Values.lengthOf(span) > MAX_VALUE_BYTES) {
+            if (ColumnValues.lengthOf(span) > MAX_VALUE_BYTES) {
                 return false;
             }
             int slot = slotOf(column.hashOf(span));
@@ -92,7 +92,7 @@ final class Dictionary {
                 slot = (slot + 1) & SLOT_MASK;
             }
             if (slots[slot] == 0) {
-                entryBytes += Values.lengthOf(span);
+                entryBytes += ColumnValues.lengthOf(span);
                 if (entryBytes > MAX_BYTES || !insert(slot, span)) {
                     return false;
                 }
@@ -112,6 +112,6 @@ final class Dictionary {
     }
 
     private static int slotOf(long word) {
-        return (int) (((word ^ word >>> 29) * Values.GOLDEN_RATIO) >>> (64 - SLOT_BITS));
+        return (int) (((word ^ word >>> 29) * ColumnValues.GOLDEN_RATIO) >>> (64 - SLOT_BITS));
     }
 }

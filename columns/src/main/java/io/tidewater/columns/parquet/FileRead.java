@@ -1,8 +1,8 @@
 package io.tidewater.columns.parquet;
 
 import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.columns.vector.Columns;
-import io.tidewater.columns.vector.Values;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.objects.FileCache.Piece;
 import java.io.IOException;
@@ -113,21 +113,24 @@ public final class FileRead {
     private void read(PageRun run, PageDecoder decoder, Vectors vectors) throws IOException {
         Column named = filter.namedColumn();
         if (named == null) {
-            filter.add(run.rowCount(), new Rows(run, decoder, vectors, 0, run.rowCount(), 0, null), only);
+            filter.add(run.rowCount(), new Rows(run, decoder, vectors, 0, run.rowCount(), 0, null, 0), only);
             return;
         }
-        Values keys = decoder.searched.reset(named.type());
-        decoder.read(run, named.fieldId(), keys);
+        ColumnValues keys = decoder.searched.reset(named.type());
+        int keysFrom = decoder.readAround(run, named.fieldId(), filter.namedNumbers(), keys);
         int first = filter.nextNamed(keys, 0, 1);
         if (first == keys.size) {
             return;
         }
-        int fromRow = run.startAtOrBefore(first);
-        int toRow = filter.nextNamed(keys, keys.size - 1, -1) + 1;
-        filter.add(toRow - fromRow, new Rows(run, decoder, vectors, fromRow, toRow, named.fieldId(), keys), only);
+        int fromRow = run.startAtOrBefore(keysFrom + first);
+        int toRow = keysFrom + filter.nextNamed(keys, keys.size - 1, -1) + 1;
+        filter.add(
+                toRow - fromRow,
+                new Rows(run, decoder, vectors, fromRow, toRow, named.fieldId(), keys, keysFrom),
+                only);
     }
 
-    /** Some of a run's rows. {@code keys} has one field of all of them, if that has been decoded. */
+    /** Some of a run's rows. {@code keys} has one field of all of them, if that has been decoded, and starts at the row {@code keysFrom}. */
     private record Rows(
             PageRun run,
             PageDecoder decoder,
@@ -135,7 +138,9 @@ public final class FileRead {
             int from,
             int to,
             int keyFieldId,
-            @Nullable Values keys) implements Columns.Loader<IOException>, RowFilter.Unchanging {
+            @Nullable ColumnValues keys,
+            int keysFrom)
+            implements Columns.Loader<IOException>, RowFilter.Unchanging {
         @Override
         public long @Nullable [] keptRows() {
             return vectors.get(span());
@@ -151,9 +156,9 @@ public final class FileRead {
         }
 
         @Override
-        public void load(int fieldId, Values into) throws IOException {
+        public void load(int fieldId, ColumnValues into) throws IOException {
             if (keys != null && fieldId == keyFieldId && into.type.equals(keys.type)) {
-                into.add(keys, from, to);
+                into.add(keys, from - keysFrom, to - keysFrom);
             } else {
                 decoder.read(run, from, to, fieldId, into);
             }
@@ -163,7 +168,7 @@ public final class FileRead {
         public Columns.Part<IOException> around(int fromRow, int toRow) {
             int start = run.startAtOrBefore(from + fromRow);
             return new Columns.Part<>(
-                    start - from, new Rows(run, decoder, vectors, start, from + toRow, keyFieldId, keys));
+                    start - from, new Rows(run, decoder, vectors, start, from + toRow, keyFieldId, keys, keysFrom));
         }
     }
 

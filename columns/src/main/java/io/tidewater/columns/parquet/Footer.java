@@ -2,7 +2,7 @@ package io.tidewater.columns.parquet;
 
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.vector.Bytes;
-import io.tidewater.columns.vector.Extent;
+import io.tidewater.columns.vector.ValueRange;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.objects.FileCache.Piece;
 import java.io.ByteArrayInputStream;
@@ -46,7 +46,7 @@ public final class Footer {
             int checksum,
             boolean compressed,
             Encoding encoding,
-            Extent extent,
+            ValueRange extent,
             boolean hasNulls,
             Piece offsetIndex,
             @Nullable Piece columnIndex) {}
@@ -58,7 +58,7 @@ public final class Footer {
      * @param offsets by column and page, and then where the chunk ends
      * @param extents by column and page; null for a column without an index
      */
-    record Pages(int[] firstRows, long[][] offsets, Extent[] @Nullable [] extents) {
+    record Pages(int[] firstRows, long[][] offsets, ValueRange[] @Nullable [] extents) {
         int count() {
             return firstRows.length - 1;
         }
@@ -112,7 +112,10 @@ public final class Footer {
         this.sizeBytes = sizeBytes;
         firstRow = 0;
         whole = true;
-        columns = metadata.getSchema().stream().skip(1).map(Storage::columnOf).toList();
+        columns = metadata.getSchema().stream()
+                .skip(1)
+                .map(PhysicalType::columnOf)
+                .toList();
         Bytes checksums = new Bytes();
         checksums.array = Base64.getDecoder()
                 .decode(metadata.getKey_value_metadata().getFirst().getValue());
@@ -250,7 +253,7 @@ public final class Footer {
     }
 
     /** Whether rows of the group whose columns have these extents may meet a filter. A field that the file lacks is all null. */
-    boolean mayMatch(RowFilter filter, Group group, IntFunction<Extent> byColumn) {
+    boolean mayMatch(RowFilter filter, Group group, IntFunction<ValueRange> byColumn) {
         return filter.mayMatch(byFieldId(byColumn), fieldId -> {
             int column = indexOf(fieldId);
             return column < 0 || group.chunks.get(column).hasNulls();
@@ -258,24 +261,24 @@ public final class Footer {
     }
 
     /** The bounds of a field in all row groups. */
-    public Extent extentOf(int fieldId) {
+    public ValueRange extentOf(int fieldId) {
         return groups.stream()
                 .map(group ->
                         byFieldId(column -> group.chunks.get(column).extent()).apply(fieldId))
-                .reduce(Extent.Special.EMPTY, Extent::union);
+                .reduce(ValueRange.Special.EMPTY, ValueRange::union);
     }
 
     /** Whether some row group passes a test of the extent of each field ID. */
-    public boolean anyGroup(Predicate<IntFunction<Extent>> test) {
+    public boolean anyGroup(Predicate<IntFunction<ValueRange>> test) {
         return groups.stream()
                 .anyMatch(group ->
                         test.test(byFieldId(column -> group.chunks.get(column).extent())));
     }
 
-    private IntFunction<Extent> byFieldId(IntFunction<Extent> byColumn) {
+    private IntFunction<ValueRange> byFieldId(IntFunction<ValueRange> byColumn) {
         return fieldId -> {
             int column = indexOf(fieldId);
-            return column < 0 ? Extent.Special.EMPTY : byColumn.apply(column);
+            return column < 0 ? ValueRange.Special.EMPTY : byColumn.apply(column);
         };
     }
 
@@ -302,7 +305,7 @@ public final class Footer {
 
     private Pages parsePages(Group group, byte[] bytes, long start) throws IOException {
         long[][] offsets = new long[columns.size()][];
-        Extent[] @Nullable [] extents = new Extent[columns.size()][];
+        ValueRange[] @Nullable [] extents = new ValueRange[columns.size()][];
         List<PageLocation> locations = List.of();
         for (int column = 0; column < offsets.length; column++) {
             Chunk chunk = group.chunks.get(column);
@@ -324,15 +327,15 @@ public final class Footer {
         return new Pages(firstRows, offsets, extents);
     }
 
-    private Extent[] extentsOf(int column, ColumnIndex index) {
+    private ValueRange[] extentsOf(int column, ColumnIndex index) {
         return IntStream.range(0, index.getNull_pagesSize())
                 .mapToObj(page -> index.getNull_pages().get(page)
-                        ? Extent.Special.EMPTY
-                        : Extent.parse(
+                        ? ValueRange.Special.EMPTY
+                        : ValueRange.parse(
                                 columns.get(column).type(),
                                 arrayOf(index.getMin_values().get(page)),
                                 arrayOf(index.getMax_values().get(page))))
-                .toArray(Extent[]::new);
+                .toArray(ValueRange[]::new);
     }
 
     private static byte[] arrayOf(ByteBuffer buffer) {

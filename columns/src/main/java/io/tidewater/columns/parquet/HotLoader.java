@@ -1,6 +1,6 @@
 package io.tidewater.columns.parquet;
 
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
@@ -37,7 +37,7 @@ final class HotLoader implements Slice.Loader {
 
     /** Each batch is one part. */
     @Override
-    public void load(int fieldId, Values into, Runnable afterPart) {
+    public void load(int fieldId, ColumnValues into, Runnable afterPart) {
         boolean isDropped = columns.dropped().get(fieldId);
         for (int at = 0; at < batches.length; at++) {
             if (at % AHEAD == 0 && fieldId >= Column.FIRST_USER_FIELD_ID) {
@@ -93,7 +93,7 @@ final class HotLoader implements Slice.Loader {
      * Releases before 0.4.0 logged anything in a column that had been dropped. No cut has both such a batch and that column, so
      * nobody can miss the values.
      */
-    private static boolean holdsValidValues(HotBatch rows, int fieldId, Values wanted) {
+    private static boolean holdsValidValues(HotBatch rows, int fieldId, ColumnValues wanted) {
         int index = rows.batch().indexOf(fieldId);
         return index >= 0 && BatchCheck.fits(rows.batch().column(index), new Column(fieldId, "", wanted.type, true));
     }

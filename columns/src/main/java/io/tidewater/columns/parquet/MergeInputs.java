@@ -1,7 +1,7 @@
 package io.tidewater.columns.parquet;
 
-import io.tidewater.columns.vector.Extent;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
+import io.tidewater.columns.vector.ValueRange;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
@@ -23,7 +23,7 @@ final class MergeInputs implements AutoCloseable {
     /** As it is stored, as it is loaded, and the room that it grows into. */
     private static final int COLUMN_COPIES = 3;
 
-    private record Page(int order, PageRun run, Extent key, long encodedBytes, long heapBytes) {}
+    private record Page(int order, PageRun run, ValueRange key, long encodedBytes, long heapBytes) {}
 
     private final TableDefinition table;
     private final List<FileSource> files = new ArrayList<>();
@@ -57,7 +57,7 @@ final class MergeInputs implements AutoCloseable {
             groups.add(new PageRun(file, footer, group, pages, 0, pages.count()));
             chunkCount += group.chunks.size();
             for (int column = 0; column < group.chunks.size(); column++) {
-                if (!group.chunks.get(column).extent().equals(Extent.Special.EMPTY)) {
+                if (!group.chunks.get(column).extent().equals(ValueRange.Special.EMPTY)) {
                     fields.set(footer.columns.get(column).fieldId());
                 }
             }
@@ -130,7 +130,7 @@ final class MergeInputs implements AutoCloseable {
         long otherBytes = group.group().uncompressedBytes;
         for (int column = 0; column < columnCount; column++) {
             ColumnType type = group.footer().columns.get(column).type();
-            if (!Values.isBinary(type)) {
+            if (!ColumnValues.isBinary(type)) {
                 continue;
             }
             boolean isPlain = group.group().chunks.get(column).encoding() == Encoding.PLAIN;
@@ -152,19 +152,21 @@ final class MergeInputs implements AutoCloseable {
             pages.add(new Page(
                     pages.size(),
                     group.withPages(page, page + 1),
-                    keyColumn < 0 ? Extent.Special.UNKNOWN : group.extentOf(keyColumn, page),
+                    keyColumn < 0 ? ValueRange.Special.UNKNOWN : group.extentOf(keyColumn, page),
                     encodedBytes,
                     encodedBytes + widestBytes[page] + (long) Slice.ROW_BYTES * rows));
         }
     }
 
-    Extent times() {
-        return groups.stream().map(this::timesOf).reduce(Extent.Special.EMPTY, Extent::union);
+    ValueRange times() {
+        return groups.stream().map(this::timesOf).reduce(ValueRange.Special.EMPTY, ValueRange::union);
     }
 
-    private Extent timesOf(PageRun run) {
+    private ValueRange timesOf(PageRun run) {
         int time = run.footer().indexOf(table.timeFieldId());
-        return time < 0 ? Extent.Special.UNKNOWN : run.group().chunks.get(time).extent();
+        return time < 0
+                ? ValueRange.Special.UNKNOWN
+                : run.group().chunks.get(time).extent();
     }
 
     @Override

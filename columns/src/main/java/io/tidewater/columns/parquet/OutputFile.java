@@ -3,7 +3,7 @@ package io.tidewater.columns.parquet;
 import io.tidewater.columns.parquet.ChunkEncoder.Chunk;
 import io.tidewater.columns.parquet.ChunkEncoder.Page;
 import io.tidewater.columns.vector.Bytes;
-import io.tidewater.columns.vector.Extent;
+import io.tidewater.columns.vector.ValueRange;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.ColumnBounds;
@@ -65,7 +65,7 @@ final class OutputFile {
     private final List<RowGroup> groups = new ArrayList<>();
     private final Bytes indexes = new Bytes();
     private final Bytes checksums = new Bytes();
-    private final Extent[] extents;
+    private final ValueRange[] extents;
     private final long[] nullCounts;
     private final BlockChecksums blockChecksums = new BlockChecksums();
     private long sizeBytes;
@@ -75,8 +75,8 @@ final class OutputFile {
         this.path = path;
         this.columns = stored.all();
         this.table = stored.table();
-        extents = new Extent[columns.size()];
-        Arrays.fill(extents, Extent.Special.EMPTY);
+        extents = new ValueRange[columns.size()];
+        Arrays.fill(extents, ValueRange.Special.EMPTY);
         nullCounts = new long[columns.size()];
         Bytes magic = new Bytes();
         magic.writeInt(Footer.MAGIC);
@@ -132,7 +132,7 @@ final class OutputFile {
         });
         List<SchemaElement> schema = new ArrayList<>();
         schema.add(new SchemaElement("table").setNum_children(columns.size()));
-        columns.forEach(column -> schema.add(Storage.elementOf(column)));
+        columns.forEach(column -> schema.add(PhysicalType.elementOf(column)));
         String listed = Base64.getEncoder().encodeToString(Arrays.copyOf(checksums.array, checksums.at));
         indexes.writeInt(0);
         int footerStart = indexes.at;
@@ -175,9 +175,9 @@ final class OutputFile {
 
     /** The index offsets that this sets count from the first index, until {@link #finish} knows where that lies. */
     private ColumnChunk describe(Column column, Chunk chunk, int rows) throws IOException {
-        Extent extent = chunk.extent();
+        ValueRange extent = chunk.extent();
         ColumnMetaData metadata = new ColumnMetaData(
-                        Storage.physical(column.type()),
+                        PhysicalType.physical(column.type()),
                         chunk.encoding() == Encoding.RLE_DICTIONARY
                                 ? List.of(Encoding.RLE, Encoding.PLAIN, chunk.encoding())
                                 : List.of(Encoding.RLE, chunk.encoding()),
@@ -196,8 +196,8 @@ final class OutputFile {
         Util.writeOffsetIndex(offsetIndex(chunk), indexes);
         described.setOffset_index_length(indexes.at - (int) described.getOffset_index_offset());
         if ((FileColumns.isIndexed(table, column.fieldId()) || isClustered(chunk))
-                && !extent.equals(Extent.Special.UNKNOWN)
-                && !(extent instanceof Extent.WideNumbers)) {
+                && !extent.equals(ValueRange.Special.UNKNOWN)
+                && !(extent instanceof ValueRange.WideNumbers)) {
             described.setColumn_index_offset(indexes.at);
             Util.writeColumnIndex(columnIndex(column.type(), chunk), indexes);
             described.setColumn_index_length(indexes.at - (int) described.getColumn_index_offset());
@@ -215,8 +215,8 @@ final class OutputFile {
                                 .orElseThrow();
     }
 
-    private static double spanOf(Extent extent) {
-        return extent instanceof Extent.Numbers(long lower, long upper) ? (double) upper - (double) lower : 0;
+    private static double spanOf(ValueRange extent) {
+        return extent instanceof ValueRange.Numbers(long lower, long upper) ? (double) upper - (double) lower : 0;
     }
 
     private OffsetIndex offsetIndex(Chunk chunk) {
@@ -234,10 +234,10 @@ final class OutputFile {
     private static ColumnIndex columnIndex(ColumnType type, Chunk chunk) {
         ColumnIndex index = new ColumnIndex().setBoundary_order(BoundaryOrder.UNORDERED);
         for (Page page : chunk.pages()) {
-            index.addToNull_pages(page.extent().equals(Extent.Special.EMPTY));
+            index.addToNull_pages(page.extent().equals(ValueRange.Special.EMPTY));
             index.addToNull_counts(page.nullCount());
-            index.addToMin_values(orEmpty(Storage.boundOf(page.extent(), type, false)));
-            index.addToMax_values(orEmpty(Storage.boundOf(page.extent(), type, true)));
+            index.addToMin_values(orEmpty(PhysicalType.boundOf(page.extent(), type, false)));
+            index.addToMax_values(orEmpty(PhysicalType.boundOf(page.extent(), type, true)));
         }
         return index;
     }
@@ -249,12 +249,12 @@ final class OutputFile {
     /** Iceberg's form differs from Parquet's for decimals. */
     private byte @Nullable [] icebergBound(int index, boolean upper) {
         ColumnType type = columns.get(index).type();
-        if (type.kind() == ColumnType.Kind.DECIMAL && extents[index] instanceof Extent.Numbers numbers) {
+        if (type.kind() == ColumnType.Kind.DECIMAL && extents[index] instanceof ValueRange.Numbers numbers) {
             return BigInteger.valueOf(upper ? numbers.upper() : numbers.lower()).toByteArray();
         }
-        if (extents[index] instanceof Extent.WideNumbers numbers) {
+        if (extents[index] instanceof ValueRange.WideNumbers numbers) {
             return (upper ? numbers.upper() : numbers.lower()).toByteArray();
         }
-        return Storage.boundOf(extents[index], type, upper);
+        return PhysicalType.boundOf(extents[index], type, upper);
     }
 }

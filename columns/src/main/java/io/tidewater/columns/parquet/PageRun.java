@@ -1,6 +1,6 @@
 package io.tidewater.columns.parquet;
 
-import io.tidewater.columns.vector.Extent;
+import io.tidewater.columns.vector.ValueRange;
 import io.tidewater.spi.objects.FileCache.Piece;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,8 +53,8 @@ record PageRun(FileSource file, Footer footer, Footer.Group group, Footer.Pages 
     }
 
     /** The bounds of a column in one page, or else in the whole row group. */
-    Extent extentOf(int column, int page) {
-        Extent[] extents = pages.extents()[column];
+    ValueRange extentOf(int column, int page) {
+        ValueRange[] extents = pages.extents()[column];
         return extents == null ? group.chunks.get(column).extent() : extents[page];
     }
 }

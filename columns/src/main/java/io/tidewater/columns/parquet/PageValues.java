@@ -1,7 +1,7 @@
 package io.tidewater.columns.parquet;
 
 import io.tidewater.columns.vector.Bytes;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import java.util.Arrays;
 
 /** One page's values in their sorted order, which is little enough to stay in a core's nearest cache. */
@@ -18,7 +18,7 @@ final class PageValues {
     int count;
 
     /** Takes the rows {@code order[from..to)}. */
-    void gather(Values column, int[] order, int from, int to) {
+    void gather(ColumnValues column, int[] order, int from, int to) {
         long[] source = column.words;
         long[] target = words;
         for (int index = from; index < to; index++) {
@@ -66,7 +66,7 @@ final class PageValues {
             int groups = Math.ceilDiv(rows, 8);
             out.writeVarint(groups << 1 | 1);
             int end = out.at + groups;
-            Packing.pack(defined, 0, Math.ceilDiv(rows, 64), 0, 64, out);
+            BitPacking.pack(defined, 0, Math.ceilDiv(rows, 64), 0, 64, out);
             out.at = end;
         }
         Bytes.INT.set(out.array, start, out.at - start - 4);

@@ -1,7 +1,7 @@
 package io.tidewater.columns.parquet;
 
 import io.tidewater.columns.vector.Bytes;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import java.util.Arrays;
 
 /** A stable radix sort of row numbers by one column. It keeps its arrays for the next use. */
@@ -22,8 +22,8 @@ final class RowSorter {
     private int[] ints = new int[0];
 
     /** Fills {@code order} with the rows of {@code keys}, least key first. It may overwrite the keys. */
-    void sort(Values keys, int[] order) {
-        if (!Values.isBinary(keys.type) && sortByCounting(keys, order)) {
+    void sort(ColumnValues keys, int[] order) {
+        if (!ColumnValues.isBinary(keys.type) && sortByCounting(keys, order)) {
             return;
         }
         packed = packed.length < keys.size ? new long[order.length] : packed;
@@ -65,7 +65,7 @@ final class RowSorter {
     }
 
     /** Whole numbers that span under two values for each row, as the IDs of devices do, take one pass with a counter for each value. */
-    private boolean sortByCounting(Values keys, int[] order) {
+    private boolean sortByCounting(ColumnValues keys, int[] order) {
         long[] words = keys.words;
         int rows = keys.size;
         long least = Long.MAX_VALUE;
@@ -95,8 +95,8 @@ final class RowSorter {
         return true;
     }
 
-    private void sort(Values keys, int[] order, int from, int to, int skippedBytes) {
-        boolean binary = Values.isBinary(keys.type);
+    private void sort(ColumnValues keys, int[] order, int from, int to, int skippedBytes) {
+        boolean binary = ColumnValues.isBinary(keys.type);
         long least = Long.MAX_VALUE;
         long greatest = Long.MIN_VALUE;
         for (int index = from; index < to; index++) {
@@ -112,8 +112,8 @@ final class RowSorter {
             }
             return;
         }
-        int rowBits = Packing.bitsOf(keys.size);
-        int keyBits = Packing.bitsOf(greatest - least);
+        int rowBits = BitPacking.bitsOf(keys.size);
+        int keyBits = BitPacking.bitsOf(greatest - least);
         int droppedBits = Math.max(0, keyBits + rowBits - 63);
         for (int index = from; index < to; index++) {
             packed[index] = (packed[index] - least) >>> droppedBits << rowBits | order[index];
@@ -145,7 +145,7 @@ final class RowSorter {
             insertionSort(from, to, rowBits);
             return packed;
         }
-        int maxRadixBits = Math.min(MAX_RADIX_BITS, Packing.bitsOf(to - from));
+        int maxRadixBits = Math.min(MAX_RADIX_BITS, BitPacking.bitsOf(to - from));
         int radixBits = Math.ceilDiv(keyBits, Math.ceilDiv(keyBits, maxRadixBits));
         long[] source = packed;
         long[] target = other;
@@ -184,12 +184,12 @@ final class RowSorter {
         }
     }
 
-    private static long digitOf(Values keys, long span, int skippedBytes) {
-        int left = Math.clamp(Values.lengthOf(span) - skippedBytes, 0, DIGIT_BYTES + 1);
+    private static long digitOf(ColumnValues keys, long span, int skippedBytes) {
+        int left = Math.clamp(ColumnValues.lengthOf(span) - skippedBytes, 0, DIGIT_BYTES + 1);
         if (left == 0) {
             return Long.MIN_VALUE;
         }
-        long bytes = (long) Bytes.BIG_LONG.get(keys.heap.array, Values.offsetOf(span) + skippedBytes);
+        long bytes = (long) Bytes.BIG_LONG.get(keys.heap.array, ColumnValues.offsetOf(span) + skippedBytes);
         long mask = -1L << (8 * (8 - Math.min(left, DIGIT_BYTES)));
         return ((bytes & mask) | left) ^ Long.MIN_VALUE;
     }

@@ -1,6 +1,6 @@
 package io.tidewater.columns.parquet;
 
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import java.io.IOException;
 import java.util.function.Supplier;
 
@@ -19,7 +19,7 @@ record Slice(int rowCount, long encodedBytes, long heapBytes, Supplier<Loader> o
          * Adds the field's value in each row, in the same order for every field. It adds a part at a time, and then
          * runs {@code afterPart}.
          */
-        void load(int fieldId, Values into, Runnable afterPart) throws IOException;
+        void load(int fieldId, ColumnValues into, Runnable afterPart) throws IOException;
     }
 
     /** A lower limit that needs about as many slices, so that the last is not a scrap. */

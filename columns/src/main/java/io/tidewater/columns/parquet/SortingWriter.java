@@ -2,8 +2,8 @@ package io.tidewater.columns.parquet;
 
 import io.tidewater.columns.filter.Removal;
 import io.tidewater.columns.parquet.ChunkEncoder.Chunk;
-import io.tidewater.columns.parquet.Layout.Group;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.parquet.RowGroupLayout.Group;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
@@ -30,9 +30,9 @@ final class SortingWriter implements AutoCloseable {
 
     /** Arrays as long as a slice, which are worth keeping from one to the next. */
     static final class Workspace {
-        private final Values values = new Values(false);
+        private final ColumnValues values = new ColumnValues(false);
         private final RowSorter sorter = new RowSorter();
-        private final Staging staging = new Staging();
+        private final SortStaging staging = new SortStaging();
         private int[] order = new int[0];
         private char[] files = new char[0];
 
@@ -46,13 +46,18 @@ final class SortingWriter implements AutoCloseable {
      *
      * @param maxEncodedBytes the most that encoded chunks may take, unless they are one row's
      */
-    record Plan(FileColumns columns, Floors floors, Filing filing, long maxEncodedBytes, PositionRanges erased) {
-        Plan(FileColumns columns, Floors floors, Filing filing, long maxEncodedBytes) {
-            this(columns, floors, filing, maxEncodedBytes, PositionRanges.EMPTY);
+    record Plan(
+            FileColumns columns,
+            Floors floors,
+            DayPartitioner partitioner,
+            long maxEncodedBytes,
+            PositionRanges erased) {
+        Plan(FileColumns columns, Floors floors, DayPartitioner partitioner, long maxEncodedBytes) {
+            this(columns, floors, partitioner, maxEncodedBytes, PositionRanges.EMPTY);
         }
 
         Plan without(PositionRanges rows) {
-            return new Plan(columns, floors, filing, maxEncodedBytes, rows);
+            return new Plan(columns, floors, partitioner, maxEncodedBytes, rows);
         }
     }
 
@@ -85,11 +90,11 @@ final class SortingWriter implements AutoCloseable {
         return Math.min(plan.maxEncodedBytes(), slice.encodedBytes() + slice.encodedBytes() / 8 + SPARE_BYTES);
     }
 
-    void writeTo(Outputs outputs) throws IOException {
+    void writeTo(OutputFiles outputs) throws IOException {
         sort();
         List<Day> days = splitByDay();
         space.staging.arrange(space.order, slice.rowCount(), space.sorter.intsFor(space.order));
-        Layout layout = measure();
+        RowGroupLayout layout = measure();
         List<Group> left = new ArrayList<>();
         days.forEach(day -> left.addAll(layout.groups(day.day(), day.from(), day.to())));
         for (int wanted = left.size(); !left.isEmpty(); ) {
@@ -113,7 +118,7 @@ final class SortingWriter implements AutoCloseable {
         groups.forEach(_ -> encoded.add(new ArrayList<>()));
         long heldBytes = 0;
         for (Column column : plan.columns().all()) {
-            Values values = emptyColumn(column);
+            ColumnValues values = emptyColumn(column);
             space.staging.load(loader, column.fieldId(), values);
             for (int index = 0; index < encoded.size(); ) {
                 Group group = groups.get(index);
@@ -145,17 +150,17 @@ final class SortingWriter implements AutoCloseable {
         return gains;
     }
 
-    private Layout measure() throws IOException {
+    private RowGroupLayout measure() throws IOException {
         int[] longBytes = null;
         long totalBytes = 0;
         for (Column column : plan.columns().all()) {
             if (column.type().widthBytes() > 0) {
                 continue;
             }
-            Values values = emptyColumn(column);
+            ColumnValues values = emptyColumn(column);
             space.staging.load(loader, column.fieldId(), values);
             for (int place = 0; place < values.size; place++) {
-                int length = Values.lengthOf(values.words[place]);
+                int length = ColumnValues.lengthOf(values.words[place]);
                 if (length > Dictionary.MAX_VALUE_BYTES) {
                     longBytes = longBytes == null ? new int[values.size] : longBytes;
                     longBytes[place] += length;
@@ -164,7 +169,7 @@ final class SortingWriter implements AutoCloseable {
             }
         }
         int[] measured = longBytes;
-        return new Layout(
+        return new RowGroupLayout(
                 Math.max(1, (slice.encodedBytes() - totalBytes) / slice.rowCount()),
                 measured == null ? null : index -> measured[space.order[index]]);
     }
@@ -176,12 +181,12 @@ final class SortingWriter implements AutoCloseable {
         space.values.heap.clear();
     }
 
-    private Values load(Column column) throws IOException {
+    private ColumnValues load(Column column) throws IOException {
         loader.load(column.fieldId(), emptyColumn(column), () -> {});
         return space.values;
     }
 
-    private Values emptyColumn(Column column) {
+    private ColumnValues emptyColumn(Column column) {
         space.values.heap.clear();
         space.values.reset(column.type()).reserve(space.order.length);
         return space.values;
@@ -206,25 +211,26 @@ final class SortingWriter implements AutoCloseable {
         int rows = slice.rowCount();
         Column timeColumn = plan.columns().table().timeColumn().orElse(null);
         Removal removal = Removal.of(timeColumn, plan.floors());
-        if (plan.erased().isEmpty() && (timeColumn == null || (plan.filing().count() == 1 && removal == null))) {
-            return List.of(new Day(plan.filing().dayAt().applyAsLong(0), 0, rows));
+        if (plan.erased().isEmpty()
+                && (timeColumn == null || (plan.partitioner().count() == 1 && removal == null))) {
+            return List.of(new Day(plan.partitioner().dayAt().applyAsLong(0), 0, rows));
         }
         BitSet removed = removal == null ? new BitSet() : removedRows(removal);
         if (!plan.erased().isEmpty()) {
             removed.or(erasedRows());
         }
-        Filing filing = plan.filing();
+        DayPartitioner partitioner = plan.partitioner();
         char[] files = timeColumn == null ? new char[rows] : filesOf(timeColumn);
-        removed.stream().forEach(row -> files[row] = (char) filing.count());
-        int[] starts = space.sorter.regroup(files, filing.count() + 1, space.order, rows);
-        return IntStream.range(0, filing.count())
+        removed.stream().forEach(row -> files[row] = (char) partitioner.count());
+        int[] starts = space.sorter.regroup(files, partitioner.count() + 1, space.order, rows);
+        return IntStream.range(0, partitioner.count())
                 .filter(file -> starts[file] < starts[file + 1])
-                .mapToObj(file -> new Day(filing.dayAt().applyAsLong(file), starts[file], starts[file + 1]))
+                .mapToObj(file -> new Day(partitioner.dayAt().applyAsLong(file), starts[file], starts[file + 1]))
                 .toList();
     }
 
     private BitSet removedRows(Removal removed) throws IOException {
-        Values times = load(removed.time());
+        ColumnValues times = load(removed.time());
         long highest = removed.floors().highest();
         int[] old = IntStream.range(0, times.size)
                 .filter(row -> !times.nulls[row] && times.words[row] < highest)
@@ -251,7 +257,7 @@ final class SortingWriter implements AutoCloseable {
         return rows;
     }
 
-    private static long[] wordsAt(int[] rows, Values values) {
+    private static long[] wordsAt(int[] rows, ColumnValues values) {
         return Arrays.stream(rows).mapToLong(row -> values.words[row]).toArray();
     }
 
@@ -259,9 +265,9 @@ final class SortingWriter implements AutoCloseable {
     private char[] filesOf(Column time) throws IOException {
         space.files = space.files.length < slice.rowCount() ? new char[space.order.length] : space.files;
         CharBuffer files = CharBuffer.wrap(space.files);
-        Values times = emptyColumn(time);
+        ColumnValues times = emptyColumn(time);
         Runnable file = () -> {
-            file(times, plan.filing().placeOf(), space.files, files.position());
+            file(times, plan.partitioner().placeOf(), space.files, files.position());
             files.position(files.position() + times.size);
             times.reset(time.type());
         };
@@ -270,7 +276,7 @@ final class SortingWriter implements AutoCloseable {
         return space.files;
     }
 
-    private static void file(Values times, LongToIntFunction placeOf, char[] files, int first) {
+    private static void file(ColumnValues times, LongToIntFunction placeOf, char[] files, int first) {
         for (int row = 0; row < times.size; row++) {
             files[first + row] = (char) placeOf.applyAsInt(Days.of(times, row));
         }

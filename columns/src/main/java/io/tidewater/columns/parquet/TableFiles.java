@@ -39,7 +39,7 @@ public final class TableFiles implements ParquetFiles {
     private static final int SLICE_BYTES_PER_OPEN_CHUNK = 2_048;
 
     /**
-     * What a larger merge, or the seal of a backfill, writes will stay. Left to the kernel, gigabytes of it would go to the disk at once, and the log's syncs
+     * What a larger merge writes will stay. Left to the kernel, gigabytes of it would go to the disk at once, and the log's syncs
      * would wait behind them. Other files are mostly merged and deleted before the kernel has written them.
      */
     private static final long MAX_UNSYNCED_BYTES = 32 << 20;
@@ -48,7 +48,7 @@ public final class TableFiles implements ParquetFiles {
     private final MemoryPool pool;
     private final long sliceBytes;
 
-    /** For large seals and merges. Without one, nothing is paced or synced. */
+    /** For large merges. Without one, nothing is paced or synced. */
     private final @Nullable BulkPacer pacer;
 
     /**
@@ -77,7 +77,7 @@ public final class TableFiles implements ParquetFiles {
 
     @Override
     public Written seal(TableDefinition table, HotRows rows) {
-        return seal(new HotSlices(table, rows.batches(), sealSliceBytes()), Filing.TOGETHER, null)
+        return seal(new HotSlices(table, rows.batches(), sealSliceBytes()), DayPartitioner.TOGETHER)
                 .getFirst();
     }
 
@@ -86,8 +86,8 @@ public final class TableFiles implements ParquetFiles {
         long today = TimeUnit.MILLISECONDS.toDays(System.currentTimeMillis());
         HotSlices hot = new HotSlices(table, rows.batches(), sealSliceBytes());
         return hot.rowsBefore(TimeUnit.DAYS.toMicros(today - 1)) < MIN_BACKFILL_ROWS
-                ? seal(hot, Filing.TOGETHER, null)
-                : seal(hot, Filing.apart(today), pacer);
+                ? seal(hot, DayPartitioner.TOGETHER)
+                : seal(hot, DayPartitioner.apart(today));
     }
 
     /** Two long seals then leave room in the pool for hurried ones, and for views. */
@@ -95,13 +95,13 @@ public final class TableFiles implements ParquetFiles {
         return sliceBytes * 3 / 4;
     }
 
-    private List<Written> seal(HotSlices hot, Filing filing, @Nullable BulkPacer paced) {
+    private List<Written> seal(HotSlices hot, DayPartitioner partitioner) {
         FileColumns columns = hot.columns();
         TableDefinition table = columns.table();
         // A backfill gets row groups of its own, which queries of recent time can then skip.
         List<Slice> slices = hot.cut(TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() - RECENT_MILLIS));
-        try (Outputs file = new Outputs(columns, newPath, Outputs.ONE_FILE, paced)) {
-            Plan plan = new Plan(columns, Floors.NONE, filing, sliceBytes);
+        try (OutputFiles file = new OutputFiles(columns, newPath, OutputFiles.ONE_FILE, null)) {
+            Plan plan = new Plan(columns, Floors.NONE, partitioner, sliceBytes);
             return write(plan, slices, file, pool::forSeal, sealSpaces, null);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot seal rows of table %s: %s".formatted(table.name(), e), e);
@@ -167,8 +167,10 @@ public final class TableFiles implements ParquetFiles {
                 List<Slice> slices = inputs.slices(sliceBytes);
                 Column time = table.timeColumn().orElse(null);
                 if (time == null || !how.splitByDay()) {
-                    results.addAll(
-                            pass(new Plan(inputs.columns(), how.floors(), Filing.TOGETHER, sliceBytes), slices, true));
+                    results.addAll(pass(
+                            new Plan(inputs.columns(), how.floors(), DayPartitioner.TOGETHER, sliceBytes),
+                            slices,
+                            true));
                     return null;
                 }
                 Days few = Days.within(inputs.times(), time);
@@ -184,11 +186,13 @@ public final class TableFiles implements ParquetFiles {
             int maxOpen = Math.clamp(sliceBytes / SLICE_BYTES_PER_OPEN_CHUNK / chunksPerFile, 3, days.size() + 1);
             int step = Math.ceilDiv(range.to() - range.from(), maxOpen);
             if (step == 1) {
-                Plan plan = new Plan(columns, floors, new Filing(days.size(), days::placeOf, days::dayAt), sliceBytes);
+                Plan plan = new Plan(
+                        columns, floors, new DayPartitioner(days.size(), days::placeOf, days::dayAt), sliceBytes);
                 results.addAll(pass(plan, slices, true));
                 return;
             }
-            Filing byRange = new Filing(days.size(), day -> (days.placeOf(day) - range.from()) / step, place -> place);
+            DayPartitioner byRange =
+                    new DayPartitioner(days.size(), day -> (days.placeOf(day) - range.from()) / step, place -> place);
             Plan plan = new Plan(columns, floors, byRange, sliceBytes);
             pass(plan, slices, false).stream()
                     .collect(Collectors.groupingBy(
@@ -199,8 +203,8 @@ public final class TableFiles implements ParquetFiles {
 
         private List<Written> pass(Plan plan, List<Slice> slices, boolean isLast) throws IOException {
             BulkPacer paced = slices.stream().mapToLong(Slice::encodedBytes).sum() > MAX_UNSYNCED_BYTES ? pacer : null;
-            long fileBytes = Math.min(isLast ? targetBytes : Long.MAX_VALUE, Outputs.ONE_FILE - 1);
-            try (Outputs outputs = new Outputs(plan.columns(), newPath, fileBytes, paced)) {
+            long fileBytes = Math.min(isLast ? targetBytes : Long.MAX_VALUE, OutputFiles.ONE_FILE - 1);
+            try (OutputFiles outputs = new OutputFiles(plan.columns(), newPath, fileBytes, paced)) {
                 List<Written> written =
                         write(plan.without(erased), slices, outputs, pool::forBackground, mergeSpaces, paced);
                 written.forEach(file -> unclaimed.add(file.path()));
@@ -219,7 +223,7 @@ public final class TableFiles implements ParquetFiles {
     private static List<Written> write(
             Plan plan,
             List<Slice> slices,
-            Outputs outputs,
+            OutputFiles outputs,
             LongFunction<MemoryPool.Reservation> reserve,
             Workspaces spaces,
             @Nullable BulkPacer givingWay)

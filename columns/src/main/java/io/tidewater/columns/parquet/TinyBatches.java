@@ -1,13 +1,13 @@
 package io.tidewater.columns.parquet;
 
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.log.HotBatch;
-import io.tidewater.spi.log.Steps;
+import io.tidewater.spi.log.HotRowChunker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
@@ -81,7 +81,10 @@ final class TinyBatches {
     }
 
     private static long denseBytes(List<HotBatch> run, List<Column> columns) {
-        return Steps.cut(run, columns, 0, Long.MAX_VALUE).iterator().next().sizeBytes();
+        return HotRowChunker.cut(run, columns, 0, Long.MAX_VALUE)
+                .iterator()
+                .next()
+                .sizeBytes();
     }
 
     private static boolean continues(HotBatch before, HotBatch next) {
@@ -105,7 +108,7 @@ final class TinyBatches {
             } else {
                 ColumnVector source = batch.column(index);
                 if (!source.type().fitsIn(out.column().type())) {
-                    throw Values.mismatch(source.type(), out.column().type());
+                    throw ColumnValues.mismatch(source.type(), out.column().type());
                 }
                 out.addRows(source, rows.fromRow(), rows.toRow());
             }

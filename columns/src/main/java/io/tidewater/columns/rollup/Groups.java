@@ -1,8 +1,8 @@
 package io.tidewater.columns.rollup;
 
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.columns.vector.Columns;
-import io.tidewater.columns.vector.Extent;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ValueRange;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBuilder;
 import java.util.Arrays;
@@ -40,7 +40,7 @@ public final class Groups {
         Arrays.fill(groupOf, 0, count, 0);
         for (int key = 0; key < levels.size(); key++) {
             Rollup.Key by = rollup.keys().get(key);
-            Values column = columns.load(by.column());
+            ColumnValues column = columns.load(by.column());
             if (key > 0 || !levels.get(key).startDensely(column, by.step(), rows, groupOf, count)) {
                 levels.get(key).refine(column, by.step(), rows, groupOf, count);
             }
@@ -99,11 +99,11 @@ public final class Groups {
         private int size;
 
         /** Like {@link #refine} for a first key whose values lie close together, with no division or hash for each row. */
-        boolean startDensely(Values column, long step, int[] rows, int[] groupOf, int count) {
+        boolean startDensely(ColumnValues column, long step, int[] rows, int[] groupOf, int count) {
             long[] values = column.words;
             if (column.hasNulls
-                    || !(Extent.of(column, values, 0, column.size)
-                            instanceof Extent.Numbers(long least, long greatest))) {
+                    || !(ValueRange.of(column, values, 0, column.size)
+                            instanceof ValueRange.Numbers(long least, long greatest))) {
                 return false;
             }
             long first = Math.floorDiv(least, step);
@@ -125,7 +125,7 @@ public final class Groups {
             return true;
         }
 
-        void refine(Values column, long step, int[] rows, int[] groupOf, int count) {
+        void refine(ColumnValues column, long step, int[] rows, int[] groupOf, int count) {
             long[] values = column.words;
             boolean[] nulls = column.nulls;
             boolean hasNulls = column.hasNulls;
@@ -168,7 +168,7 @@ public final class Groups {
         }
 
         private int slotOf(int parent, long word) {
-            long hash = (word + parent * 0xC2B2AE3D27D4EB4FL) * Values.GOLDEN_RATIO;
+            long hash = (word + parent * 0xC2B2AE3D27D4EB4FL) * ColumnValues.GOLDEN_RATIO;
             return (int) (hash >>> (Long.numberOfLeadingZeros(slots.length) + 1));
         }
 

@@ -1,8 +1,8 @@
 package io.tidewater.columns.rollup;
 
 import io.tidewater.columns.vector.Bytes;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.columns.vector.Columns;
-import io.tidewater.columns.vector.Values;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBuilder;
 import java.util.Arrays;
@@ -57,7 +57,7 @@ final class Measures {
                 int end = state.nextNull(first, to, rowCounts);
                 if (end > first) {
                     state.finish(first, end, rowCounts, results);
-                    Values.writeWords(results, end - first, column);
+                    ColumnValues.writeWords(results, end - first, column);
                 }
                 if (end < to) {
                     column.addNull();
@@ -96,7 +96,7 @@ final class Measures {
             this.function = measure.function();
             this.isFloating = measure.isFloating();
             this.isWide = function == Rollup.Function.SUM
-                    && Values.isBinary(measure.column().type());
+                    && ColumnValues.isBinary(measure.column().type());
             this.usesReals = function == Rollup.Function.SUM && isFloating;
             this.usesLows = function != Rollup.Function.COUNT && !usesReals;
             this.usesHighs = usesLows && function != Rollup.Function.MIN && function != Rollup.Function.MAX;
@@ -112,7 +112,7 @@ final class Measures {
             }
         }
 
-        void add(Values column, int[] rows, int[] groupOf, int count) {
+        void add(ColumnValues column, int[] rows, int[] groupOf, int count) {
             switch (function) {
                 case COUNT -> countNulls(column, rows, groupOf, count);
                 case SUM -> {
@@ -131,7 +131,7 @@ final class Measures {
             }
         }
 
-        private void countNulls(Values column, int[] rows, int[] groupOf, int count) {
+        private void countNulls(ColumnValues column, int[] rows, int[] groupOf, int count) {
             for (int index = 0; column.hasNulls && index < count; index++) {
                 if (column.nulls[rows[index]]) {
                     counts[groupOf[index]]++;
@@ -147,10 +147,10 @@ final class Measures {
             }
         }
 
-        private void addWides(Values column, int[] rows, int[] groupOf, int count) {
+        private void addWides(ColumnValues column, int[] rows, int[] groupOf, int count) {
             for (int index = 0; index < count; index++) {
                 if (!column.nulls[rows[index]]) {
-                    int at = Values.offsetOf(column.words[rows[index]]);
+                    int at = ColumnValues.offsetOf(column.words[rows[index]]);
                     long top = (long) Bytes.BIG_LONG.get(column.heap.array, at);
                     long word = (long) Bytes.BIG_LONG.get(column.heap.array, at + 8);
                     lows[groupOf[index]] += word & 0xFFFF_FFFFL;
@@ -161,7 +161,7 @@ final class Measures {
             }
         }
 
-        private void addReals(Values column, int[] rows, int[] groupOf, int count) {
+        private void addReals(ColumnValues column, int[] rows, int[] groupOf, int count) {
             boolean single = isSingle();
             for (int index = 0; index < count; index++) {
                 long word = column.words[rows[index]];
@@ -169,7 +169,7 @@ final class Measures {
             }
         }
 
-        private void addExtremes(Values column, int[] rows, int[] groupOf, int count) {
+        private void addExtremes(ColumnValues column, int[] rows, int[] groupOf, int count) {
             boolean least = function == Rollup.Function.MIN;
             for (int index = 0; index < count; index++) {
                 int group = groupOf[index];
@@ -210,7 +210,7 @@ final class Measures {
             return group;
         }
 
-        /** Gives these groups' values as {@link Values#writeWords} takes them. */
+        /** Gives these groups' values as {@link ColumnValues#writeWords} takes them. */
         void finish(int from, int to, int[] rowCounts, long[] words) {
             for (int group = from, index = 0; group < to; group++, index++) {
                 if (function == Rollup.Function.COUNT) {

@@ -1,6 +1,6 @@
 package io.tidewater.columns.rollup;
 
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import java.util.Arrays;
 
 /**
@@ -25,12 +25,12 @@ final class RadixGroups {
     private int count;
 
     /** How one key's values become small numbers: 0 for a null, and otherwise the distance from a base. */
-    record Code(Values column, long base, int bits) {
+    record Code(ColumnValues column, long base, int bits) {
         /**
          * The codes of values that agree above their lowest {@code alignBits} agree there too, and a null agrees with none.
          * There are 64 bits if the values lie too far apart.
          */
-        static Code of(Values column, int alignBits) {
+        static Code of(ColumnValues column, int alignBits) {
             long low = Long.MAX_VALUE;
             long high = Long.MIN_VALUE;
             for (int row = 0; row < column.size; row++) {

@@ -1,7 +1,7 @@
 package io.tidewater.columns.rollup;
 
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.columns.vector.Columns;
-import io.tidewater.columns.vector.Values;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
@@ -58,10 +58,10 @@ public record Rollup(List<Key> keys, List<Measure> measures) {
 
     /** Keys, MIN and MAX need whole numbers, short decimals, dates or timestamps. SUM also takes floating point. */
     public boolean isSupported() {
-        return keys.stream().allMatch(key -> Values.isWhole(key.column().type()))
+        return keys.stream().allMatch(key -> ColumnValues.isWhole(key.column().type()))
                 && measures.stream()
                         .allMatch(measure -> measure.function() == Function.COUNT
-                                || Values.isWhole(measure.column().type())
+                                || ColumnValues.isWhole(measure.column().type())
                                 || (measure.function() == Function.SUM && measure.isFloating()));
     }
 
@@ -91,7 +91,9 @@ public record Rollup(List<Key> keys, List<Measure> measures) {
         Columns.Loader<RuntimeException> rows =
                 (index, into) -> partials.forEach(batch -> into.add(batch.column(index), 0, batch.rowCount()));
         groups.add(
-                Columns.of(rows, new Values(false)), IntStream.range(0, count).toArray(), count);
+                Columns.of(rows, new ColumnValues(false)),
+                IntStream.range(0, count).toArray(),
+                count);
         BatchBuilder merged = new BatchBuilder(columns);
         groups.drainTo(merged, () -> {});
         return count == 0 ? List.of() : List.of(merged.build());

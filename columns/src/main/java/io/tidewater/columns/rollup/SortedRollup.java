@@ -1,7 +1,7 @@
 package io.tidewater.columns.rollup;
 
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.columns.vector.Columns;
-import io.tidewater.columns.vector.Values;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
@@ -149,9 +149,9 @@ public final class SortedRollup {
     }
 
     private final class Run {
-        private final List<Values> keys =
-                rollup.keys().stream().map(_ -> new Values(true)).toList();
-        private final Values measured = new Values(true);
+        private final List<ColumnValues> keys =
+                rollup.keys().stream().map(_ -> new ColumnValues(true)).toList();
+        private final ColumnValues measured = new ColumnValues(true);
         private final RadixGroups groups = new RadixGroups();
         private final Measures measures = new Measures(rollup.measures());
         private final BatchBuilder batch = new BatchBuilder(resultColumns);
@@ -168,7 +168,7 @@ public final class SortedRollup {
         }
 
         private boolean addKeysInWindows(Window by) {
-            Values times = keys.get(by.key());
+            ColumnValues times = keys.get(by.key());
             long step = rollup.keys().get(by.key()).step();
             boolean ordinary = true;
             for (int row = 0; row < times.size; row++) {
@@ -215,8 +215,8 @@ public final class SortedRollup {
             }
         }
 
-        private void writeKey(Values key, int from, int to, ColumnBuilder out) {
-            if (key.hasNulls || !Values.isWhole(key.type)) {
+        private void writeKey(ColumnValues key, int from, int to, ColumnBuilder out) {
+            if (key.hasNulls || !ColumnValues.isWhole(key.type)) {
                 key.copyTo(out, Arrays.copyOfRange(groups.samples(), from, to), to - from);
             } else {
                 out.addWords(key.words, groups.samples(), from, to);

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.columns.rollup.Rollup;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.columns.vector.Columns;
-import io.tidewater.columns.vector.Values;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
@@ -65,7 +65,7 @@ class RowFilterTest {
         }
         RowFilter filter =
                 new RowFilter(wide, List.of(new ColumnFilter(key.fieldId(), 7L, 7L, List.of())), wide, out::add);
-        assertThat(filter.keepTop(new Top(ID, true, false, 3, wide))).isTrue();
+        assertThat(filter.keepTop(new TopN(ID, true, false, 3, wide))).isTrue();
 
         filter.addAll(List.of(new HotBatch(0, 1, rows.build(), 0, 201_000)), () -> {});
         filter.flush();
@@ -152,7 +152,7 @@ class RowFilterTest {
         LongAdder loaded = new LongAdder();
         record Nulls(int count, LongAdder loaded) implements Columns.Loader<RuntimeException> {
             @Override
-            public void load(int fieldId, Values into) {
+            public void load(int fieldId, ColumnValues into) {
                 into.addNulls(count);
                 loaded.add(count);
             }

@@ -2,7 +2,7 @@ package io.tidewater.columns.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import java.util.Comparator;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -17,7 +17,7 @@ class RowSorterTest {
             for (int span : new int[] {1, 7, 1_000, 1_990, 2_100, Integer.MAX_VALUE}) {
                 long[] words =
                         random.longs(1_000, 0, span).map(step -> least + step).toArray();
-                Values keys = new Values(false);
+                ColumnValues keys = new ColumnValues(false);
                 keys.grow(words.length);
                 System.arraycopy(words, 0, keys.words, 0, words.length);
                 int[] order = new int[words.length];

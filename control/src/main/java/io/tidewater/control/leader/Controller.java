@@ -1,17 +1,17 @@
 package io.tidewater.control.leader;
 
 import io.tidewater.control.plan.Autoscaler;
-import io.tidewater.control.plan.Planner;
+import io.tidewater.control.plan.PlacementPlanner;
 import io.tidewater.control.plan.ReadRoles;
-import io.tidewater.control.protocol.Answer;
 import io.tidewater.control.protocol.ControlProtocol;
-import io.tidewater.control.protocol.Report;
-import io.tidewater.control.state.Change;
+import io.tidewater.control.protocol.SyncReport;
+import io.tidewater.control.protocol.VoterResponse;
+import io.tidewater.control.state.ClusterIdentity;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
-import io.tidewater.control.state.Draft;
-import io.tidewater.control.state.Identity;
-import io.tidewater.control.state.Ledger;
+import io.tidewater.control.state.ControllerMetadata;
+import io.tidewater.control.state.StateDelta;
+import io.tidewater.control.state.StateDraft;
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.core.Problem;
 import io.tidewater.spi.cluster.Assignment;
@@ -27,8 +27,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One leadership of the controller. One thread owns it, and gives it the time with {@link #advanceTo} before each event
- * and calls {@link #act} after it, and does both at least every {@link #TICK_MILLIS} unless it {@link #isQuiet}.
+ * The controller's decisions during one term as Raft leader. One thread owns it. That thread calls {@link #advanceTo}
+ * before each event and {@link #act} after it, and calls both at least every {@link #TICK_MILLIS} unless it
+ * {@link #isQuiet}.
  *
  * <p>It has at most one change in flight, and gathers all that happens meanwhile into the next. If a change fails to
  * commit, the whole object is thrown away: nothing in it is needed by the next leader.
@@ -56,14 +57,14 @@ public final class Controller {
             ClusterRecord record, int epochFloor, boolean newerThanState, CompletableFuture<ControlState> done) {}
 
     private record Proposal(
-            Change change, byte[] bytes, boolean adopting, List<CompletableFuture<ControlState>> waiters) {}
+            StateDelta change, byte[] bytes, boolean adopting, List<CompletableFuture<ControlState>> waiters) {}
 
     private final Effects effects;
     private final int logNodes;
-    private final Roster roster;
-    private final Admissions admissions;
-    private final Requests requests;
-    private final Leases leases;
+    private final HeartbeatManager heartbeats;
+    private final NodeRegistrations registrations;
+    private final PendingRequests requests;
+    private final LeaseManager leases;
     private final Autoscaler autoscaler;
     private final ReadRoles readRoles;
     private final long startedAtMillis;
@@ -75,10 +76,13 @@ public final class Controller {
     /** While this is set, the state cannot be trusted and nothing is decided or sent. */
     private @Nullable String waitingFor;
 
-    /** What {@link Ledger#replaced} is to say. */
+    /** What {@link ControllerMetadata#replaced} is to say. */
     private boolean replaced;
 
-    /** Any change ends the voters' doubt of their log, so until then the only one is the adoption. */
+    /**
+     * Whether the Raft log may lack committed entries, after a majority of disks was lost. The voters forget that as
+     * soon as any change commits, so the first change must be the one that adopts the store's record.
+     */
     private boolean inDoubt;
 
     private @Nullable Adoption adoption;
@@ -86,14 +90,14 @@ public final class Controller {
     private ClusterRecord stored = ClusterRecord.NONE;
     private Map<String, String> forgottenPlaces = Map.of();
 
-    /** The record that this leadership has last tried to found an incarnation from, or has adopted. */
+    /** The record that this leader last tried to start an incarnation from, or has adopted. */
     private ClusterRecord latest = ClusterRecord.NONE;
 
     private long nowMillis;
-    private long tickedAtMillis = Contact.NEVER;
-    private long plannedAtMillis = Contact.NEVER;
+    private long tickedAtMillis = NodeSession.NEVER;
+    private long plannedAtMillis = NodeSession.NEVER;
     private long balancedAtMillis;
-    private long restUntilMillis = Contact.NEVER;
+    private long restUntilMillis = NodeSession.NEVER;
     private boolean planWanted;
     private boolean unresolved;
     private boolean unbalanced = true;
@@ -102,7 +106,7 @@ public final class Controller {
     public Controller(
             ControlState state,
             List<String> voters,
-            Timing timing,
+            ControllerTimeouts timeouts,
             int logNodes,
             boolean inDoubt,
             Effects effects,
@@ -115,11 +119,11 @@ public final class Controller {
         balancedAtMillis = nowMillis;
         autoscaler = new Autoscaler(nowMillis);
         readRoles = new ReadRoles(autoscaler, nowMillis);
-        roster = new Roster(state, timing, effects, nowMillis);
-        admissions = new Admissions(voters);
-        leases = new Leases(state, roster, nowMillis);
-        requests = new Requests(voters, roster, leases);
-        replaced = state.ledger().replaced();
+        heartbeats = new HeartbeatManager(state, timeouts, effects, nowMillis);
+        registrations = new NodeRegistrations(voters);
+        leases = new LeaseManager(state, heartbeats, nowMillis);
+        requests = new PendingRequests(voters, heartbeats, leases);
+        replaced = state.metadata().replaced();
         this.inDoubt = inDoubt;
         waitingFor = inDoubt || state.incarnation() == 0 ? "the object store to say what it holds" : null;
     }
@@ -139,7 +143,7 @@ public final class Controller {
         if (waits && waitingFor == null) {
             waitingFor = RECORD;
         } else if (!waits && RECORD.equals(waitingFor)) {
-            admissions.forgetOperatorsWord();
+            registrations.forgetOperatorsWord();
             waitingFor = null;
             planWanted = true;
         }
@@ -155,54 +159,56 @@ public final class Controller {
 
     public void advanceTo(long millis) {
         nowMillis = millis;
-        roster.advanceTo(millis);
+        heartbeats.advanceTo(millis);
     }
 
     /** The node hears that it is registered from the first sync after that has committed. */
-    public Answer register(ControlProtocol.Registration registration) {
-        String obstacle = waitingFor != null ? null : admissions.obstacle(registration, state, roster);
+    public VoterResponse register(ControlProtocol.Registration registration) {
+        String obstacle = waitingFor != null ? null : registrations.obstacle(registration, state, heartbeats);
         if (obstacle == null) {
-            admissions.add(registration, nowMillis);
+            registrations.add(registration, nowMillis);
             planWanted = true;
             obstacle = Objects.requireNonNullElse(waitingFor, "the controller to record this node's registration");
         }
-        return Answer.waiting(obstacle).withVerdict(verdictOn(registration));
+        return VoterResponse.waiting(obstacle).withVerdict(verdictOn(registration));
     }
 
-    private Answer.Verdict verdictOn(ControlProtocol.Registration registration) {
-        if (isReplaced(registration.identity()) || Admissions.hasLostId(registration, state)) {
-            return Answer.Verdict.REPLACED;
+    private VoterResponse.Verdict verdictOn(ControlProtocol.Registration registration) {
+        if (isReplaced(registration.identity()) || NodeRegistrations.hasLostId(registration, state)) {
+            return VoterResponse.Verdict.REPLACED;
         }
         Member holder = state.members().get(registration.member().id());
-        return Succession.isTaken(registration, holder, roster) ? Answer.Verdict.TAKEN : Answer.Verdict.NONE;
+        return NodeIdTakeover.isTaken(registration, holder, heartbeats)
+                ? VoterResponse.Verdict.TAKEN
+                : VoterResponse.Verdict.NONE;
     }
 
-    private boolean isReplaced(Identity node) {
-        boolean founding = latest.incarnation() > state.incarnation();
+    private boolean isReplaced(ClusterIdentity node) {
+        boolean bootstrap = latest.incarnation() > state.incarnation();
         return node.livedIn() != 0
-                && node.livedIn() < (founding ? latest.incarnation() : state.incarnation())
+                && node.livedIn() < (bootstrap ? latest.incarnation() : state.incarnation())
                 && !node.isOfAnotherCluster(
-                        founding ? latest.clusterId() : state.ledger().clusterId());
+                        bootstrap ? latest.clusterId() : state.metadata().clusterId());
     }
 
     /** By ID, where the voters run that are asking to register. */
     public Map<String, String> places() {
-        return admissions.places();
+        return registrations.places();
     }
 
-    public CompletableFuture<Answer> request(ControlProtocol.Request request) {
+    public CompletableFuture<VoterResponse> request(ControlProtocol.Request request) {
         if (waitingFor != null) {
-            Answer answer = Answer.waiting(waitingFor);
+            VoterResponse answer = VoterResponse.waiting(waitingFor);
             if (request.command() instanceof Command.DiscardLogs) {
-                admissions.discardLogs();
-                answer = adoption == null ? answer : answer.withVerdict(Answer.Verdict.RESTORING);
+                registrations.discardLogs();
+                answer = adoption == null ? answer : answer.withVerdict(VoterResponse.Verdict.RESTORING);
             }
             return CompletableFuture.completedFuture(answer);
         }
-        // The sender may have gone on in a copy of the store, and so mean another cluster with this ID.
+        // The sender's cluster may have been restored from a copy of the store, and so be another one with the same ID.
         if (request.incarnation() > state.incarnation()) {
             return CompletableFuture.completedFuture(
-                    Answer.waiting("a controller of incarnation %d, while this one is of %d"
+                    VoterResponse.waiting("a controller of incarnation %d, while this one is of %d"
                             .formatted(request.incarnation(), state.incarnation())));
         }
         planWanted = true;
@@ -212,31 +218,34 @@ public final class Controller {
     /** The node has something to report, or a connection to it has broken. */
     public void syncSoon(String nodeId) {
         if (waitingFor == null) {
-            roster.syncSoon(nodeId);
+            heartbeats.syncSoon(nodeId);
         }
     }
 
-    /** The node led before this one, and has not been heard since then. It may have refused connections too. */
+    /**
+     * The node was the previous leader, and has not answered since {@code sinceMillis}. It may have refused connections
+     * too.
+     */
     public void noteSilence(String nodeId, long sinceMillis, boolean refusing) {
-        roster.noteSilence(nodeId, sinceMillis, refusing);
+        heartbeats.noteSilence(nodeId, sinceMillis, refusing);
     }
 
     /** The node has been down since before this leadership. */
     public void noteDownSince(String nodeId, long sinceMillis) {
-        roster.noteDownSince(nodeId, sinceMillis);
+        heartbeats.noteDownSince(nodeId, sinceMillis);
     }
 
     /** By ID, the native addresses that this leader's {@code cluster.voters} gives. */
     public void noteVoterAddresses(Map<String, String> addresses) {
-        admissions.noteVoterAddresses(addresses);
+        registrations.noteVoterAddresses(addresses);
     }
 
-    public void answered(Member member, Report report) {
-        roster.answered(member.id(), member.runId(), report);
+    public void answered(Member member, SyncReport report) {
+        heartbeats.answered(member.id(), member.runId(), report);
     }
 
     public void failed(Member member, boolean refused) {
-        roster.failed(member.id(), member.runId(), refused);
+        heartbeats.failed(member.id(), member.runId(), refused);
     }
 
     /** Completes with the state once a change proposed after this call has committed. */
@@ -247,19 +256,19 @@ public final class Controller {
     }
 
     /** Stops serving. It returns the incarnation to start from this record, or 0 while the nodes do not allow that. */
-    public long prepareFounding(ClusterRecord record, @Nullable String objection) {
+    public long prepareBootstrap(ClusterRecord record, @Nullable String objection) {
         latest = record;
-        String obstacle = admissions.obstacleToFounding(record, objection, nowMillis - startedAtMillis, nowMillis);
+        String obstacle = registrations.obstacleToBootstrap(record, objection, nowMillis - startedAtMillis, nowMillis);
         waitingFor = Objects.requireNonNullElse(
                 obstacle, "the object store to take the new incarnation, and the old one's leases to run out");
-        return obstacle != null ? 0 : Math.max(record.incarnation(), admissions.highestLogIncarnation()) + 1;
+        return obstacle != null ? 0 : Math.max(record.incarnation(), registrations.highestLogIncarnation()) + 1;
     }
 
     /** Goes on from a record that has just been written to the store. It completes once that has committed. */
     public CompletableFuture<ControlState> adopt(ClusterRecord record, int epochFloor, boolean newerThanState) {
         latest = record;
         adoption = new Adoption(record, epochFloor, newerThanState, new CompletableFuture<>());
-        waitingFor = "%d ingest nodes to restore the tables on".formatted(Planner.REPLICAS);
+        waitingFor = "%d ingest nodes to restore the tables on".formatted(PlacementPlanner.REPLICAS);
         planWanted = true;
         return adoption.done();
     }
@@ -271,7 +280,7 @@ public final class Controller {
         planWanted = true;
     }
 
-    /** The store vouches for these places no more. */
+    /** The store's record no longer lists these places. */
     public void placesForgotten(Map<String, String> places) {
         forgottenPlaces = places;
         planWanted = true;
@@ -289,14 +298,14 @@ public final class Controller {
         if (proposal.change().version() != state.version()) {
             if (proposal.adopting()) {
                 waitingFor = null;
-                admissions.forgetOperatorsWord();
+                registrations.forgetOperatorsWord();
             }
             unbalanced = true;
         }
-        state = roster.committed(proposal.change(), proposal.bytes());
+        state = heartbeats.committed(proposal.change(), proposal.bytes());
         leases.committed(state, nowMillis);
         if (waitingFor == null) {
-            roster.proved();
+            heartbeats.proved();
         }
         requests.committed(state.version());
         proposal.waiters().forEach(waiter -> waiter.complete(state));
@@ -320,15 +329,15 @@ public final class Controller {
         if (nowMillis - tickedAtMillis >= TICK_MILLIS) {
             tickedAtMillis = nowMillis;
             if (waitingFor == null) {
-                roster.syncAll();
+                heartbeats.syncAll();
             }
             requests.release(nowMillis);
             planWanted |= leases.settle(nowMillis);
         }
         planWanted |= isProofDue();
         long sincePlanMillis = nowMillis - plannedAtMillis;
-        planWanted |= roster.takeChanged() || sincePlanMillis >= (isUnsettled() ? RECHECK_MILLIS : BALANCE_MILLIS);
-        if (planWanted && inFlight == null && sincePlanMillis >= Timing.changeGapMillis(size)) {
+        planWanted |= heartbeats.takeChanged() || sincePlanMillis >= (isUnsettled() ? RECHECK_MILLIS : BALANCE_MILLIS);
+        if (planWanted && inFlight == null && sincePlanMillis >= ControllerTimeouts.changeGapMillis(size)) {
             planWanted = false;
             plannedAtMillis = nowMillis;
             plan();
@@ -337,7 +346,7 @@ public final class Controller {
 
     /** Whether only heartbeats are due, which may wait for a few ticks. */
     public boolean isQuiet() {
-        return !planWanted && !isUnsettled() && roster.isQuiet();
+        return !planWanted && !isUnsettled() && heartbeats.isQuiet();
     }
 
     private boolean isProofDue() {
@@ -345,12 +354,15 @@ public final class Controller {
     }
 
     private boolean isUnsettled() {
-        return unresolved || state.ledger().unsettledVersion() != 0 || roster.hasSuspicions() || !requests.isEmpty();
+        return unresolved
+                || state.metadata().unsettledVersion() != 0
+                || heartbeats.hasSuspicions()
+                || !requests.isEmpty();
     }
 
     private void plan() {
-        Draft draft = new Draft(state);
-        Planner planner = new Planner(draft, roster, logNodes);
+        StateDraft draft = new StateDraft(state);
+        PlacementPlanner planner = new PlacementPlanner(draft, heartbeats, logNodes);
         boolean awaited = false;
         boolean adopting = false;
         if (adoption != null && canPlace(adoption.record())) {
@@ -366,8 +378,8 @@ public final class Controller {
         if (adopting || waitingFor == null) {
             leases.record(draft, nowMillis);
         }
-        draft.setLedger(draft.ledger().withReplaced(replaced));
-        Change change = draft.toChange();
+        draft.setMetadata(draft.metadata().withReplaced(replaced));
+        StateDelta change = draft.toChange();
         if (awaited || isProofDue() || !waiters.isEmpty() || change.version() != state.version()) {
             inFlight = new Proposal(change, change.encode(), adopting, List.copyOf(waiters));
             waiters.clear();
@@ -376,24 +388,25 @@ public final class Controller {
         }
     }
 
-    private boolean decide(Draft draft, Planner planner) {
-        if (stored.epochCeiling() > draft.ledger().epochCeiling()) {
-            draft.setLedger(draft.ledger().withEpochCeiling(stored.epochCeiling()));
+    private boolean decide(StateDraft draft, PlacementPlanner planner) {
+        if (stored.epochCeiling() > draft.metadata().epochCeiling()) {
+            draft.setMetadata(draft.metadata().withEpochCeiling(stored.epochCeiling()));
         }
-        if (draft.ledger().clusterId() == 0) {
-            draft.setLedger(draft.ledger().withClusterId(stored.clusterId()));
+        if (draft.metadata().clusterId() == 0) {
+            draft.setMetadata(draft.metadata().withClusterId(stored.clusterId()));
         }
-        admissions.admitInto(draft, state.incarnation(), roster);
-        if (!forgottenPlaces.isEmpty() && forgottenPlaces.equals(draft.ledger().places())) {
-            draft.setLedger(draft.ledger().withPlaces(Map.of()));
+        registrations.admitInto(draft, state.incarnation(), heartbeats);
+        if (!forgottenPlaces.isEmpty()
+                && forgottenPlaces.equals(draft.metadata().places())) {
+            draft.setMetadata(draft.metadata().withPlaces(Map.of()));
         }
         forgottenPlaces = Map.of();
-        admissions.offerPlaces(draft);
-        roster.updateMembers(draft);
+        registrations.offerPlaces(draft);
+        heartbeats.updateMembers(draft);
         planner.assignDuties();
         boolean awaited = requests.decide(draft, planner, nowMillis - startedAtMillis, effects.isStoreKnownDown());
-        roster.forEachReport((nodeId, report) -> {
-            forEachCurrent(draft, nodeId, report, report.started(), Draft.Table::activate);
+        heartbeats.forEachReport((nodeId, report) -> {
+            forEachCurrent(draft, nodeId, report, report.started(), StateDraft.Table::activate);
             forEachCurrent(
                     draft,
                     nodeId,
@@ -419,17 +432,17 @@ public final class Controller {
                 balance(planner);
             }
             if (!unbalanced) {
-                planner.balanceLoad(roster.loads());
+                planner.balanceLoad(heartbeats.loads());
             }
             planner.relieve();
         }
-        List<Member> cut = roster.hasSuspicions() ? planner.cutFromLeaders() : List.of();
+        List<Member> cut = heartbeats.hasSuspicions() ? planner.cutFromLeaders() : List.of();
         Stream.concat(planner.awaitedForZones().stream(), cut.stream())
                 .forEach(member -> draft.members().put(member.id(), Members.with(member, member.state(), false)));
         return awaited;
     }
 
-    private void balance(Planner planner) {
+    private void balance(PlacementPlanner planner) {
         switch (planner.balance()) {
             case EVEN -> unbalanced = false;
             case LEADERS_AWAY -> restUntilMillis = nowMillis + planner.restMillis();
@@ -440,23 +453,24 @@ public final class Controller {
     private boolean canPlace(ClusterRecord record) {
         Collection<Member> members =
                 record.incarnation() == state.incarnation() ? state.members().values() : List.of();
-        Ledger ledger = record.incarnation() == state.incarnation() ? state.ledger() : Ledger.EMPTY;
+        ControllerMetadata metadata =
+                record.incarnation() == state.incarnation() ? state.metadata() : ControllerMetadata.EMPTY;
         return record.tables().isEmpty()
-                || admissions.countIngestNodes(members, record.incarnation(), adopted(ledger, record))
-                        >= Planner.REPLICAS;
+                || registrations.countIngestNodes(members, record.incarnation(), adopted(metadata, record))
+                        >= PlacementPlanner.REPLICAS;
     }
 
-    private Ledger adopted(Ledger ledger, ClusterRecord record) {
-        Ledger owned = ledger.withClusterId(record.clusterId()).withPlaces(record.places());
-        return admissions.areLogsDiscarded() ? owned.withLogsDiscarded() : owned;
+    private ControllerMetadata adopted(ControllerMetadata metadata, ClusterRecord record) {
+        ControllerMetadata owned = metadata.withClusterId(record.clusterId()).withPlaces(record.places());
+        return registrations.areLogsDiscarded() ? owned.withLogsDiscarded() : owned;
     }
 
-    private void adopt(Adoption next, Draft draft, Planner planner) {
+    private void adopt(Adoption next, StateDraft draft, PlacementPlanner planner) {
         ClusterRecord record = next.record();
         draft.leap(record.incarnation(), record.version(), next.epochFloor(), record.epochCeiling());
-        draft.setLedger(adopted(draft.ledger(), record));
-        admissions.admitInto(draft, record.incarnation(), roster);
-        for (Draft.Table table : draft.tables().values()) {
+        draft.setMetadata(adopted(draft.metadata(), record));
+        registrations.admitInto(draft, record.incarnation(), heartbeats);
+        for (StateDraft.Table table : draft.tables().values()) {
             table.appointCommitter(table.committer());
             for (int partition = 0; partition < table.size(); partition++) {
                 table.issueEpoch(
@@ -469,20 +483,20 @@ public final class Controller {
             if (!record.tables().isEmpty()) {
                 planner.ensureRingOfAll();
             }
-            Edits.copy(record, draft, planner);
-            draft.setLedger(draft.ledger().withPending(null));
+            DefinitionEdits.copy(record, draft, planner);
+            draft.setMetadata(draft.metadata().withPending(null));
         }
     }
 
     /** Acts on the reported epochs that are still the newest, and were issued to the run that reports them. */
     private static void forEachCurrent(
-            Draft draft,
+            StateDraft draft,
             String nodeId,
-            Report report,
-            List<Report.Epochs> reported,
-            ObjIntConsumer<Draft.Table> action) {
-        for (Report.Epochs epochs : reported) {
-            Draft.Table table = draft.tables().get(epochs.tableId());
+            SyncReport report,
+            List<SyncReport.Epochs> reported,
+            ObjIntConsumer<StateDraft.Table> action) {
+        for (SyncReport.Epochs epochs : reported) {
+            StateDraft.Table table = draft.tables().get(epochs.tableId());
             if (table == null) {
                 continue;
             }

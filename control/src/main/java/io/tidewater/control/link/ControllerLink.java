@@ -2,18 +2,17 @@ package io.tidewater.control.link;
 
 import static io.tidewater.core.Deadline.nowMillis;
 
-import io.tidewater.control.leader.Timing;
+import io.tidewater.control.leader.ControllerTimeouts;
 import io.tidewater.control.plan.Duties;
-import io.tidewater.control.plan.Load;
-import io.tidewater.control.protocol.Answer;
+import io.tidewater.control.plan.LeaderLoad;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.OperatorAdvice;
-import io.tidewater.control.protocol.Report;
-import io.tidewater.control.state.Change;
+import io.tidewater.control.protocol.SyncReport;
+import io.tidewater.control.state.ClusterIdentity;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
-import io.tidewater.control.state.Feed;
-import io.tidewater.control.state.Identity;
+import io.tidewater.control.state.DeltaBuffer;
+import io.tidewater.control.state.StateDelta;
 import io.tidewater.control.store.RecordCheck;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -23,7 +22,6 @@ import io.tidewater.core.Problem;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
-import io.tidewater.spi.cluster.DefinitionsLease;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.MirrorUsage;
 import io.tidewater.spi.node.Peers;
@@ -35,7 +33,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -57,30 +54,32 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     /** After this long without a sync, the node asks the voters whether they still know it. */
     private static final long FORGOTTEN_MILLIS = 3_000;
 
-    /** A controller that is silent for this much longer than a heartbeat is not waited for by a node that is leaving. */
+    /**
+     * A node that is shutting down stops waiting for a controller that is silent for this much longer than a heartbeat.
+     */
     private static final long LEAVE_PATIENCE_MILLIS = 1_000;
 
-    /** News that takes longer than this to apply is answered with the old version, to show that the node lives. */
+    /**
+     * If applying a sync's changes takes longer than this, the node answers with its old version, to show that it is
+     * alive.
+     */
     private static final long APPLY_MILLIS = 100;
-
-    /** After this long without the controller's answer, a read asks the store about floors too. */
-    private static final long REFRESH_PATIENCE_MILLIS = 500;
 
     /** Well within the time that a suspicion lasts. */
     private static final long RECHECK_MILLIS = 400;
 
     private static final long FETCH_MILLIS = 2_000;
-    private static final long POLL_MILLIS = 5;
 
     private final Member self;
     private final Peers peers;
     private final List<String> voterIds;
     private final VoterCalls voters;
-    private final Hearsay hearsay;
+    private final CommandSender commands;
+    private final StatePoller statePoller;
     private final Registrar registrar;
     private final ScheduledExecutorService applier = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("controller-link").daemon().factory());
-    private final Announcer announcer = new Announcer(this::state);
+    private final StateNotifier notifier = new StateNotifier(this::state);
     private final AtomicBoolean nudged = new AtomicBoolean();
     private final AtomicBoolean preparing = new AtomicBoolean();
     private volatile Supplier<CompletableFuture<Void>> preparation = () -> CompletableFuture.completedFuture(null);
@@ -91,12 +90,12 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     private final RecordCheck record;
     private final BooleanSupplier doubtsStore;
-    private final Lease lease;
-    private final StoreRenewal storeRenewal;
+    private final NodeLease lease;
+    private final StoreLeaseRenewer leaseRenewer;
     private final Thread renewer;
 
     /** Owned by the applier. */
-    private final Feed feed = new Feed(ControlState.EMPTY);
+    private final DeltaBuffer deltas = new DeltaBuffer(ControlState.EMPTY);
 
     private volatile ControlState published = ControlState.EMPTY;
     private volatile ClusterState shown = ClusterState.UNKNOWN;
@@ -119,11 +118,12 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         this.peers = peers;
         this.voterIds = voterIds;
         voters = new VoterCalls(peers, voterIds);
-        hearsay = new Hearsay(peers, voterIds, self.id());
+        commands = new CommandSender(self.id(), voters, record, () -> published, () -> closed);
+        statePoller = new StatePoller(peers, voterIds, self.id());
         link = new NodeView(self.id(), self.runId());
         lease = link.lease();
-        storeRenewal = new StoreRenewal(lease, () -> published, record, grant -> renew(self.runId(), grant));
-        renewer = Thread.ofVirtual().name("lease-from-store").unstarted(storeRenewal);
+        leaseRenewer = new StoreLeaseRenewer(lease, () -> published, record, grant -> renew(self.runId(), grant));
+        renewer = Thread.ofVirtual().name("lease-from-store").unstarted(leaseRenewer);
         registrar =
                 new Registrar(self, voterIds.contains(self.id()), voters, logIncarnation, applier, new Registrar.Run() {
                     @Override
@@ -143,15 +143,15 @@ public final class ControllerLink implements Cluster, AutoCloseable {
                 });
     }
 
-    public void start(CompletableFuture<Identity> mayRegister, ControlProtocol.Folder folder) {
+    public void start(CompletableFuture<ClusterIdentity> mayRegister, ControlProtocol.Folder folder) {
         peers.serve(ControlProtocol.SYNC_WITH_DETOURS, this::sync);
         peers.serve(ControlProtocol.GREET, (_, _) -> CompletableFuture.completedFuture(Empty.VALUE));
         peers.serve(
                 ControlProtocol.NEWS,
                 (version, _) ->
-                        CompletableFuture.supplyAsync(() -> new ControlProtocol.News(feed.since(version)), applier));
+                        CompletableFuture.supplyAsync(() -> new ControlProtocol.News(deltas.since(version)), applier));
         peers.serve(
-                ControlProtocol.HEARSAY, (known, _) -> CompletableFuture.supplyAsync(() -> newsFor(known), applier));
+                ControlProtocol.POLL_STATE, (known, _) -> CompletableFuture.supplyAsync(() -> newsFor(known), applier));
         applier.execute(this::askAround);
         registrar.start(mayRegister, folder);
         renewer.start();
@@ -172,7 +172,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         replaced.complete(null);
     }
 
-    /** What keeps this node from being an informed member, if anything. */
+    /** What keeps this node from being registered and in touch with the controller, if anything. */
     public @Nullable String waitingFor() {
         return leader() != null && !read(NodeView::mustRegister) ? null : registrar.waitingFor();
     }
@@ -201,7 +201,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     /** Why this node holds no lease, if it holds none. It follows "Waiting for". */
     public @Nullable String leaseTrouble() {
-        String trouble = storeRenewal.trouble();
+        String trouble = leaseRenewer.trouble();
         return holdsLease()
                 ? null
                 : "the controller to confirm this node's tables and keys"
@@ -231,17 +231,20 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     }
 
     public long clusterId() {
-        return published.ledger().clusterId();
+        return published.metadata().clusterId();
     }
 
     @Override
     public int featureLevel() {
-        return published.ledger().featureLevel();
+        return published.metadata().featureLevel();
     }
 
-    /** It also counts a raise that waits for the store. */
+    /**
+     * The feature level that this node's build must know. It includes a raise of the level that still waits for the
+     * store.
+     */
     public int requiredLevel() {
-        return published.ledger().requiredLevel();
+        return published.metadata().requiredLevel();
     }
 
     public Map<String, String> credentials() {
@@ -250,37 +253,12 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     /** Completes once this node's state shows the command's effect. */
     public CompletableFuture<Void> request(Command command, Deadline deadline) {
-        return request(command, deadline, () -> closed);
-    }
-
-    private CompletableFuture<Void> request(Command command, Deadline deadline, BooleanSupplier stopped) {
-        return CompletableFuture.runAsync(
-                () -> {
-                    long version = voters.request(command, published, deadline, stopped);
-                    if (!await(() -> published.version() >= version, deadline)) {
-                        throw Problem.of(
-                                        ErrorCode.UNAVAILABLE,
-                                        "The controller has answered, but its news has not reached node " + self.id())
-                                .withOutcome(Outcome.UNKNOWN)
-                                .toException();
-                    }
-                    if (command instanceof Command.Edit) {
-                        awaitSettled(version, deadline);
-                    }
-                },
-                Thread::startVirtualThread);
+        return commands.request(command, deadline);
     }
 
     /** It waits for no news, since this node may have to start afresh before it hears any, and the restore may need it to. */
     public CompletableFuture<Void> discardLogs(Deadline deadline) {
-        return CompletableFuture.runAsync(
-                () -> voters.request(
-                        new Command.DiscardLogs(),
-                        published,
-                        deadline,
-                        () -> closed,
-                        answer -> answer.verdict() == Answer.Verdict.RESTORING && replaced.isDone()),
-                Thread::startVirtualThread);
+        return commands.discardLogs(deadline, replaced::isDone);
     }
 
     /** Blocks until the leaderships that can move have moved, the controller is silent, or the deadline passes. */
@@ -290,8 +268,8 @@ public final class ControllerLink implements Cluster, AutoCloseable {
             return true;
         });
         long patienceMillis = LEAVE_PATIENCE_MILLIS
-                + Timing.heartbeatMillis(published.members().size());
-        await(() -> read(NodeView::hasHandedOver) || nowMillis() - syncedAtMillis > patienceMillis, deadline);
+                + ControllerTimeouts.heartbeatMillis(published.members().size());
+        commands.await(() -> read(NodeView::hasHandedOver) || nowMillis() - syncedAtMillis > patienceMillis, deadline);
     }
 
     @Override
@@ -306,12 +284,12 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> whenSettled(long version, Deadline deadline) {
-        return CompletableFuture.runAsync(() -> awaitSettled(version, deadline), Thread::startVirtualThread);
+        return CompletableFuture.runAsync(() -> commands.awaitSettled(version, deadline), Thread::startVirtualThread);
     }
 
     @Override
     public void subscribe(Consumer<ClusterState> listener) {
-        announcer.subscribe(listener);
+        notifier.subscribe(listener);
     }
 
     @Override
@@ -326,24 +304,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     @Override
     public CompletableFuture<ClusterState> refreshFloors(long tableId, Deadline deadline) {
-        CompletableFuture<ClusterState> answer = new CompletableFuture<>();
-        request(new Command.Refresh(), deadline, () -> closed || answer.isDone())
-                .whenComplete((_, failure) -> {
-                    if (failure == null) {
-                        answer.complete(state());
-                    } else {
-                        answer.completeExceptionally(failure);
-                    }
-                });
-        long patienceMillis = leader() == null ? 0 : REFRESH_PATIENCE_MILLIS;
-        CompletableFuture.runAsync(
-                () -> {
-                    if (!answer.isDone() && record.hasNoFloorBeyond(published, tableId, deadline)) {
-                        answer.complete(state());
-                    }
-                },
-                CompletableFuture.delayedExecutor(patienceMillis, TimeUnit.MILLISECONDS, Thread::startVirtualThread));
-        return answer;
+        return commands.refreshFloors(tableId, deadline, hearsController(), this::state);
     }
 
     @Override
@@ -446,7 +407,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         }
     }
 
-    public void reportLoad(Load load) {
+    public void reportLoad(LeaderLoad load) {
         tell(current -> {
             current.setLoad(load);
             return false;
@@ -458,19 +419,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         closed = true;
         renewer.interrupt();
         applier.shutdownNow();
-        announcer.close();
-    }
-
-    private void awaitSettled(long version, Deadline deadline) {
-        if (!await(() -> published.ledger().hasSettled(version), deadline)) {
-            throw Problem.of(
-                            ErrorCode.UNAVAILABLE,
-                            "The change is made, but a node that does not answer may go on without it for up to %d s"
-                                    .formatted(DefinitionsLease.WAIT_OUT_MILLIS / 1_000))
-                    .withOutcome(Outcome.UNKNOWN)
-                    .withRetryAfterMillis(1_000)
-                    .toException();
-        }
+        notifier.close();
     }
 
     private void renew(long runId, ControlProtocol.@Nullable Grant grant) {
@@ -493,7 +442,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         }
     }
 
-    private CompletableFuture<Report> sync(ControlProtocol.Sync sync, String from) {
+    private CompletableFuture<SyncReport> sync(ControlProtocol.Sync sync, String from) {
         if (closed) {
             throw Problem.of(ErrorCode.UNAVAILABLE, "Node %s has stopped".formatted(self.id()))
                     .withOutcome(Outcome.NOT_WRITTEN)
@@ -542,13 +491,13 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     private ControlProtocol.News newsFor(ControlProtocol.Known known) {
         return new ControlProtocol.News(
-                known.isHistoryOf(read(NodeView::state)) ? feed.since(known.version()) : List.of());
+                known.isHistoryOf(read(NodeView::state)) ? deltas.since(known.version()) : List.of());
     }
 
     private void askAround() {
         ControlState known = read(NodeView::state);
         CompletableFuture<List<byte[]>> news =
-                leader() == null ? hearsay.ask(known) : CompletableFuture.completedFuture(List.of());
+                leader() == null ? statePoller.ask(known) : CompletableFuture.completedFuture(List.of());
         news.thenAcceptAsync(
                         changes -> {
                             if (!changes.isEmpty()
@@ -557,17 +506,21 @@ public final class ControllerLink implements Cluster, AutoCloseable {
                             }
                         },
                         applier)
-                .whenComplete((_, _) -> applier.schedule(this::askAround, Hearsay.EVERY_MILLIS, TimeUnit.MILLISECONDS));
+                .whenComplete(
+                        (_, _) -> applier.schedule(this::askAround, StatePoller.EVERY_MILLIS, TimeUnit.MILLISECONDS));
     }
 
-    private Report report() {
+    private SyncReport report() {
         nudged.set(false);
-        Report report = read(current -> current.report(nowMillis()));
+        SyncReport report = read(current -> current.report(nowMillis()));
         report.suspects().forEach(this::recheck);
         return report;
     }
 
-    /** The log stops pinging a node that has lost its replicas. Were its broken link forgotten, it would get them back. */
+    /**
+     * The log stops pinging a node once that has lost its replicas, so the link is probed here instead. If the broken
+     * link were forgotten, the controller would move the replicas back.
+     */
     private void recheck(String suspect) {
         ControlState state = published;
         Member member = state.members().get(suspect);
@@ -584,9 +537,9 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     private void apply(List<byte[]> encoded) {
         ControlState next = read(NodeView::state);
         for (byte[] bytes : encoded) {
-            Change change = Change.decode(bytes);
+            StateDelta change = StateDelta.decode(bytes);
             long before = next.version();
-            next = feed.take(change, bytes);
+            next = deltas.take(change, bytes);
             if (next.version() != before) {
                 change.members().stream()
                         .filter(member -> !voterIds.contains(member.id()))
@@ -610,22 +563,12 @@ public final class ControllerLink implements Cluster, AutoCloseable {
                 return;
             }
         }
-        announcer.stateChanged();
+        notifier.stateChanged();
         if (read(NodeView::mustPrepare) && !preparing.getAndSet(true)) {
             preparation.get().whenComplete((_, _) -> {
                 preparing.set(false);
                 tell(NodeView::notePrepared);
             });
         }
-    }
-
-    private boolean await(BooleanSupplier condition, Deadline deadline) {
-        while (!condition.getAsBoolean()) {
-            if (closed || deadline.hasPassed()) {
-                return false;
-            }
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS));
-        }
-        return true;
     }
 }

@@ -1,9 +1,9 @@
 package io.tidewater.control.link;
 
-import io.tidewater.control.plan.Load;
-import io.tidewater.control.plan.Usage;
+import io.tidewater.control.plan.LeaderLoad;
+import io.tidewater.control.plan.NodeUtilization;
 import io.tidewater.control.protocol.ControlProtocol.Grant;
-import io.tidewater.control.protocol.Report;
+import io.tidewater.control.protocol.SyncReport;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.Assignment;
@@ -29,7 +29,7 @@ public final class NodeView {
     private final Map<PartitionId, Integer> exhausted = new HashMap<>();
     private final Map<String, Long> suspectedAtMillis = new TreeMap<>();
 
-    private final Lease lease = new Lease();
+    private final NodeLease lease = new NodeLease();
 
     private ControlState state = ControlState.EMPTY;
     private long memoryBytes = Long.MAX_VALUE;
@@ -42,9 +42,9 @@ public final class NodeView {
     private boolean cold;
     private boolean prepared;
     private int cpuPercent;
-    private Usage usage = Usage.NONE;
+    private NodeUtilization usage = NodeUtilization.NONE;
     private Map<String, Integer> answerMicros = Map.of();
-    private @Nullable Load unreportedLoad;
+    private @Nullable LeaderLoad unreportedLoad;
 
     public NodeView(String nodeId, long runId) {
         this.nodeId = nodeId;
@@ -59,7 +59,7 @@ public final class NodeView {
         return state;
     }
 
-    public Lease lease() {
+    public NodeLease lease() {
         return lease;
     }
 
@@ -93,12 +93,15 @@ public final class NodeView {
         displaced = addressedRunId != runId;
     }
 
-    /** An earlier run's registration can arrive late and take this one's place. No news comes then, so the state does not show it. */
+    /**
+     * An earlier run's registration can arrive late and replace this one's. The leader then sends this run no more
+     * changes, so its state does not show that.
+     */
     public boolean mustRegister() {
         return displaced || !isRegistered();
     }
 
-    /** Returns whether that is news. */
+    /** Returns whether the value has changed. */
     public boolean setApplying(boolean value) {
         boolean changed = applying != value;
         applying = value;
@@ -119,7 +122,7 @@ public final class NodeView {
         return before == null || nowMillis - before > SUSPICION_MILLIS;
     }
 
-    /** Returns whether that is news. */
+    /** Returns whether the value has changed. */
     public boolean setCaughtUp(boolean value) {
         boolean changed = caughtUp != value;
         caughtUp = value;
@@ -130,14 +133,14 @@ public final class NodeView {
         awaited = nodeIds;
     }
 
-    /** Returns whether that is news. */
+    /** Returns whether the value has changed. */
     public boolean setImpaired(boolean value) {
         boolean changed = impaired != value;
         impaired = value;
         return changed;
     }
 
-    /** Returns whether that is news. */
+    /** Returns whether the value has changed. */
     public boolean setCold(boolean value) {
         boolean changed = cold != value;
         cold = value;
@@ -160,18 +163,18 @@ public final class NodeView {
     }
 
     public void setPressure(int busyPercent, int backlogPercent) {
-        usage = new Usage(busyPercent, backlogPercent, usage.mirrors());
+        usage = new NodeUtilization(busyPercent, backlogPercent, usage.mirrors());
     }
 
     public void setMirrors(MirrorUsage mirrors) {
-        usage = new Usage(usage.cpuPercent(), usage.backlogPercent(), mirrors);
+        usage = new NodeUtilization(usage.cpuPercent(), usage.backlogPercent(), mirrors);
     }
 
     public void setCpuPercent(int value) {
         cpuPercent = value;
     }
 
-    public void setLoad(Load load) {
+    public void setLoad(LeaderLoad load) {
         unreportedLoad = load;
     }
 
@@ -190,12 +193,12 @@ public final class NodeView {
                                         assignment -> assignment.leader().equals(nodeId) && hasSuccessor(assignment)));
     }
 
-    public Report report(long nowMillis) {
+    public SyncReport report(long nowMillis) {
         dropSettled();
         suspectedAtMillis.values().removeIf(atMillis -> nowMillis - atMillis > SUSPICION_MILLIS);
-        Load load = unreportedLoad;
+        LeaderLoad load = unreportedLoad;
         unreportedLoad = null;
-        return new Report(
+        return new SyncReport(
                 runId,
                 state.version(),
                 nowMillis,
@@ -253,14 +256,14 @@ public final class NodeView {
                 .filter(assignment -> assignment.epoch() == reported.getValue());
     }
 
-    private static List<Report.Epochs> group(Map<PartitionId, Integer> epochs) {
+    private static List<SyncReport.Epochs> group(Map<PartitionId, Integer> epochs) {
         record Key(long tableId, int epoch) {}
         Map<Key, List<Integer>> partitions = new LinkedHashMap<>();
         epochs.forEach((id, epoch) -> partitions
                 .computeIfAbsent(new Key(id.tableId(), epoch), _ -> new ArrayList<>())
                 .add(id.partition()));
         return partitions.entrySet().stream()
-                .map(entry -> new Report.Epochs(
+                .map(entry -> new SyncReport.Epochs(
                         entry.getKey().tableId(), entry.getKey().epoch(), entry.getValue()))
                 .toList();
     }

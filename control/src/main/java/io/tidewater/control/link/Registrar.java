@@ -2,10 +2,10 @@ package io.tidewater.control.link;
 
 import static io.tidewater.core.Deadline.nowMillis;
 
-import io.tidewater.control.protocol.Answer;
 import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.protocol.VoterResponse;
+import io.tidewater.control.state.ClusterIdentity;
 import io.tidewater.control.state.ControlState;
-import io.tidewater.control.state.Identity;
 import io.tidewater.spi.cluster.Member;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -54,7 +54,7 @@ final class Registrar {
         everyMillis = isVoter ? 50 : ThreadLocalRandom.current().nextLong(200, 600);
     }
 
-    void start(CompletableFuture<Identity> mayRegister, ControlProtocol.Folder folder) {
+    void start(CompletableFuture<ClusterIdentity> mayRegister, ControlProtocol.Folder folder) {
         mayRegister.thenAcceptAsync(identity -> register(identity, folder, nowMillis()), thread);
     }
 
@@ -63,7 +63,7 @@ final class Registrar {
         return reason.text();
     }
 
-    private void register(Identity atStart, ControlProtocol.Folder folder, long sinceMillis) {
+    private void register(ClusterIdentity atStart, ControlProtocol.Folder folder, long sinceMillis) {
         ControlState known = run.published();
         CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
         try {
@@ -80,17 +80,17 @@ final class Registrar {
                 reason.forget();
             }
         } catch (RuntimeException e) {
-            reason.note(Answer.waiting("this node to be able to read its logs: " + e.getMessage()), nowMillis());
+            reason.note(VoterResponse.waiting("this node to be able to read its logs: " + e.getMessage()), nowMillis());
         }
         long pauseMillis = run.isInformed() ? Math.max(500, everyMillis) : everyMillis;
         attempt.thenRun(() ->
                 thread.schedule(() -> register(atStart, folder, sinceMillis), pauseMillis, TimeUnit.MILLISECONDS));
     }
 
-    private void heed(Answer answer) {
-        if (answer.verdict() == Answer.Verdict.REPLACED) {
+    private void heed(VoterResponse answer) {
+        if (answer.verdict() == VoterResponse.Verdict.REPLACED) {
             run.end();
-        } else if (answer.verdict() == Answer.Verdict.TAKEN) {
+        } else if (answer.verdict() == VoterResponse.Verdict.TAKEN) {
             wasTaken = true;
         }
         reason.note(answer, nowMillis());

@@ -1,7 +1,7 @@
 package io.tidewater.control.link;
 
-import io.tidewater.control.protocol.Answer;
 import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.protocol.VoterResponse;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.core.Deadline;
@@ -44,21 +44,21 @@ final class VoterCalls {
     }
 
     /** Asks the likeliest voter once. A failure to reach it becomes an answer that says so. */
-    <Q> CompletableFuture<Answer> ask(Method<Q, Answer> method, Q request, long timeoutMillis) {
+    <Q> CompletableFuture<VoterResponse> ask(Method<Q, VoterResponse> method, Q request, long timeoutMillis) {
         return ask(method, request, timeoutMillis, _ -> {});
     }
 
-    private <Q> CompletableFuture<Answer> ask(
-            Method<Q, Answer> method, Q request, long timeoutMillis, Consumer<Throwable> onFailure) {
+    private <Q> CompletableFuture<VoterResponse> ask(
+            Method<Q, VoterResponse> method, Q request, long timeoutMillis, Consumer<Throwable> onFailure) {
         String voter = target;
         return peers.call(voter, method, request, Math.min(timeoutMillis, ATTEMPT_MILLIS))
                 .exceptionally(failure -> {
                     onFailure.accept(failure);
-                    return Answer.waiting("voter %s: %s"
+                    return VoterResponse.waiting("voter %s: %s"
                                     .formatted(
                                             voter,
                                             TidewaterException.from(failure).getMessage()))
-                            .withVerdict(Answer.Verdict.ASK_ANOTHER);
+                            .withVerdict(VoterResponse.Verdict.ASK_ANOTHER);
                 })
                 .thenApply(answer -> {
                     if (answer.waitingFor() != null && target.equals(voter)) {
@@ -80,14 +80,15 @@ final class VoterCalls {
             ControlState known,
             Deadline deadline,
             BooleanSupplier stopped,
-            Predicate<Answer> suffices) {
+            Predicate<VoterResponse> suffices) {
         ControlProtocol.Request request =
                 new ControlProtocol.Request(ThreadLocalRandom.current().nextLong(), command, known.incarnation());
 
-        Attempts attempts = new Attempts(known.version());
+        RequestAttempts attempts = new RequestAttempts(known.version());
         WaitReason reason = new WaitReason();
         while (!deadline.hasPassed() && !stopped.getAsBoolean()) {
-            Answer answer = ask(ControlProtocol.REQUEST, request, deadline.remainingMillis(), attempts::noteFailure)
+            VoterResponse answer = ask(
+                            ControlProtocol.REQUEST, request, deadline.remainingMillis(), attempts::noteFailure)
                     .join();
             if (answer.refusal() != null) {
                 throw attempts.conclude(answer).toException();

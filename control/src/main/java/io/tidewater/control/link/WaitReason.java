@@ -1,6 +1,6 @@
 package io.tidewater.control.link;
 
-import io.tidewater.control.protocol.Answer;
+import io.tidewater.control.protocol.VoterResponse;
 
 /**
  * What the voters last said that they wait for. They are asked in turn, so a dead one would otherwise hide the answer that tells an
@@ -13,9 +13,9 @@ final class WaitReason {
     private volatile String text = "the controller to answer";
     private volatile long keptUntilMillis = Long.MIN_VALUE;
 
-    void note(Answer answer, long nowMillis) {
+    void note(VoterResponse answer, long nowMillis) {
         String waitingFor = answer.waitingFor();
-        boolean knowsCause = answer.verdict() != Answer.Verdict.ASK_ANOTHER;
+        boolean knowsCause = answer.verdict() != VoterResponse.Verdict.ASK_ANOTHER;
         if (waitingFor != null && (knowsCause || nowMillis >= keptUntilMillis)) {
             text = waitingFor;
             keptUntilMillis = knowsCause ? nowMillis + KEEP_MILLIS : Long.MIN_VALUE;

@@ -10,10 +10,10 @@ import java.util.function.Predicate;
  * One leadership owns it. The next starts the waits again. See journal/roles-by-load.md.
  */
 public final class Autoscaler {
-    /** The rest is for a neighbour's partitions, when that fails. */
+    /** The CPU above this is kept free for a neighbour's partitions, in case that node fails. */
     private static final int BUSY_LOG_PERCENT = 70;
 
-    /** The rest is for a lost zone's reads. */
+    /** The CPU above this is kept free for the reads of a zone that fails. */
     private static final int BUSY_READER_PERCENT = 60;
 
     /** Nodes that share a machine, or a large scan, are all busy together, and more of them would not help. */
@@ -67,7 +67,7 @@ public final class Autoscaler {
         readersNeededAtMillis = nowMillis;
     }
 
-    Resize resizeRing(Nodes nodes, long nowMillis) {
+    Resize resizeRing(NodeEligibility nodes, long nowMillis) {
         List<String> ring = nodes.draft().ring();
         // A cold node needs twice the CPU, which moves to other cold nodes would only prolong.
         if (!areMany(ring, id -> cpu(nodes, id) > BUSY_LOG_PERCENT && nodes.isWarm(id))
@@ -92,7 +92,7 @@ public final class Autoscaler {
                 : Resize.KEEP;
     }
 
-    Resize resizeReaders(Nodes nodes, long nowMillis) {
+    Resize resizeReaders(NodeEligibility nodes, long nowMillis) {
         List<String> readers = nodes.draft().reads().readers();
         if (areMany(readers, id -> Math.max(cpu(nodes, id), hashed(nodes, id)) > CALM_PERCENT)) {
             readersNeededAtMillis = nowMillis;
@@ -101,7 +101,7 @@ public final class Autoscaler {
                 || !haveOthersCpu(nodes, readers, Member.Role.QUERY)) {
             readersHadCpuAtMillis = nowMillis;
         }
-        // Two of a few readers can be full of one subject, which more readers would not divide.
+        // Among a few readers, two can be full because of a single mirror, which more readers would not divide.
         boolean areFull = 2
                         * readers.stream()
                                 .filter(id -> hashed(nodes, id) > BUSY_READER_PERCENT)
@@ -116,7 +116,7 @@ public final class Autoscaler {
     }
 
     /** The survivors of a zone are about to get its replicas too, and would be overloaded before the ring could grow. */
-    private static boolean wouldBeBusyWithoutLost(Nodes nodes, List<String> ring) {
+    private static boolean wouldBeBusyWithoutLost(NodeEligibility nodes, List<String> ring) {
         List<String> live = ring.stream().filter(nodes::isLive).toList();
         return ring.stream().anyMatch(nodes.health()::isLost)
                 && areMany(ring, id -> !nodes.isLive(id))
@@ -124,13 +124,13 @@ public final class Autoscaler {
                 && haveOthersCpu(nodes, ring, Member.Role.INGEST);
     }
 
-    /** A quarter. Fewer would be a skew, which more nodes do not mend. */
+    /** Whether a quarter of the nodes meet the condition. Fewer would mean skewed load, which more nodes do not fix. */
     private static boolean areMany(List<String> nodeIds, Predicate<String> condition) {
         return !nodeIds.isEmpty() && 4 * nodeIds.stream().filter(condition).count() >= nodeIds.size();
     }
 
     /** Whether most of the nodes that could join these have CPU to spare, also with what their compilers take. */
-    private static boolean haveOthersCpu(Nodes nodes, List<String> nodeIds, Member.Role role) {
+    private static boolean haveOthersCpu(NodeEligibility nodes, List<String> nodeIds, Member.Role role) {
         Set<String> taken = Set.copyOf(nodeIds);
         List<Member> others = nodes.draft().members().values().stream()
                 .filter(member -> member.isOnDuty() && member.roles().contains(role) && !taken.contains(member.id()))
@@ -145,15 +145,15 @@ public final class Autoscaler {
                 > others.size();
     }
 
-    private static int cpu(Nodes nodes, String nodeId) {
+    private static int cpu(NodeEligibility nodes, String nodeId) {
         return nodes.health().usage(nodeId).cpuPercent();
     }
 
-    private static int hashed(Nodes nodes, String nodeId) {
+    private static int hashed(NodeEligibility nodes, String nodeId) {
         return nodes.health().usage(nodeId).mirrors().hashedPercent();
     }
 
-    private static int backlog(Nodes nodes, String nodeId) {
+    private static int backlog(NodeEligibility nodes, String nodeId) {
         return nodes.health().usage(nodeId).backlogPercent();
     }
 }

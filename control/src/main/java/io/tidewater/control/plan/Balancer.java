@@ -1,6 +1,6 @@
 package io.tidewater.control.plan;
 
-import io.tidewater.control.state.Draft;
+import io.tidewater.control.state.StateDraft;
 import io.tidewater.spi.cluster.Assignment;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,35 +12,36 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * One round of moves toward {@link Homes}. This one mechanism re-replicates, drains, fills new nodes and hands
+ * One round of moves toward {@link TargetPlacement}. This one mechanism re-replicates, drains, fills new nodes and hands
  * leaderships back. A partition takes one step in a round: it swaps one replica, or changes its leader.
  */
 final class Balancer {
     /** A node takes part in about this many moves in a round, since each pauses a partition for a recovery. */
     static final int MAX_MOVES_PER_NODE = 128;
 
-    /** See {@link Nodes#movesSparingly}. */
+    /** See {@link NodeEligibility#movesSparingly}. */
     private static final int FEW_ROUNDS = 3;
 
     private record Swap(String outgoing, String incoming, List<String> replicas) {}
 
-    private final Draft draft;
-    private final Nodes nodes;
+    private final StateDraft draft;
+    private final NodeEligibility nodes;
     private final Set<String> ring;
     private final Map<String, Integer> moves = new HashMap<>();
-    private final Ramp leaderships;
-    private final Ramp replicas;
+    private final SlowStart leaderships;
+    private final SlowStart replicas;
 
-    Balancer(Draft draft, Nodes nodes) {
+    Balancer(StateDraft draft, NodeEligibility nodes) {
         this.draft = draft;
         this.nodes = nodes;
         this.ring = new HashSet<>(draft.ring());
-        int partitions =
-                draft.tables().values().stream().mapToInt(Draft.Table::size).sum();
+        int partitions = draft.tables().values().stream()
+                .mapToInt(StateDraft.Table::size)
+                .sum();
         int leastStep = nodes.movesSparingly() ? Math.ceilDiv(partitions, FEW_ROUNDS * ring.size()) : 0;
-        leaderships = new Ramp(Math.max(1, leastStep));
-        replicas = new Ramp(Ring.REPLICAS * leastStep);
-        for (Draft.Table table : draft.tables().values()) {
+        leaderships = new SlowStart(Math.max(1, leastStep));
+        replicas = new SlowStart(Ring.REPLICAS * leastStep);
+        for (StateDraft.Table table : draft.tables().values()) {
             for (int partition = 0; partition < table.size(); partition++) {
                 leaderships.has(table.get(partition).leader());
                 table.get(partition).replicas().forEach(replicas::has);
@@ -49,18 +50,18 @@ final class Balancer {
     }
 
     /** Returns how far the placement was from its homes. */
-    Planner.Spread run() {
+    PlacementPlanner.Spread run() {
         boolean replicasAway = false;
-        List<Draft.Table> tables = List.copyOf(draft.tables().values());
-        Homes homes = new Homes(tables, Ring.windows(draft.ring(), nodes));
+        List<StateDraft.Table> tables = List.copyOf(draft.tables().values());
+        TargetPlacement targets = new TargetPlacement(tables, Ring.windows(draft.ring(), nodes));
         List<Runnable> repairs = new ArrayList<>();
         List<Runnable> others = new ArrayList<>();
         for (int index = 0; index < tables.size(); index++) {
-            Draft.Table table = tables.get(index);
+            StateDraft.Table table = tables.get(index);
             for (int i = 0; i < table.size(); i++) {
                 int partition = i;
                 Assignment assignment = table.get(partition);
-                List<String> home = homes.of(index, partition);
+                List<String> home = targets.of(index, partition);
                 replicasAway |= !home.containsAll(assignment.replicas());
                 if (!home.containsAll(assignment.replicas()) || !home.getFirst().equals(assignment.leader())) {
                     (ring.containsAll(assignment.replicas()) ? others : repairs)
@@ -71,15 +72,17 @@ final class Balancer {
         repairs.forEach(Runnable::run);
         others.forEach(Runnable::run);
         if (replicasAway) {
-            return Planner.Spread.REPLICAS_AWAY;
+            return PlacementPlanner.Spread.REPLICAS_AWAY;
         }
-        return repairs.isEmpty() && others.isEmpty() ? Planner.Spread.EVEN : Planner.Spread.LEADERS_AWAY;
+        return repairs.isEmpty() && others.isEmpty()
+                ? PlacementPlanner.Spread.EVEN
+                : PlacementPlanner.Spread.LEADERS_AWAY;
     }
 
     /** Gives a few leaderships of each saturated node to followers with CPU to spare. They go home once it has some. */
     void relieve() {
         Map<String, Integer> given = new HashMap<>();
-        for (Draft.Table table : draft.tables().values()) {
+        for (StateDraft.Table table : draft.tables().values()) {
             for (int partition = 0; partition < table.size(); partition++) {
                 Assignment assignment = table.get(partition);
                 String leader = assignment.leader();
@@ -104,10 +107,10 @@ final class Balancer {
     }
 
     /** Takes the first step of each trade. That brings both partitions nearest to their new homes, so later rounds finish it. */
-    void trade(List<Trades.Trade> trades) {
-        for (Trades.Trade trade : trades) {
+    void trade(List<PartitionTrades.Trade> trades) {
+        for (PartitionTrades.Trade trade : trades) {
             boolean isNeeded =
-                    !nodes.movesSparingly() || cpu(trade.busyHome().getFirst()).percent() > Cpu.TRADING_PERCENT;
+                    !nodes.movesSparingly() || cpu(trade.busyHome().getFirst()).percent() > CpuLoad.TRADING_PERCENT;
             if (isNeeded
                     && Stream.concat(trade.busyHome().stream(), trade.quietHome().stream())
                             .allMatch(this::isFitToLead)) {
@@ -117,7 +120,7 @@ final class Balancer {
         }
     }
 
-    private void step(Draft.Table table, int partition, List<String> home) {
+    private void step(StateDraft.Table table, int partition, List<String> home) {
         if (home.containsAll(table.get(partition).replicas())) {
             moveLeader(table, partition, home.getFirst());
         } else {
@@ -125,27 +128,27 @@ final class Balancer {
         }
     }
 
-    private void moveLeader(Draft.Table table, int partition, String head) {
+    private void moveLeader(StateDraft.Table table, int partition, String head) {
         Assignment assignment = table.get(partition);
         if (assignment.replicas().stream().allMatch(nodes::isCaughtUp) && mayLead(head, assignment)) {
             lead(table, partition, head);
         }
     }
 
-    /** If so, the move is counted. */
+    /** Whether the node may take this leadership. If so, the move is counted toward its limit. */
     private boolean mayLead(String nodeId, Assignment assignment) {
         return assignment.isActive()
                 && mayGainLeadership(nodeId, assignment)
-                && assignment.replicas().stream().noneMatch(id -> nodes.health().areCut(nodeId, id))
+                && assignment.replicas().stream().noneMatch(id -> nodes.health().areDisconnected(nodeId, id))
                 && reserve(nodeId, assignment.leader());
     }
 
-    private void lead(Draft.Table table, int partition, String nodeId) {
+    private void lead(StateDraft.Table table, int partition, String nodeId) {
         leaderships.gains(nodeId);
         table.issueEpoch(partition, nodeId, table.get(partition).replicas());
     }
 
-    private void moveReplica(Draft.Table table, int partition, List<String> home) {
+    private void moveReplica(StateDraft.Table table, int partition, List<String> home) {
         Assignment assignment = table.get(partition);
         if (assignment.activeReplicas().isEmpty() && !ring.containsAll(assignment.replicas())) {
             // Nothing can have been written yet, so the whole set may change at once.
@@ -207,7 +210,7 @@ final class Balancer {
                                 >= nodes.countZones(assignment.replicas()) + (fillsFullerDisk(swap) ? 1 : 0));
     }
 
-    /** A replica takes its backlog along. */
+    /** A moved replica brings its rows that are not durable yet, and they need room on the new disk. */
     private boolean fillsFullerDisk(Swap swap) {
         return nodes.health().usage(swap.incoming()).backlogPercent()
                 > Math.max(
@@ -218,7 +221,7 @@ final class Balancer {
     private boolean areLinked(List<String> nodeIds) {
         return nodeIds.stream()
                 .allMatch(
-                        id -> nodeIds.stream().noneMatch(other -> nodes.health().areCut(id, other)));
+                        id -> nodeIds.stream().noneMatch(other -> nodes.health().areDisconnected(id, other)));
     }
 
     private String leaderAfter(Swap swap, Assignment assignment, String head) {
@@ -235,14 +238,14 @@ final class Balancer {
     }
 
     private boolean mayGainLeadership(String nodeId, Assignment assignment) {
-        Cpu cpu = cpu(nodeId);
+        CpuLoad cpu = cpu(nodeId);
         return isFitToLead(nodeId)
                 && !(cpu.latelySaturated() && nodes.movesSparingly())
                 && cpu.mayTakeFrom(cpu(assignment.leader()))
                 && (cpu.isBusy() ? leaderships.allowsSmallStep(nodeId) : leaderships.allows(nodeId));
     }
 
-    private Cpu cpu(String nodeId) {
+    private CpuLoad cpu(String nodeId) {
         return nodes.health().cpu(nodeId);
     }
 

@@ -22,7 +22,7 @@ public final class Duties {
     /** With this many others in a role, three voters add little to it. */
     private static final int MIN_OTHERS = 45;
 
-    /** So far below that, that a failure seldom changes who is used. */
+    /** Far enough below {@link #MIN_OTHERS} that a failure seldom changes which nodes are used. */
     private static final int MIN_RUNNING_OTHERS = 16;
 
     /** A smaller cluster would miss the ring in its scans. */

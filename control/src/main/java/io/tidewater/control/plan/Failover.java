@@ -1,6 +1,6 @@
 package io.tidewater.control.plan;
 
-import io.tidewater.control.state.Draft;
+import io.tidewater.control.state.StateDraft;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
 import java.util.Comparator;
@@ -14,17 +14,17 @@ import java.util.Optional;
 final class Failover {
     private static final int QUORUM = Ring.REPLICAS / 2 + 1;
 
-    private final Draft draft;
-    private final Nodes nodes;
+    private final StateDraft draft;
+    private final NodeEligibility nodes;
 
-    Failover(Draft draft, Nodes nodes) {
+    Failover(StateDraft draft, NodeEligibility nodes) {
         this.draft = draft;
         this.nodes = nodes;
     }
 
-    static Map<String, Integer> countLeaderships(Draft draft) {
+    static Map<String, Integer> countLeaderships(StateDraft draft) {
         Map<String, Integer> led = new HashMap<>();
-        for (Draft.Table table : draft.tables().values()) {
+        for (StateDraft.Table table : draft.tables().values()) {
             for (int partition = 0; partition < table.size(); partition++) {
                 led.merge(table.get(partition).leader(), 1, Integer::sum);
             }
@@ -36,9 +36,9 @@ final class Failover {
     @SuppressWarnings("IdentityHashMapUsage")
     boolean run() {
         boolean unresolved = false;
-        // A change gives all partitions with equal assignments the same object.
+        // Keyed by identity, since partitions with equal assignments share one object.
         Map<Assignment, Optional<List<String>>> verdicts = new IdentityHashMap<>();
-        for (Draft.Table table : draft.tables().values()) {
+        for (StateDraft.Table table : draft.tables().values()) {
             Map<String, Integer> given = new HashMap<>();
             for (int partition = 0; partition < table.size(); partition++) {
                 Assignment assignment = table.get(partition);
@@ -62,7 +62,7 @@ final class Failover {
     private Optional<List<String>> successorsIfNeeded(Assignment assignment) {
         String leader = assignment.leader();
         boolean working =
-                nodes.holdsEpoch(assignment) && !isCutOff(leader, assignment) && !isOutdone(leader, assignment);
+                nodes.holdsEpoch(assignment) && !isCutOff(leader, assignment) && !hasBetterReplica(leader, assignment);
         if (working
                 && draft.member(leader).state() == Member.State.UP
                 && !nodes.health().isSlow(leader)) {
@@ -106,12 +106,12 @@ final class Failover {
     }
 
     private boolean isCutOff(String leader, Assignment assignment) {
-        return assignment.replicas().stream().anyMatch(id -> nodes.health().areCut(leader, id))
+        return assignment.replicas().stream().anyMatch(id -> nodes.health().areDisconnected(leader, id))
                 && !reachesQuorum(leader, assignment);
     }
 
     /** Whether a broken link may keep the leader from recovering, while it would not keep another replica. */
-    private boolean isOutdone(String leader, Assignment assignment) {
+    private boolean hasBetterReplica(String leader, Assignment assignment) {
         return isBlocked(leader, assignment)
                 && assignment.replicas().stream()
                         .anyMatch(
@@ -121,10 +121,10 @@ final class Failover {
     /** A recovery that does not reach a quorum that is caught up, as after a restart of all, must reach every replica. */
     private boolean isBlocked(String nodeId, Assignment assignment) {
         List<String> active = assignment.activeReplicas();
-        return active.stream().anyMatch(id -> nodes.isLive(id) && nodes.health().areCut(nodeId, id))
+        return active.stream().anyMatch(id -> nodes.isLive(id) && nodes.health().areDisconnected(nodeId, id))
                 && active.stream()
                                 .filter(id ->
-                                        nodes.isCaughtUp(id) && !nodes.health().areCut(nodeId, id))
+                                        nodes.isCaughtUp(id) && !nodes.health().areDisconnected(nodeId, id))
                                 .count()
                         < QUORUM;
     }
@@ -132,7 +132,7 @@ final class Failover {
     /** Whether this node could commit a start record. */
     private boolean reachesQuorum(String nodeId, Assignment assignment) {
         long reached = assignment.replicas().stream()
-                .filter(id -> nodes.isLive(id) && !nodes.health().areCut(nodeId, id))
+                .filter(id -> nodes.isLive(id) && !nodes.health().areDisconnected(nodeId, id))
                 .count();
         return reached >= QUORUM;
     }

@@ -1,6 +1,6 @@
 package io.tidewater.control.plan;
 
-import io.tidewater.control.state.Draft;
+import io.tidewater.control.state.StateDraft;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.MirrorUsage;
 import io.tidewater.spi.cluster.ReadPlacement;
@@ -43,8 +43,8 @@ public final class ReadRoles {
     }
 
     /** Replaces the nodes that have gone. Anything else is done only in a round, of which there is one a second. */
-    void assign(Nodes nodes, int leastLogNodes, boolean isRound, long nowMillis) {
-        Draft draft = nodes.draft();
+    void assign(NodeEligibility nodes, int leastLogNodes, boolean isRound, long nowMillis) {
+        StateDraft draft = nodes.draft();
         ReadPlacement before = draft.reads();
         Set<String> ring = Set.copyOf(draft.ring());
         int queryNodes = nodes.countWith(Member.Role.QUERY);
@@ -55,7 +55,8 @@ public final class ReadRoles {
         List<Member> eligible = eligible(nodes);
         Set<String> committers = nodes.committers();
 
-        // A cluster that outgrows "all" under load keeps those that are read, and lets them go slowly.
+        // When a cluster grows too large for every query node to be a reader, those that are being read stay readers,
+        // and are released slowly.
         List<String> current = before.readers().isEmpty()
                 ? eligible.stream().map(Member::id).filter(nodes::isRead).toList()
                 : before.readers();
@@ -94,14 +95,14 @@ public final class ReadRoles {
             }
         }
         if (isRound) {
-            shards.restoreTwins();
+            shards.restoreSecondOwners();
         }
 
         draft.setReads(new ReadPlacement(allRead ? List.of() : readers.ids(), hubs.ids(), shards.placement()));
         movedAtMillis = draft.reads().equals(before) ? movedAtMillis : nowMillis;
     }
 
-    private static List<Member> eligible(Nodes nodes) {
+    private static List<Member> eligible(NodeEligibility nodes) {
         Collection<Member> members = nodes.draft().members().values();
         return members.stream()
                 .filter(member -> member.isOnDuty()
@@ -118,7 +119,7 @@ public final class ReadRoles {
                 + (member.roles().contains(Member.Role.CONTROLLER) || committers.contains(member.id()) ? 1 : 0);
     }
 
-    private static boolean all(Nodes nodes, NodePool readers, Predicate<MirrorUsage> reports) {
+    private static boolean all(NodeEligibility nodes, NodePool readers, Predicate<MirrorUsage> reports) {
         return readers.ids().stream()
                 .allMatch(reader -> nodes.health().isAnswering(reader)
                         && reports.test(nodes.health().usage(reader).mirrors()));

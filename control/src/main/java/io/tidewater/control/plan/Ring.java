@@ -24,7 +24,7 @@ final class Ring {
     private Ring() {}
 
     /** Spreads each zone's nodes evenly around a new ring. */
-    static List<String> arrange(List<String> nodeIds, Nodes nodes) {
+    static List<String> arrange(List<String> nodeIds, NodeEligibility nodes) {
         Map<String, List<String>> zones = new TreeMap<>();
         nodeIds.forEach(id ->
                 zones.computeIfAbsent(nodes.zoneOf(id), _ -> new ArrayList<>()).add(id));
@@ -44,7 +44,7 @@ final class Ring {
      * names. The node fills a lap that lacks its zone, or else starts a new one, so equal zones end up in strict turns
      * in whatever order their nodes arrive.
      */
-    static void insert(List<String> ring, String nodeId, Nodes nodes) {
+    static void insert(List<String> ring, String nodeId, NodeEligibility nodes) {
         int size = ring.size();
         String zone = nodes.zoneOf(nodeId);
         int start = Math.floorMod(nodeId.hashCode() * 0x9E3779B1, size);
@@ -68,7 +68,7 @@ final class Ring {
     }
 
     /** The window of each node, in ring order, with its head first. */
-    static List<List<String>> windows(List<String> ring, Nodes nodes) {
+    static List<List<String>> windows(List<String> ring, NodeEligibility nodes) {
         List<String> zones = ring.stream().map(nodes::zoneOf).toList();
         long zonesWanted = Math.min(REPLICAS, zones.stream().distinct().count());
         List<List<String>> windows = new ArrayList<>();
@@ -91,8 +91,11 @@ final class Ring {
         return windows.stream().map(List::copyOf).toList();
     }
 
-    /** Where the zones do not take strict turns, some nodes follow in many windows. They pass seats on within their zone. */
-    private static void level(List<List<String>> windows, List<String> ring, Nodes nodes) {
+    /**
+     * Where the zones do not alternate strictly, some nodes are followers in too many windows. Others of their zone
+     * take over some of those.
+     */
+    private static void level(List<List<String>> windows, List<String> ring, NodeEligibility nodes) {
         Map<String, List<List<String>>> seats = new HashMap<>();
         ring.forEach(nodeId -> seats.put(nodeId, new ArrayList<>()));
         windows.forEach(window -> window.subList(1, REPLICAS)

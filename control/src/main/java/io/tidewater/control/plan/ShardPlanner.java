@@ -23,7 +23,8 @@ final class ShardPlanner {
     private static final int MAX_SHARDS = 64;
     private static final double READS_PER_SHARD = 5_000;
 
-    // Shares of a reader's budget. Each pair is far apart, since dividing costs a scan, and moving a copy.
+    // Shares of a reader's budget. The thresholds of each pair are far apart, since dividing a mirror costs a scan, and
+    // moving one costs a copy.
     private static final double NEW_SHARD = 0.25;
     private static final double LARGEST_SHARD = 0.6;
     private static final double FILLED = 0.75;
@@ -48,14 +49,14 @@ final class ShardPlanner {
 
     private record Shard(List<String> owners, double bytes) {}
 
-    private final Nodes nodes;
+    private final NodeEligibility nodes;
     private final NodePool readers;
     private final Map<Long, Table> tables = new TreeMap<>();
     private final Map<String, Double> heldBytes = new HashMap<>();
     private final long usualBudgetBytes;
 
     /** Owners that are readers no more are dropped. */
-    ShardPlanner(Nodes nodes, NodePool readers) {
+    ShardPlanner(NodeEligibility nodes, NodePool readers) {
         this.nodes = nodes;
         this.readers = readers;
         for (String nodeId : nodes.draft().members().keySet()) {
@@ -123,7 +124,7 @@ final class ShardPlanner {
     }
 
     /** Gives a second owner to a few of the shards that have lost one. */
-    void restoreTwins() {
+    void restoreSecondOwners() {
         shards().filter(shard -> shard.owners().size() < OWNERS)
                 .limit(MAX_COPIES)
                 .forEach(this::addOwner);
@@ -137,7 +138,10 @@ final class ShardPlanner {
         tables.values().removeIf(table -> table.bytes() == 0 && table.readsPerSecond == 0);
     }
 
-    /** Moves a few shards from owners that are running out of memory, or share a zone. Call it only while every twin serves. */
+    /**
+     * Moves a few shards from owners that are running out of memory, or share a zone. Call it only while both owners of
+     * every shard serve.
+     */
     void relieve() {
         int moves = 0;
         for (Table table : tables.values()) {

@@ -1,8 +1,8 @@
 package io.tidewater.control.protocol;
 
+import io.tidewater.control.state.ClusterIdentity;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
-import io.tidewater.control.state.Identity;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
@@ -16,21 +16,21 @@ import org.jspecify.annotations.Nullable;
 /** The methods between nodes and the controller's leader. */
 public final class ControlProtocol {
     /** From a node to any voter, which tells one of another cluster why it stays out. */
-    public static final Method<Registration, Answer> REGISTER = Method.of(
-                    100, "register", Method.Lane.CONTROL, Registration.class, Answer.class)
+    public static final Method<Registration, VoterResponse> REGISTER = Method.of(
+                    100, "register", Method.Lane.CONTROL, Registration.class, VoterResponse.class)
             .openTo(Method.Reach.STORE);
 
     /** From a node to any voter. It is repeated, under the same ID, until the answer is final. */
-    public static final Method<Request, Answer> REQUEST = Method.of(
-                    101, "controller request", Method.Lane.CONTROL, Request.class, Answer.class)
+    public static final Method<Request, VoterResponse> REQUEST = Method.of(
+                    101, "controller request", Method.Lane.CONTROL, Request.class, VoterResponse.class)
             .withDetours();
 
-    /** From the leader to every node: news, heartbeat and probe in one. */
-    public static final Method<Sync, Report> SYNC =
-            Method.of(102, "sync", Method.Lane.CONTROLLER, Sync.class, Report.class);
+    /** From the leader to every node: a heartbeat that also carries the state changes that the node lacks. */
+    public static final Method<Sync, SyncReport> SYNC =
+            Method.of(102, "sync", Method.Lane.CONTROLLER, Sync.class, SyncReport.class);
 
     /** The same, to a node that the leader may not reach directly. */
-    public static final Method<Sync, Report> SYNC_WITH_DETOURS = SYNC.withDetours();
+    public static final Method<Sync, SyncReport> SYNC_WITH_DETOURS = SYNC.withDetours();
 
     /** From a node to the leader: it has something to report, so sync it now. */
     public static final Method<Empty, Empty> NUDGE =
@@ -43,18 +43,21 @@ public final class ControlProtocol {
     /** From a node to the source that a sync has named: the changes after this version. */
     public static final Method<Long, News> NEWS = Method.of(104, "news", Method.Lane.CONTROL, Long.class, News.class);
 
-    /** The same from a node that no sync reaches, to a voter's node. Nobody has vouched that the two share a history. */
-    public static final Method<Known, News> HEARSAY = Method.of(
+    /**
+     * The same from a node that no sync reaches, to a voter's node. Nothing has yet shown that their states are of the
+     * same cluster and incarnation.
+     */
+    public static final Method<Known, News> POLL_STATE = Method.of(
                     106, "hearsay", Method.Lane.CONTROL, Known.class, News.class)
             .withDetours();
 
     public record Known(long clusterId, long incarnation, long version) {
         public static Known of(ControlState state) {
-            return new Known(state.ledger().clusterId(), state.incarnation(), state.version());
+            return new Known(state.metadata().clusterId(), state.incarnation(), state.version());
         }
 
         public boolean isHistoryOf(ControlState state) {
-            return clusterId == state.ledger().clusterId() && incarnation == state.incarnation();
+            return clusterId == state.metadata().clusterId() && incarnation == state.incarnation();
         }
     }
 
@@ -63,9 +66,9 @@ public final class ControlProtocol {
      * @param shownInVersion the latest state that this run has seen itself in, or 0
      */
     public record Registration(
-            Member member, long logIncarnation, Identity identity, long shownInVersion, Claim claim) {
+            Member member, long logIncarnation, ClusterIdentity identity, long shownInVersion, Claim claim) {
         /** Of a run that has not been a member. */
-        public Registration(Member member, long logIncarnation, Identity identity) {
+        public Registration(Member member, long logIncarnation, ClusterIdentity identity) {
             this(member, logIncarnation, identity, 0, Claim.NEW);
         }
     }
@@ -74,7 +77,7 @@ public final class ControlProtocol {
      * What decides whether a run may take its node's ID from another.
      *
      * @param askingMillis for how long the run has been asking
-     * @param wasTaken whether any leader has given it {@link Answer.Verdict#TAKEN}
+     * @param wasTaken whether any leader has given it {@link VoterResponse.Verdict#TAKEN}
      */
     public record Claim(Folder folder, long askingMillis, boolean wasTaken) {
         public static final Claim NEW = new Claim(Folder.EMPTY, 0, false);
@@ -104,7 +107,7 @@ public final class ControlProtocol {
      * @param changes encoded, oldest first. The leader sends none until it knows the node's version
      * @param source a node from which to fetch the news instead
      * @param grant the newest renewal of the node's lease
-     * @param awaited see {@link Report#awaited}. These are all nodes' together
+     * @param awaited see {@link SyncReport#awaited}. These are all nodes' together
      */
     public record Sync(
             long runId,

@@ -48,23 +48,23 @@ final class PeersRpc implements RaftServerRpc {
 
     private final Peers peers;
     private final VoterGate gate;
-    private final Machine machine;
+    private final ControlStateMachine stateMachine;
     private final AtomicLong voteRequests = new AtomicLong();
 
     private volatile long doubtfulTerm = -1;
     private volatile boolean silenced;
 
-    PeersRpc(Peers peers, VoterGate gate, Machine machine) {
+    PeersRpc(Peers peers, VoterGate gate, ControlStateMachine stateMachine) {
         this.peers = peers;
         this.gate = gate;
-        this.machine = machine;
+        this.stateMachine = stateMachine;
     }
 
     boolean gotDoubtfulVote(long term) {
         return doubtfulTerm == term;
     }
 
-    /** From now on no promise leaves this voter, and none reaches it. */
+    /** Stops all Raft messages to and from this voter, so that it can no longer vote or acknowledge an entry. */
     void silence() {
         silenced = true;
     }
@@ -99,7 +99,7 @@ final class PeersRpc implements RaftServerRpc {
         return new Envelope(
                 message.kind(),
                 reply.toByteArray(),
-                message.kind() == Kind.VOTE && gate.isInDoubt(machine.lastChangeIndex()));
+                message.kind() == Kind.VOTE && gate.isInDoubt(stateMachine.lastChangeIndex()));
     }
 
     @Override
@@ -121,7 +121,7 @@ final class PeersRpc implements RaftServerRpc {
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        if (machine.mendSnapshot()) {
+        if (stateMachine.mendSnapshot()) {
             throw new IOException("This part was read from a damaged snapshot");
         }
         return InstallSnapshotReplyProto.parseFrom(
@@ -174,7 +174,9 @@ final class PeersRpc implements RaftServerRpc {
     private void requireMayVote(RequestVoteRequestProto request) throws IOException {
         TermIndexProto end = request.getCandidateLastEntry();
         if (!gate.mayVote(
-                request.getPreVote(), request.getCandidateTerm(), Standing.LogEnd.of(end.getTerm(), end.getIndex()))) {
+                request.getPreVote(),
+                request.getCandidateTerm(),
+                VoterStatus.LogEnd.of(end.getTerm(), end.getIndex()))) {
             throw new IOException("This voter has restarted, and cannot vote for that term and log");
         }
     }

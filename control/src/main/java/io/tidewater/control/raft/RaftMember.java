@@ -1,8 +1,8 @@
 package io.tidewater.control.raft;
 
-import io.tidewater.control.leader.Timing;
-import io.tidewater.control.state.Change;
+import io.tidewater.control.leader.ControllerTimeouts;
 import io.tidewater.control.state.ControlState;
+import io.tidewater.control.state.StateDelta;
 import io.tidewater.core.Deadline;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.Peers;
@@ -63,7 +63,7 @@ final class RaftMember implements AutoCloseable {
     private static final long COMMIT_MILLIS = 3_000;
 
     /** A candidate asks for votes at least once in an election's time. */
-    private static final long MUTE_CANDIDATE_MILLIS = 3 * Timing.ELECTION_MILLIS;
+    private static final long MUTE_CANDIDATE_MILLIS = 3 * ControllerTimeouts.ELECTION_MILLIS;
 
     private static final long CHECK_MILLIS = 1_000;
 
@@ -73,7 +73,7 @@ final class RaftMember implements AutoCloseable {
     private final AtomicLong lastCallId = new AtomicLong();
     private final List<String> voters;
     private final VoterGate gate;
-    private final Machine machine;
+    private final ControlStateMachine stateMachine;
     private final PeersRpc rpc;
     private final RaftServer server;
     private final RaftServer.Division division;
@@ -99,14 +99,14 @@ final class RaftMember implements AutoCloseable {
         RatisFiles files = new RatisFiles(directory, directory.resolve(GROUP_ID.getUuid() + "/current"));
         files.settleVoters(voters, Files.exists(incarnation));
         files.raiseTerm(gate.floorTerm());
-        machine = new Machine(incarnation, onRoleChange);
-        rpc = new PeersRpc(peers, gate, machine);
+        stateMachine = new ControlStateMachine(incarnation, onRoleChange);
+        rpc = new PeersRpc(peers, gate, stateMachine);
         Parameters parameters = new Parameters();
         parameters.put(PeersRpcType.RPC_PARAMETER, rpc, PeersRpc.class);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(self))
                 .setGroup(RaftGroup.valueOf(GROUP_ID, peersOf(voters)))
-                .setStateMachine(machine)
+                .setStateMachine(stateMachine)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(properties(directory, snapshotEvery))
                 .setParameters(parameters)
@@ -126,7 +126,7 @@ final class RaftMember implements AutoCloseable {
      */
     List<Path> overtakenSegments() throws IOException {
         TermIndex last = division.getRaftLog().getLastEntryTermIndex();
-        SnapshotInfo snapshot = machine.getLatestSnapshot();
+        SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
         if (last == null || snapshot == null || last.getIndex() >= snapshot.getIndex()) {
             return List.of();
         }
@@ -137,7 +137,7 @@ final class RaftMember implements AutoCloseable {
 
     /** Whether the term on the disk is below that of the log's last entry. */
     boolean hasLostTerm() {
-        return division.getInfo().getCurrentTerm() < standing().end().term();
+        return division.getInfo().getCurrentTerm() < status().end().term();
     }
 
     VoterGate gate() {
@@ -145,12 +145,12 @@ final class RaftMember implements AutoCloseable {
     }
 
     ControlState state() {
-        return machine.state();
+        return stateMachine.state();
     }
 
     /** Fails if Ratis has stopped working, so that the folder must be opened again. One thread calls it, and often. */
     void check() throws IOException {
-        Throwable failure = machine.logFailure();
+        Throwable failure = stateMachine.logFailure();
         if (failure != null) {
             throw new IOException("Its log could not be written: " + failure.getMessage(), failure);
         }
@@ -169,13 +169,16 @@ final class RaftMember implements AutoCloseable {
             throw new IOException("Its election has broken off, as it does when its disk is full");
         }
         if (division.getInfo().isLeader()) {
-            machine.mendSnapshot();
+            stateMachine.mendSnapshot();
             mendLog();
             mendVoters();
         }
     }
 
-    /** Stops Ratis, and says whether the gate now knows all that it has promised, and so can serve the next run. */
+    /**
+     * Stops Ratis. Returns whether the gate knows all of this voter's votes and acknowledgments, so that Ratis can be
+     * started again behind the same gate.
+     */
     boolean closeRemembering() throws IOException {
         boolean alive = division.getInfo().isAlive();
         try {
@@ -185,7 +188,7 @@ final class RaftMember implements AutoCloseable {
                 TermIndex synced = log.getTermIndex(log.getFlushIndex());
                 gate.remember(
                         division.getInfo().getCurrentTerm(),
-                        synced == null ? standing().end() : Standing.LogEnd.of(synced.getTerm(), synced.getIndex()));
+                        synced == null ? status().end() : VoterStatus.LogEnd.of(synced.getTerm(), synced.getIndex()));
             }
         } finally {
             close();
@@ -197,7 +200,7 @@ final class RaftMember implements AutoCloseable {
     long leadingTerm() {
         long term = division.getInfo().getCurrentTerm();
         boolean leading = division.getInfo().isLeaderReady()
-                && machine.getLastAppliedTermIndex().getTerm() == term;
+                && stateMachine.getLastAppliedTermIndex().getTerm() == term;
         return leading ? term : 0;
     }
 
@@ -208,20 +211,20 @@ final class RaftMember implements AutoCloseable {
     }
 
     boolean isInDoubt(long term) {
-        return gate.isInDoubt(machine.lastChangeIndex()) || rpc.gotDoubtfulVote(term);
+        return gate.isInDoubt(stateMachine.lastChangeIndex()) || rpc.gotDoubtfulVote(term);
     }
 
-    Standing standing() {
+    VoterStatus status() {
         TermIndex last = division.getRaftLog().getLastEntryTermIndex();
-        SnapshotInfo snapshot = machine.getLatestSnapshot();
+        SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
         if (snapshot != null && (last == null || last.getIndex() < snapshot.getIndex())) {
             last = snapshot.getTermIndex();
         }
 
-        return new Standing(
+        return new VoterStatus(
                 Math.max(division.getInfo().getCurrentTerm(), gate.floorTerm()),
-                last == null ? Standing.LogEnd.EMPTY : Standing.LogEnd.of(last.getTerm(), last.getIndex()),
-                machine.incarnation(),
+                last == null ? VoterStatus.LogEnd.EMPTY : VoterStatus.LogEnd.of(last.getTerm(), last.getIndex()),
+                stateMachine.incarnation(),
                 goneVoters(),
                 last != null && !holdsState(),
                 !gate.isOpen());
@@ -252,7 +255,7 @@ final class RaftMember implements AutoCloseable {
                     })
                     .handle((reply, failure) -> failure == null
                             && reply.isSuccess()
-                            && reply.getMessage().getContent().equals(Machine.APPLIED.getContent()));
+                            && reply.getMessage().getContent().equals(ControlStateMachine.APPLIED.getContent()));
         } catch (IOException | RuntimeException e) {
             return CompletableFuture.completedFuture(false);
         }
@@ -260,7 +263,7 @@ final class RaftMember implements AutoCloseable {
 
     /** Stands for election now, by the path that Ratis has for a leader to name its successor. */
     void succeed(String leader) throws IOException {
-        Standing.LogEnd end = standing().end();
+        VoterStatus.LogEnd end = status().end();
         server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
                 .setServerRequest(RaftRpcRequestProto.newBuilder()
                         .setRequestorId(RaftPeerId.valueOf(leader).toByteString())
@@ -328,12 +331,12 @@ final class RaftMember implements AutoCloseable {
 
     private boolean holdsState() {
         // In this order, an entry that is applied meanwhile is seen one way or the other.
-        return machine.incarnation() != 0
+        return stateMachine.incarnation() != 0
                 || unapplied().anyMatch(change -> change.incarnation() != 0)
-                || machine.incarnation() != 0;
+                || stateMachine.incarnation() != 0;
     }
 
-    private Stream<Change> unapplied() {
+    private Stream<StateDelta> unapplied() {
         RaftLog log = division.getRaftLog();
         return LongStream.range(division.getInfo().getLastAppliedIndex() + 1, log.getNextIndex())
                 .mapToObj(index -> {
@@ -344,13 +347,13 @@ final class RaftMember implements AutoCloseable {
                     }
                 })
                 .filter(entry -> entry != null && entry.hasStateMachineLogEntry())
-                .map(Machine::changeOf);
+                .map(ControlStateMachine::changeOf);
     }
 
     /** A voter that has come back in an entry which is not applied yet, as just after a restart, is not among them. */
     private List<String> goneVoters() {
-        Stream<Change> unapplied = unapplied();
-        Map<String, Member> members = machine.state().members();
+        Stream<StateDelta> unapplied = unapplied();
+        Map<String, Member> members = stateMachine.state().members();
         List<String> gone = new ArrayList<>(voters);
         gone.removeIf(voter -> !members.containsKey(voter) || members.get(voter).state() != Member.State.GONE);
         if (!gone.isEmpty()) {
@@ -370,9 +373,10 @@ final class RaftMember implements AutoCloseable {
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(36_500, TimeUnit.DAYS));
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(2_000));
 
-        // These only catch a leader whose process answers while its Raft does not. LeaderWatch finds the others sooner.
+        // These only catch a leader whose process answers while its Raft does not. LeaderFailureDetector finds the
+        // others sooner.
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(1_500));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(Timing.ELECTION_MILLIS));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(ControllerTimeouts.ELECTION_MILLIS));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, millis(100));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(350));
         RaftServerConfigKeys.Rpc.setSleepTime(properties, millis(100));

@@ -56,7 +56,7 @@ record RatisFiles(Path directory, Path current) {
                 throw new UnsupportedOperationException(
                         "This cluster's voters are %s, so cluster.voters cannot name %s".formatted(kept, wanted));
             }
-            CheckedFile.write(file, wanted.getBytes(UTF_8));
+            ChecksummedFile.write(file, wanted.getBytes(UTF_8));
         }
         Files.deleteIfExists(current.resolve("raft-meta.conf"));
     }
@@ -73,13 +73,13 @@ record RatisFiles(Path directory, Path current) {
         Properties kept = new Properties();
         kept.load(new StringReader(Files.readString(file)));
         if (Files.size(file) == 0 || Long.parseLong(kept.getProperty("term")) < term) {
-            CheckedFile.replace(file, "term=%d\nvotedFor=\n".formatted(term).getBytes(UTF_8));
+            ChecksummedFile.replace(file, "term=%d\nvotedFor=\n".formatted(term).getBytes(UTF_8));
         }
     }
 
     private static String votersIn(Path file) throws IOException {
         try {
-            return new String(CheckedFile.read(file), UTF_8);
+            return new String(ChecksummedFile.read(file), UTF_8);
         } catch (NoSuchFileException | ChecksumException _) {
             return "";
         }

@@ -1,8 +1,8 @@
 package io.tidewater.control.raft;
 
-import io.tidewater.control.leader.Timing;
-import io.tidewater.control.protocol.Answer;
+import io.tidewater.control.leader.ControllerTimeouts;
 import io.tidewater.control.protocol.OperatorAdvice;
+import io.tidewater.control.protocol.VoterResponse;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -13,7 +13,7 @@ import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.task.Background;
-import io.tidewater.spi.task.Trouble;
+import io.tidewater.spi.task.FailureTracker;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.OverlappingFileLockException;
@@ -48,18 +48,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This node's seat in the Raft group. It starts Ratis, gathers the answers that the {@link VoterGate} needs, starts
- * afresh from a disk that cannot be used, and calls an election as soon as most voters have lost the leader.
+ * This node's member of the controller's Raft group. It starts Ratis, gathers the answers that the {@link VoterGate}
+ * needs, starts afresh from a disk that cannot be used, and calls an election as soon as most voters have lost the
+ * leader.
  */
 public final class Voter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
 
-    private static final Method<Empty, Standing> STANDING =
-            Method.of(111, "voter's standing", Method.Lane.CONTROLLER, Empty.class, Standing.class);
+    private static final Method<Empty, VoterStatus> STATUS =
+            Method.of(111, "voter's standing", Method.Lane.CONTROLLER, Empty.class, VoterStatus.class);
 
     /** It carries the end of the leader's log, and the answer says whether the voter that is asked will stand. */
-    private static final Method<Standing.LogEnd, Boolean> TAKE_OVER =
-            Method.of(113, "take over", Method.Lane.CONTROLLER, Standing.LogEnd.class, Boolean.class);
+    private static final Method<VoterStatus.LogEnd, Boolean> TAKE_OVER =
+            Method.of(113, "take over", Method.Lane.CONTROLLER, VoterStatus.LogEnd.class, Boolean.class);
 
     private static final long ROUND_MILLIS = 60;
     private static final long ASK_MILLIS = 500;
@@ -81,7 +82,8 @@ public final class Voter implements AutoCloseable {
      * @param state with every change of earlier terms
      * @param predecessor the leader that this voter last followed, if that has gone silent
      */
-    public record Term(long number, ControlState state, boolean inDoubt, LeaderWatch.@Nullable Loss predecessor) {}
+    public record Term(
+            long number, ControlState state, boolean inDoubt, LeaderFailureDetector.@Nullable Loss predecessor) {}
 
     /** What this voter's store says of incarnations. Both calls may block. */
     public interface Voucher {
@@ -96,7 +98,7 @@ public final class Voter implements AutoCloseable {
     private final List<String> voters;
     private final Path directory;
     private final Peers peers;
-    private final LeaderWatch leaderWatch;
+    private final LeaderFailureDetector leaderWatch;
     private final long snapshotEvery;
     private final Runnable onRoleChange;
     private final ThreadPoolExecutor inbound = new ThreadPoolExecutor(
@@ -115,7 +117,7 @@ public final class Voter implements AutoCloseable {
 
     private final Predicate<ControlState> canServe;
     private final Voucher voucher;
-    private final Trouble failing;
+    private final FailureTracker failing;
     private final Thread watcher;
     private final CompletableFuture<Void> firstRound = new CompletableFuture<>();
 
@@ -139,18 +141,18 @@ public final class Voter implements AutoCloseable {
         this.voters = voters;
         this.directory = context.directory().resolve("control");
         this.peers = context.peers();
-        this.leaderWatch = new LeaderWatch(peers);
+        this.leaderWatch = new LeaderFailureDetector(peers);
         this.snapshotEvery = snapshotEvery;
         this.onRoleChange = onRoleChange;
-        this.failing = context.background().trouble("Voting in the controller", Background.NO_TABLE);
+        this.failing = context.background().failureTracker("Voting in the controller", Background.NO_TABLE);
         watcher = Thread.ofPlatform().name("raft-watcher").daemon().unstarted(this::watch);
     }
 
     /** The future completes once this voter has asked the others for their answers, or has failed to start. */
     public CompletableFuture<Void> start() {
-        peers.serve(STANDING, (_, _) -> CompletableFuture.supplyAsync(this::standing, inquiries));
+        peers.serve(STATUS, (_, _) -> CompletableFuture.supplyAsync(this::status, inquiries));
         peers.serve(
-                LeaderWatch.PROBE,
+                LeaderFailureDetector.PROBE,
                 (doubt, _) -> CompletableFuture.completedFuture(leaderWatch.hasLost(doubt.leader())));
         peers.serve(TAKE_OVER, (end, from) -> CompletableFuture.supplyAsync(() -> takeOver(from, end), inquiries));
         peers.serve(PeersRpc.RAFT, (message, _) -> receive(message));
@@ -184,16 +186,16 @@ public final class Voter implements AutoCloseable {
     }
 
     /** This voter's answer while it does not lead. */
-    public Answer redirect() {
+    public VoterResponse redirect() {
         String own = trouble();
         String leader = leader();
-        Answer answer = own != null
-                ? Answer.waiting(own)
-                : Answer.waiting(
+        VoterResponse answer = own != null
+                ? VoterResponse.waiting(own)
+                : VoterResponse.waiting(
                                 leader == null
                                         ? "the controller to elect a leader"
                                         : "the controller's leader to answer")
-                        .withVerdict(Answer.Verdict.ASK_ANOTHER);
+                        .withVerdict(VoterResponse.Verdict.ASK_ANOTHER);
         return answer.withLeader(leader);
     }
 
@@ -234,7 +236,7 @@ public final class Voter implements AutoCloseable {
 
     /** Whether another voter's log is of a later incarnation than this one's state, if it has one. It blocks. */
     public boolean hearsOfLaterIncarnation() {
-        Collection<Standing> others = ask(voters, STANDING, Empty.VALUE).values();
+        Collection<VoterStatus> others = ask(voters, STATUS, Empty.VALUE).values();
         long own = state().incarnation();
         return own != 0 && others.stream().anyMatch(other -> other.incarnation() > own);
     }
@@ -262,13 +264,13 @@ public final class Voter implements AutoCloseable {
                         .anyMatch(voter -> ask(
                                         List.of(voter),
                                         TAKE_OVER,
-                                        current.standing().end())
+                                        current.status().end())
                                 .getOrDefault(voter, false));
     }
 
     /** Blocks until another voter leads, or for as long as that would take if this one just stopped. Propose nothing more. */
     public void handOver() {
-        Deadline deadline = Deadline.afterMillis(Timing.ELECTION_MILLIS);
+        Deadline deadline = Deadline.afterMillis(ControllerTimeouts.ELECTION_MILLIS);
         boolean yielded = false;
         while (!deadline.hasPassed()) {
             String leader = leader();
@@ -277,7 +279,7 @@ public final class Voter implements AutoCloseable {
             }
             if (leader != null && !yielded) {
                 yielded = yieldLead();
-                if (!yielded && ask(successors(), STANDING, Empty.VALUE).isEmpty()) {
+                if (!yielded && ask(successors(), STATUS, Empty.VALUE).isEmpty()) {
                     return;
                 }
             }
@@ -316,18 +318,18 @@ public final class Voter implements AutoCloseable {
         return current;
     }
 
-    private Standing standing() {
+    private VoterStatus status() {
         RaftMember current = running();
         try {
-            return current.standing();
+            return current.status();
         } catch (IllegalStateException | IllegalArgumentException e) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "Voter %s is closing its log".formatted(self), e);
         }
     }
 
     /** One that has restarted and may not vote yet, or lacks an entry, would depose the leader and then lose. */
-    private boolean takeOver(String leader, Standing.LogEnd leaderEnd) {
-        Standing.LogEnd end = standing().end();
+    private boolean takeOver(String leader, VoterStatus.LogEnd leaderEnd) {
+        VoterStatus.LogEnd end = status().end();
         if (!leader.equals(leader())
                 || running().gate().needsAnswers(end)
                 || end.compareTo(leaderEnd) < 0
@@ -394,12 +396,12 @@ public final class Voter implements AutoCloseable {
             if (mended.hasPassed()) {
                 failing.succeeded();
             }
-            Standing own = current.standing();
+            VoterStatus own = current.status();
             catchingUp = current.gate().needsAnswers(own.end());
             if (catchingUp) {
-                Map<String, Standing> all = ask(voters, STANDING, Empty.VALUE);
-                Map<String, Standing> answers = vouched(own, all);
-                answers.put(self, current.standing());
+                Map<String, VoterStatus> all = ask(voters, STATUS, Empty.VALUE);
+                Map<String, VoterStatus> answers = vouched(own, all);
+                answers.put(self, current.status());
                 if (isOutdated(current, answers)) {
                     return true;
                 }
@@ -411,7 +413,7 @@ public final class Voter implements AutoCloseable {
                     current.gate().noteStoredIncarnation(voucher.readIncarnation());
                 }
                 awaitAlarm(ROUND_MILLIS);
-            } else if (own.blank() && isOutdated(current, vouched(own, ask(voters, STANDING, Empty.VALUE)))) {
+            } else if (own.blank() && isOutdated(current, vouched(own, ask(voters, STATUS, Empty.VALUE)))) {
                 return true;
             } else {
                 watchLeader(current);
@@ -420,15 +422,18 @@ public final class Voter implements AutoCloseable {
         return false;
     }
 
-    /** A voter that has gone on in another store counts as silent. */
-    private Map<String, Standing> vouched(Standing own, Map<String, Standing> all) {
-        Map<String, Standing> answers = new TreeMap<>(all);
+    /**
+     * Leaves out the answers of voters whose incarnation this store does not confirm: they may have been restored from
+     * a copy of it.
+     */
+    private Map<String, VoterStatus> vouched(VoterStatus own, Map<String, VoterStatus> all) {
+        Map<String, VoterStatus> answers = new TreeMap<>(all);
         answers.values().removeIf(other -> !voucher.vouchesFor(own.incarnation(), other.incarnation()));
         return answers;
     }
 
-    private static boolean isOutdated(RaftMember current, Map<String, Standing> answers) {
-        return VoterGate.isOutdated(current.standing(), answers.values());
+    private static boolean isOutdated(RaftMember current, Map<String, VoterStatus> answers) {
+        return VoterGate.isOutdated(current.status(), answers.values());
     }
 
     private void watchLeader(RaftMember current) throws IOException {
@@ -436,7 +441,7 @@ public final class Voter implements AutoCloseable {
         yielding = null;
         String leader = current.leader();
         if (leader == null || leader.equals(self)) {
-            awaitAlarm(LeaderWatch.PERIOD_MILLIS);
+            awaitAlarm(LeaderFailureDetector.PERIOD_MILLIS);
             return;
         }
         if (leader.equals(askedBy)) {
@@ -448,19 +453,21 @@ public final class Voter implements AutoCloseable {
             LOG.info("Most voters have lost the controller's leader {}, so {} stands for election", leader, self);
             current.succeed(leader);
         }
-        awaitAlarm(late ? LeaderWatch.HURRIED_MILLIS : LeaderWatch.PERIOD_MILLIS);
+        awaitAlarm(late ? LeaderFailureDetector.HURRIED_MILLIS : LeaderFailureDetector.PERIOD_MILLIS);
     }
 
     /** Of a majority that has lost the leader, only the one with the highest log stands, so that no vote is split. */
     private boolean shouldSucceed(String leader, RaftMember current) {
         List<String> others =
                 voters.stream().filter(voter -> !voter.equals(leader)).toList();
-        Map<String, Boolean> lost = ask(others, LeaderWatch.PROBE, new LeaderWatch.Doubt(leader));
+        Map<String, Boolean> lost =
+                ask(others, LeaderFailureDetector.PROBE, new LeaderFailureDetector.ProbeRequest(leader));
         lost.values().removeIf(Boolean.FALSE::equals);
-        Map<String, Standing> answers = ask(lost.keySet(), STANDING, Empty.VALUE);
-        answers.put(self, current.standing());
+        Map<String, VoterStatus> answers = ask(lost.keySet(), STATUS, Empty.VALUE);
+        answers.put(self, current.status());
         return answers.size() > voters.size() / 2
-                && Collections.max(answers.entrySet(), Map.Entry.comparingByValue(Comparator.comparing(Standing::end)))
+                && Collections.max(
+                                answers.entrySet(), Map.Entry.comparingByValue(Comparator.comparing(VoterStatus::end)))
                         .getKey()
                         .equals(self);
     }
@@ -487,7 +494,7 @@ public final class Voter implements AutoCloseable {
             if (overtaken.isEmpty() && !opened.hasLostTerm()) {
                 return opened;
             }
-            gate.remember(opened.standing().end().term(), Standing.LogEnd.EMPTY);
+            gate.remember(opened.status().end().term(), VoterStatus.LogEnd.EMPTY);
             opened.close();
             for (Path segment : overtaken) {
                 Files.deleteIfExists(segment);

@@ -9,8 +9,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Keeps a restarted voter from breaking promises that its disk has forgotten. Raft assumes that a disk never goes back;
- * an old or empty one would vote twice in a term, follow a deposed leader, or elect one that lacks committed entries.
+ * Keeps a restarted voter from contradicting votes and acknowledgments, its <em>promises</em>, that its disk has lost.
+ * Raft assumes that a disk never goes back; an old or empty one would vote twice in a term, follow a deposed leader, or
+ * elect one that lacks committed entries.
  *
  * <p>So a voter takes no part until every other has told it its term and the end of its log. Whatever an earlier run
  * promised, it promised to one of them. From then on it follows no leader below the highest term reported, and gives
@@ -32,7 +33,7 @@ final class VoterGate {
     private long storedIncarnation;
     private boolean open;
     private long floorTerm;
-    private Standing.LogEnd floorEnd = Standing.LogEnd.EMPTY;
+    private VoterStatus.LogEnd floorEnd = VoterStatus.LogEnd.EMPTY;
     private boolean majorityLost;
 
     VoterGate(String self, List<String> voters) {
@@ -55,14 +56,14 @@ final class VoterGate {
      * Whether this voter's log may be of another history, and so must never be compared with the others'. It is from before a
      * restore, or empty voters began it while they waited for a disk that has now come back.
      */
-    static boolean isOutdated(Standing standing, Collection<Standing> all) {
-        return standing.incarnation() != 0
-                ? all.stream().anyMatch(other -> other.incarnation() > standing.incarnation())
-                : standing.blank() && all.stream().anyMatch(other -> other.incarnation() != 0 && other.joining());
+    static boolean isOutdated(VoterStatus status, Collection<VoterStatus> all) {
+        return status.incarnation() != 0
+                ? all.stream().anyMatch(other -> other.incarnation() > status.incarnation())
+                : status.blank() && all.stream().anyMatch(other -> other.incarnation() != 0 && other.joining());
     }
 
     /** This process remembers what it has promised, so it can open its log again without asking all the others. */
-    synchronized void remember(long term, Standing.LogEnd syncedEnd) {
+    synchronized void remember(long term, VoterStatus.LogEnd syncedEnd) {
         floorTerm = Math.max(floorTerm, term);
         floorEnd = syncedEnd.compareTo(floorEnd) > 0 ? syncedEnd : floorEnd;
     }
@@ -77,12 +78,12 @@ final class VoterGate {
      * @param later voters that have answered from a later incarnation, which the store has not confirmed. They are waited
      *     for even if our log has them as gone, since it may be older than their restore
      */
-    synchronized void hear(Map<String, Standing> answers, Set<String> later) {
+    synchronized void hear(Map<String, VoterStatus> answers, Set<String> later) {
         excused.removeAll(answers.keySet());
-        Map<String, Standing> current = new HashMap<>(answers);
-        current.values().removeIf(standing -> isOutdated(standing, answers.values()));
-        Standing highest = current.values().stream()
-                .max(Comparator.comparing(Standing::end))
+        Map<String, VoterStatus> current = new HashMap<>(answers);
+        current.values().removeIf(status -> isOutdated(status, answers.values()));
+        VoterStatus highest = current.values().stream()
+                .max(Comparator.comparing(VoterStatus::end))
                 .orElseThrow();
         boolean trustsLog = open
                 || highest.incarnation() == storedIncarnation
@@ -104,13 +105,13 @@ final class VoterGate {
         if (!open) {
             // Later rounds must not raise it: they would see a candidate's new term just before its request, and refuse
             // it.
-            current.values().forEach(standing -> floorTerm = Math.max(floorTerm, standing.term()));
+            current.values().forEach(status -> floorTerm = Math.max(floorTerm, status.term()));
         }
         open = true;
         // Each whole round is enough by itself. The latest counts, since an uncommitted entry may have been dropped.
         floorEnd = highest.end();
         long intact = current.values().stream()
-                .filter(standing -> !standing.end().equals(Standing.LogEnd.EMPTY))
+                .filter(status -> !status.end().equals(VoterStatus.LogEnd.EMPTY))
                 .count();
         majorityLost |= highest.incarnation() != 0 && voters.size() - intact > voters.size() / 2;
     }
@@ -130,7 +131,7 @@ final class VoterGate {
         return open ? List.of() : goneUnconfirmed;
     }
 
-    synchronized boolean needsAnswers(Standing.LogEnd ownEnd) {
+    synchronized boolean needsAnswers(VoterStatus.LogEnd ownEnd) {
         return !open || ownEnd.compareTo(floorEnd) < 0;
     }
 
@@ -143,7 +144,7 @@ final class VoterGate {
     }
 
     /** A pre-vote binds no one, and its reply is how a candidate learns the term, so only its log is checked. */
-    synchronized boolean mayVote(boolean preVote, long term, Standing.LogEnd candidateEnd) {
+    synchronized boolean mayVote(boolean preVote, long term, VoterStatus.LogEnd candidateEnd) {
         return open && (preVote || term > floorTerm) && candidateEnd.compareTo(floorEnd) >= 0;
     }
 

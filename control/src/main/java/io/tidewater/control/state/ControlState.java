@@ -12,8 +12,10 @@ import java.util.Map;
  *
  * @param ring the ingest nodes that should hold replicas, in placement order; empty until the first table is made
  */
-public record ControlState(ClusterState cluster, List<String> ring, Map<String, String> credentials, Ledger ledger) {
-    public static final ControlState EMPTY = new ControlState(ClusterState.UNKNOWN, List.of(), Map.of(), Ledger.EMPTY);
+public record ControlState(
+        ClusterState cluster, List<String> ring, Map<String, String> credentials, ControllerMetadata metadata) {
+    public static final ControlState EMPTY =
+            new ControlState(ClusterState.UNKNOWN, List.of(), Map.of(), ControllerMetadata.EMPTY);
 
     public long version() {
         return cluster.version();

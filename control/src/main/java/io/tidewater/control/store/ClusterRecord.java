@@ -2,7 +2,7 @@ package io.tidewater.control.store;
 
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
-import io.tidewater.control.state.Ledger;
+import io.tidewater.control.state.ControllerMetadata;
 import io.tidewater.core.Build;
 import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.cluster.Member;
@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * @param clusterId random, and the same in every incarnation. It is 0 in a record of release 0.2.0
  * @param voters by ID, the native addresses of the voters that keep this record
  * @param claim if not 0, nodes with empty disks mean to restore the cluster, unless it shows that it lives by erasing this
- * @param places by ID, where those voters run, if the cluster cannot serve without one of these {@link Place}s. Otherwise none
+ * @param places by ID, where those voters run, if the cluster cannot serve without one of these {@link ListenerIdentity}s. Otherwise none
  * @param createdTables tables whose first version may still have to be written. Every other one has had a pointer
  * @param backedUpAtSecond if not 0, this is the record of a backup of that Unix time, which no cluster has taken up yet
  * @param displacedRuns those whose leases this record does not renew, since other runs have their nodes' IDs
@@ -104,7 +104,7 @@ public record ClusterRecord(
         Map<String, String> credentials = state.credentials();
         List<Long> dropped = List.of();
         List<Long> created = List.of();
-        Ledger.Pending pending = state.ledger().pending();
+        ControllerMetadata.Pending pending = state.metadata().pending();
         switch (pending == null ? null : pending.edit()) {
             case Command.CreateTable(TableDefinition table) -> {
                 tables.put(table.id(), table);
@@ -123,9 +123,9 @@ public record ClusterRecord(
             case Command.RaiseLevel _ -> {}
             case null -> {}
         }
-        int ceiling = state.ledger().epochCeiling();
+        int ceiling = state.metadata().epochCeiling();
         return new ClusterRecord(
-                state.ledger().requiredLevel(),
+                state.metadata().requiredLevel(),
                 state.incarnation(),
                 state.version(),
                 state.highestEpoch() > ceiling - EPOCH_HEADROOM / 2 ? Math.addExact(ceiling, EPOCH_HEADROOM) : ceiling,
@@ -133,13 +133,13 @@ public record ClusterRecord(
                 dropped,
                 credentials,
                 state.ring().stream().sorted().toList(),
-                state.ledger().clusterId(),
+                state.metadata().clusterId(),
                 Map.of(),
                 0,
-                state.ledger().places(),
+                state.metadata().places(),
                 created,
                 0,
-                state.ledger().displaced().runIds(),
+                state.metadata().displaced().runIds(),
                 state.members().values().stream()
                         .filter(member -> !member.state().isRunning())
                         .map(Member::id)
@@ -149,8 +149,9 @@ public record ClusterRecord(
     }
 
     /**
-     * This backup's record in an incarnation above those of all clusters from its history so far, by the rule of {@link #takenUpAt}.
-     * The restored pointers get it too, which shuts out any of their nodes that still run.
+     * This backup's record, with an incarnation above that of every cluster that has come from the same history, by the
+     * rule of {@link #takenUpAt}. The restored tables' pointers get it too, which fences any nodes of those clusters
+     * that still run.
      */
     public ClusterRecord restoredAt(Instant now, Instant backedUpAt) {
         long age = Math.clamp(now.getEpochSecond() - backedUpAt.getEpochSecond(), 0, MAX_EPOCH_BY_CLOCK);
@@ -188,8 +189,9 @@ public record ClusterRecord(
     }
 
     /**
-     * A planted record, numbered above the epochs, incarnations, versions and schemas of other clusters from the same history. They
-     * share no store with this one, so only the clock tells them apart: no cluster issues an epoch a second for long.
+     * This record, which a restore from a backup has written, with epochs, incarnation, version and schemas above those
+     * of other clusters from the same history. They share no store with this one, so only the clock can order them: no
+     * cluster issues an epoch a second for long.
      */
     ClusterRecord takenUpAt(Instant now) {
         long sinceBackup = Math.max(0, now.getEpochSecond() - backedUpAtSecond);
@@ -333,8 +335,8 @@ public record ClusterRecord(
             return true;
         }
         // The record gets the ID before the state does.
-        if (incarnation != 0 && state.ledger().clusterId() != 0) {
-            return clusterId != state.ledger().clusterId();
+        if (incarnation != 0 && state.metadata().clusterId() != 0) {
+            return clusterId != state.metadata().clusterId();
         }
         return !state.tables().isEmpty()
                 && !tables.isEmpty()

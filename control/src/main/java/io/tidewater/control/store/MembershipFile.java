@@ -1,7 +1,7 @@
 package io.tidewater.control.store;
 
 import io.tidewater.control.protocol.ControlProtocol.Folder;
-import io.tidewater.control.raft.CheckedFile;
+import io.tidewater.control.raft.ChecksummedFile;
 import io.tidewater.core.wire.Records;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -76,7 +76,7 @@ final class MembershipFile {
     /** A damaged file counts as none, so the proof is made again. */
     Content read() {
         try {
-            return Files.exists(path) ? Records.fromBytes(CheckedFile.read(path), Content.class) : Content.NONE;
+            return Files.exists(path) ? Records.fromBytes(ChecksummedFile.read(path), Content.class) : Content.NONE;
         } catch (ChecksumException _) {
             return Content.NONE;
         } catch (IOException e) {
@@ -87,7 +87,7 @@ final class MembershipFile {
     void write(Content content) {
         try {
             Files.createDirectories(path.getParent());
-            CheckedFile.write(path, Records.toBytes(content));
+            ChecksummedFile.write(path, Records.toBytes(content));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot write " + path, e);
         }

@@ -1,6 +1,6 @@
 package io.tidewater.control.store;
 
-import io.tidewater.control.leader.Timing;
+import io.tidewater.control.leader.ControllerTimeouts;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -32,8 +32,8 @@ public final class RecordCheck implements Predicate<ControlState> {
 
     @Override
     public boolean test(ControlState state) {
-        ClusterRecord record =
-                records.read(Deadline.afterMillis(Timing.STORE_READ_MILLIS)).record();
+        ClusterRecord record = records.read(Deadline.afterMillis(ControllerTimeouts.STORE_READ_MILLIS))
+                .record();
         downAtVersion = record.downNodes().contains(self.id()) ? record.version() : 0;
         if (!matches(record, state) || record.displacedRuns().contains(self.runId())) {
             return false;

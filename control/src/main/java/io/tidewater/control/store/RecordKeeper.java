@@ -2,7 +2,7 @@ package io.tidewater.control.store;
 
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
-import io.tidewater.control.state.Ledger;
+import io.tidewater.control.state.ControllerMetadata;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * store. It lives as long as one leadership. A deposed leader's keeper does no harm: the record only moves forward.
  */
 public final class RecordKeeper {
-    /** What a restore waits for, if its only fault is that the recorded voters may still be running. */
+    /**
+     * The reason that a restore gives for waiting, if the only obstacle is that the recorded voters may still be
+     * running.
+     */
     public static final String UNPROVED =
             "the voters' disks to come back, or an operator, since nothing proves that the store's cluster has stopped."
                     + " Check store.bucket and store.prefix. If all its nodes have stopped, go on with discard-logs";
@@ -43,17 +46,17 @@ public final class RecordKeeper {
         /** Whether its log may lack committed entries, since a majority of the voters lost their disks. */
         boolean isInDoubt();
 
-        /** By ID, the {@link Place}s of the voters that are asking to register. */
+        /** By ID, the {@link ListenerIdentity}s of the voters that are asking to register. */
         Map<String, String> places();
 
-        /** Whether it, or another voter, no longer runs where the state lets the store vouch for it. */
+        /** Whether it, or another voter, has left the place that the record may list for it. */
         boolean hasLeftPlaces(ControlState state);
 
-        /** The store vouches for these places no more. */
+        /** The store's record no longer lists these places. */
         void placesForgotten(Map<String, String> places);
 
         /** Stops serving. Returns the next incarnation, or 0 while the nodes, or an objection that no operator has overruled, forbid one. */
-        long prepareFounding(ClusterRecord stored, @Nullable String objection);
+        long prepareBootstrap(ClusterRecord stored, @Nullable String objection);
 
         /** Goes on from this record, with epochs above {@code epochFloor}. */
         void adopt(ClusterRecord record, int epochFloor, boolean newerThanState);
@@ -97,19 +100,19 @@ public final class RecordKeeper {
     }
 
     /** @param voters by ID, their native addresses */
-    public record Surroundings(
+    public record Dependencies(
             ObjectStore store,
             Supplier<DurableTables> tables,
             Leader leader,
             Map<String, String> voters,
             Times times,
-            LastRaise lastRaise,
-            LastRaise.Voters others,
+            PendingIncarnation pendingIncarnation,
+            PendingIncarnation.Voters others,
             LongSupplier clockMillis,
             InstantSource wallClock,
             RandomGenerator random) {}
 
-    private final Surroundings around;
+    private final Dependencies dependencies;
     private final RecordStore records;
     private final Supplier<DurableTables> tables;
     private final Leader leader;
@@ -119,28 +122,28 @@ public final class RecordKeeper {
     private RecordStore.@Nullable Stored stored;
 
     private long checkAtMillis;
-    private @Nullable Founding founding;
+    private @Nullable ClusterBootstrap bootstrap;
     private boolean contested;
-    private Ledger.@Nullable Pending reported;
+    private ControllerMetadata.@Nullable Pending reported;
 
-    public RecordKeeper(Surroundings around) {
-        this.around = around;
-        this.records = new RecordStore(around.store());
-        this.tables = around.tables();
-        this.leader = around.leader();
-        this.nonce = around.random().nextLong(1, Long.MAX_VALUE);
+    public RecordKeeper(Dependencies dependencies) {
+        this.dependencies = dependencies;
+        this.records = new RecordStore(dependencies.store());
+        this.tables = dependencies.tables();
+        this.leader = dependencies.leader();
+        this.nonce = dependencies.random().nextLong(1, Long.MAX_VALUE);
     }
 
     /** Returns how long the next step can wait, unless the leader's state changes. After a failure, call it again. */
     public long step() {
-        if (founding != null) {
-            return found(founding);
+        if (bootstrap != null) {
+            return found(bootstrap);
         }
         RecordStore.Stored current = stored;
-        long nowMillis = around.clockMillis().getAsLong();
+        long nowMillis = dependencies.clockMillis().getAsLong();
         if (current == null || nowMillis >= checkAtMillis) {
             RecordStore.Stored read = records.read();
-            checkAtMillis = nowMillis + around.times().checkMillis();
+            checkAtMillis = nowMillis + dependencies.times().checkMillis();
             boolean changed = !read.equals(current);
             if (changed) {
                 stored = null;
@@ -154,7 +157,7 @@ public final class RecordKeeper {
             }
         }
         return keepLevel(Objects.requireNonNull(current))
-                ? Math.max(0, checkAtMillis - around.clockMillis().getAsLong())
+                ? Math.max(0, checkAtMillis - dependencies.clockMillis().getAsLong())
                 : 0;
     }
 
@@ -163,7 +166,9 @@ public final class RecordKeeper {
                 .formatted(reason);
     }
 
-    /** Returns whether the store is level with the leader's state. Writing the record erases a claim. */
+    /**
+     * Returns whether the record is up to date with the leader's state. Writing the record erases a restore's claim.
+     */
     private boolean keepLevel(RecordStore.Stored current) {
         ControlState state = leader.state();
         ClusterRecord held = current.record();
@@ -178,15 +183,15 @@ public final class RecordKeeper {
             stored = after.record().equals(next) ? after : null;
             return false;
         }
-        if (held.epochCeiling() > state.ledger().epochCeiling()
-                || held.clusterId() != state.ledger().clusterId()
-                || state.ledger().displaced().mayServe()) {
+        if (held.epochCeiling() > state.metadata().epochCeiling()
+                || held.clusterId() != state.metadata().clusterId()
+                || state.metadata().displaced().mayServe()) {
             leader.recordStored(held);
         }
         if (moved) {
-            leader.placesForgotten(state.ledger().places());
+            leader.placesForgotten(state.metadata().places());
         }
-        Ledger.Pending pending = state.ledger().pending();
+        ControllerMetadata.Pending pending = state.metadata().pending();
         if (pending != null && !pending.equals(reported)) {
             leader.requireShared(held.version());
             leader.editStored(pending.requestId(), applyToCatalog(pending.edit(), state.incarnation()));
@@ -197,8 +202,8 @@ public final class RecordKeeper {
 
     /** A cluster without an ID gets one here. The record takes it first, so that two leaders cannot each choose one. */
     private ClusterRecord ownedAs(ClusterRecord next, ClusterRecord held, ControlState state) {
-        long known = held.clusterId() != 0 ? held.clusterId() : state.ledger().clusterId();
-        return next.ownedBy(known != 0 ? known : nonce, around.voters());
+        long known = held.clusterId() != 0 ? held.clusterId() : state.metadata().clusterId();
+        return next.ownedBy(known != 0 ? known : nonce, dependencies.voters());
     }
 
     /**
@@ -209,17 +214,17 @@ public final class RecordKeeper {
         ClusterRecord record = read.record();
         ControlState state = leader.confirm();
         if (state.incarnation() == 0) {
-            founding = new Founding(
-                    around, read, nonce, contested ? needsOperator("a live cluster is using this store") : null);
+            bootstrap = new ClusterBootstrap(
+                    dependencies, read, nonce, contested ? needsOperator("a live cluster is using this store") : null);
         } else if (record.isOfAnotherCluster(state)) {
             leader.foundSuccessor();
             throw new TidewaterException(
                     ErrorCode.UNAVAILABLE,
-                    "%s holds another cluster".formatted(around.store().address()));
+                    "%s holds another cluster".formatted(dependencies.store().address()));
         } else if (record.incarnation() > state.incarnation()) {
             leader.foundSuccessor();
-            founding = new Founding(
-                    around,
+            bootstrap = new ClusterBootstrap(
+                    dependencies,
                     read,
                     nonce,
                     needsOperator("these nodes of incarnation %d have been replaced by incarnation %d"
@@ -231,7 +236,7 @@ public final class RecordKeeper {
                 requireTablesOf(state);
             }
             if (leader.isInDoubt()) {
-                int ceiling = Math.max(record.epochCeiling(), state.ledger().epochCeiling());
+                int ceiling = Math.max(record.epochCeiling(), state.metadata().epochCeiling());
                 leap(read, ClusterRecord.of(state).renumber(state.version(), ceiling), state, false);
             } else {
                 stored = read;
@@ -249,21 +254,21 @@ public final class RecordKeeper {
             throw new TidewaterException(
                     ErrorCode.UNAVAILABLE,
                     "%s shows neither this cluster's record nor its tables"
-                            .formatted(around.store().address()),
+                            .formatted(dependencies.store().address()),
                     e);
         }
     }
 
-    private long found(Founding attempt) {
-        Founding.Status status = attempt.step();
-        if (status == Founding.Status.WAITING) {
-            return Founding.POLL_MILLIS;
+    private long found(ClusterBootstrap attempt) {
+        ClusterBootstrap.Status status = attempt.step();
+        if (status == ClusterBootstrap.Status.WAITING) {
+            return ClusterBootstrap.POLL_MILLIS;
         }
-        contested |= status == Founding.Status.CONTESTED;
-        if (status == Founding.Status.READY) {
+        contested |= status == ClusterBootstrap.Status.CONTESTED;
+        if (status == ClusterBootstrap.Status.READY) {
             takeUp(attempt.held(), attempt.foundCeiling(), attempt.epochFloor(), true);
         }
-        founding = null;
+        bootstrap = null;
         return 0;
     }
 

@@ -25,12 +25,14 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Proves that this node's store enforces conditional writes, and that it is the others' store. The node writes a probe,
- * a majority of the voters must read it, and the node must read the receipts that they then write. A copy of a store carries
- * objects only one way, so it cannot pass for both. Any two majorities share a voter, so all nodes with a proof share a store.
- * A voter can be given another store, so a proof lasts only while most of them have the settings that it was made with.
- * For the same reason any two nodes with a lasting proof know a common address of the store, and only such nodes talk.
- * One thread uses it, and calls block.
+ * Proves that this node's object store enforces conditional writes, and that it is the same store as the other nodes'.
+ * The node writes a probe, a majority of the voters must read it, and the node must read the receipts that they then
+ * write. A copy of a store carries objects only one way, so it cannot pass both steps. One thread uses it, and calls
+ * block.
+ *
+ * <p>Any two majorities share a voter, so all nodes with a proof share a store. A voter can be given another store, so
+ * a proof lasts only while most voters have the settings that it was made with. For the same reason any two nodes with
+ * a valid proof know a common address of the store, and only such nodes talk to each other.
  */
 final class StoreProof {
     record Question(long probe, boolean wantsReceipt) {}
@@ -41,10 +43,10 @@ final class StoreProof {
      * @param receipt the nonce of what it has written there since, or {@link #NO_PROBE}
      * @param provedNames all the addresses that the voter knows for that store, or none while it has no proof of its own
      */
-    record Sighting(boolean seen, long receipt, String storeAddress, Set<String> provedNames) {}
+    record ProbeResult(boolean seen, long receipt, String storeAddress, Set<String> provedNames) {}
 
-    private static final Method<Question, Sighting> WITNESS = Method.of(
-                    120, "read a probe", Method.Lane.CONTROL, Question.class, Sighting.class)
+    private static final Method<Question, ProbeResult> READ_PROBE = Method.of(
+                    120, "read a probe", Method.Lane.CONTROL, Question.class, ProbeResult.class)
             .openTo(Method.Reach.ALL);
 
     /** In place of a probe, it asks for the address alone, which needs no store. */
@@ -83,18 +85,18 @@ final class StoreProof {
         this.isProved = isProved;
         nameStore();
         peers.serve(
-                WITNESS,
-                (question, _) -> CompletableFuture.supplyAsync(() -> witness(question), Thread::startVirtualThread));
+                READ_PROBE,
+                (question, _) -> CompletableFuture.supplyAsync(() -> readProbe(question), Thread::startVirtualThread));
     }
 
-    private Sighting witness(Question question) {
+    private ProbeResult readProbe(Question question) {
         boolean seen = sees(question.probe());
         long receipt = NO_PROBE;
         if (seen && question.wantsReceipt()) {
             receipt = newNonce();
             store.put(keyOf(receipt), FIRST, soon());
         }
-        return new Sighting(seen, receipt, store.address(), isProved.getAsBoolean() ? names() : Set.of());
+        return new ProbeResult(seen, receipt, store.address(), isProved.getAsBoolean() ? names() : Set.of());
     }
 
     private boolean sees(long nonce) {
@@ -133,7 +135,7 @@ final class StoreProof {
      */
     private boolean hasStranger(Poll poll) {
         return poll.sightings().values().stream()
-                .map(Sighting::provedNames)
+                .map(ProbeResult::provedNames)
                 .anyMatch(theirs -> !theirs.isEmpty() && Collections.disjoint(theirs, names()));
     }
 
@@ -141,9 +143,9 @@ final class StoreProof {
         return count > voters.size() / 2;
     }
 
-    private boolean hasKnownAddress(String voter, Sighting sighting) {
-        return sighting.storeAddress().equals(store.address())
-                || sighting.storeAddress().equals(aliases.get(voter));
+    private boolean hasKnownAddress(String voter, ProbeResult probeResult) {
+        return probeResult.storeAddress().equals(store.address())
+                || probeResult.storeAddress().equals(aliases.get(voter));
     }
 
     private Set<String> names() {
@@ -160,7 +162,7 @@ final class StoreProof {
     void require() {
         long nonce = probe == null ? writeProbe() : probe;
         probe = nonce;
-        Poll poll = poll(new Question(nonce, false), REQUEST_MILLIS, (_, sighting) -> sighting.seen());
+        Poll poll = poll(new Question(nonce, false), REQUEST_MILLIS, (_, probeResult) -> probeResult.seen());
         boolean isSettled = poll.carried() || isRefusal(poll);
         try {
             if (poll.carried()) {
@@ -210,13 +212,13 @@ final class StoreProof {
     }
 
     /** Whether this node's store has the voter's receipt. */
-    private boolean takeReceipt(String voter, Sighting sighting) {
-        if (!sees(sighting.receipt())) {
+    private boolean takeReceipt(String voter, ProbeResult probeResult) {
+        if (!sees(probeResult.receipt())) {
             return false;
         }
-        discard(sighting.receipt());
-        if (!sighting.storeAddress().equals(store.address())) {
-            aliases.put(voter, sighting.storeAddress());
+        discard(probeResult.receipt());
+        if (!probeResult.storeAddress().equals(store.address())) {
+            aliases.put(voter, probeResult.storeAddress());
             nameStore();
         }
         return true;
@@ -243,23 +245,26 @@ final class StoreProof {
 
     /** @param ended completes once every voter has answered or failed, with the words for a failure */
     private record Poll(
-            boolean carried, List<String> against, Map<String, Sighting> sightings, CompletableFuture<String> ended) {
+            boolean carried,
+            List<String> against,
+            Map<String, ProbeResult> sightings,
+            CompletableFuture<String> ended) {
         String trouble() {
             return ended.join();
         }
     }
 
     /** Returns as soon as most voters agree, and otherwise when all have had their time. {@code agrees} may block. */
-    private Poll poll(Question question, long timeoutMillis, BiPredicate<String, Sighting> agrees) {
+    private Poll poll(Question question, long timeoutMillis, BiPredicate<String, ProbeResult> agrees) {
         Map<String, Boolean> answers = new TreeMap<>();
-        Map<String, Sighting> sightings = new ConcurrentHashMap<>();
+        Map<String, ProbeResult> sightings = new ConcurrentHashMap<>();
         CompletableFuture<Void> majority = new CompletableFuture<>();
         CompletableFuture<?>[] calls = voters.stream()
-                .map(voter -> peers.call(voter, WITNESS, question, timeoutMillis)
+                .map(voter -> peers.call(voter, READ_PROBE, question, timeoutMillis)
                         .thenApplyAsync(
-                                sighting -> {
-                                    sightings.put(voter, sighting);
-                                    return agrees.test(voter, sighting);
+                                probeResult -> {
+                                    sightings.put(voter, probeResult);
+                                    return agrees.test(voter, probeResult);
                                 },
                                 Thread::startVirtualThread)
                         .thenAccept(agreed -> {

@@ -52,7 +52,7 @@ class CostTest {
         meter.print("pause");
         cluster.nodes.get("n7").condition = Simulation.Condition.RUNNING;
 
-        cluster.run(Simulation.TIMING.replaceAfterMillis());
+        cluster.run(Simulation.TIMEOUTS.replaceAfterMillis());
         cluster.settle();
         assertThat(cluster.assignments())
                 .noneMatch(assignment -> assignment.replicas().contains("n5"));

@@ -36,7 +36,7 @@ class DutiesTest {
         assertThat(shown(cluster).get("n3").roles()).containsOnly(INGEST, QUERY);
 
         IntStream.range(3, 12).forEach(i -> cluster.kill("n" + (3 * i + 1)));
-        cluster.run(Simulation.TIMING.replaceAfterMillis());
+        cluster.run(Simulation.TIMEOUTS.replaceAfterMillis());
         cluster.settle();
         assertThat(holders(cluster)).hasSize(36).doesNotContainAnyElementsOf(VOTERS);
     }
@@ -57,13 +57,13 @@ class DutiesTest {
         Simulation cluster = withTable(90, 12);
         String lost = cluster.state().ring().getFirst();
         cluster.kill(lost);
-        cluster.run(Simulation.TIMING.replaceAfterMillis());
+        cluster.run(Simulation.TIMEOUTS.replaceAfterMillis());
         cluster.settle();
         assertThat(holders(cluster)).doesNotContain(lost);
         assertThat(zonesOf(cluster, holders(cluster))).isEqualTo(Map.of("z0", 4L, "z1", 4L, "z2", 4L));
 
         IntStream.range(0, 30).forEach(i -> cluster.kill("n" + (3 * i + 1)));
-        cluster.run(Simulation.TIMING.replaceAfterMillis());
+        cluster.run(Simulation.TIMEOUTS.replaceAfterMillis());
         cluster.settle();
         assertThat(zonesOf(cluster, holders(cluster))).isEqualTo(Map.of("z0", 4L, "z2", 4L));
 
@@ -77,7 +77,7 @@ class DutiesTest {
     void aZoneThatReturnsIsCaughtUpOnlyOnceAnotherMayGo() {
         Simulation cluster = withTable(12, 12);
         IntStream.range(0, 4).forEach(i -> cluster.kill("n" + (3 * i + 1)));
-        cluster.run(Simulation.TIMING.replaceAfterMillis());
+        cluster.run(Simulation.TIMEOUTS.replaceAfterMillis());
         cluster.settle();
         assertThat(cluster.state().members().values())
                 .allMatch(member -> member.caughtUp() != member.zone().equals("z1"));

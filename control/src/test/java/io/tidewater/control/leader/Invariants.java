@@ -31,7 +31,7 @@ final class Invariants {
 
     private static void isWellFormed(Assignment assignment, ControlState state) {
         assertThat(assignment.replicas()).hasSize(3).doesNotHaveDuplicates().contains(assignment.leader());
-        assertThat(assignment.epoch()).isBetween(1, state.ledger().epochCeiling());
+        assertThat(assignment.epoch()).isBetween(1, state.metadata().epochCeiling());
     }
 
     private static void anEpochBelongsToOneRunAndOneSet(Assignment last, Assignment next, ControlState state) {

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.control.Tables;
 import io.tidewater.control.link.NodeView;
 import io.tidewater.control.protocol.ControlProtocol;
-import io.tidewater.control.state.Change;
 import io.tidewater.control.state.Command;
+import io.tidewater.control.state.StateDelta;
 import io.tidewater.spi.cluster.Member;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -69,17 +69,17 @@ class LargeClusterTest {
 
     @Test
     void aSuspectThatHasAnsweredWithinTheTimeoutIsNotDown() {
-        Contact contact = new Contact(7, false, null, Simulation.TIMING, 0);
+        NodeSession session = new NodeSession(7, false, null, Simulation.TIMEOUTS, 0);
         ControlProtocol.Sync sync = ControlProtocol.Sync.carrying(List.of(), 7);
-        contact.sent(sync, 0);
-        contact.answered(new NodeView("n", 7).report(0), 10);
-        contact.suspect();
-        contact.sent(sync, 20);
+        session.sent(sync, 0);
+        session.answered(new NodeView("n", 7).report(0), 10);
+        session.suspect();
+        session.sent(sync, 20);
 
-        contact.checkSilence(0, 900);
-        assertThat(contact.isDown()).isFalse();
-        contact.checkSilence(0, 1_010);
-        assertThat(contact.isDown()).isTrue();
+        session.checkSilence(0, 900);
+        assertThat(session.isDown()).isFalse();
+        session.checkSilence(0, 1_010);
+        assertThat(session.isDown()).isTrue();
     }
 
     @Test
@@ -87,7 +87,7 @@ class LargeClusterTest {
         Simulation cluster = withTable(6, 30);
         long killedAtMillis = cluster.nowMillis();
         cluster.kill("n4");
-        cluster.run(Simulation.TIMING.replaceAfterMillis() - 1_000);
+        cluster.run(Simulation.TIMEOUTS.replaceAfterMillis() - 1_000);
 
         cluster.elect(0);
         cluster.toLeader(leader -> leader.noteDownSince("n4", killedAtMillis));
@@ -159,7 +159,7 @@ class LargeClusterTest {
     @Test
     void nobodySendsLargeNewsToEveryNode() {
         Simulation cluster = withTable(1_000, 2_000);
-        long wholeBytes = Change.whole(cluster.state()).encode().length;
+        long wholeBytes = StateDelta.whole(cluster.state()).encode().length;
 
         assertThat(cluster.nodes.values())
                 .allMatch(node -> node.link.state().version() == cluster.state().version())

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.control.Tables;
 import io.tidewater.control.link.NodeView;
 import io.tidewater.control.protocol.ControlProtocol;
-import io.tidewater.control.protocol.Report;
-import io.tidewater.control.state.Change;
+import io.tidewater.control.protocol.SyncReport;
+import io.tidewater.control.state.ClusterIdentity;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
-import io.tidewater.control.state.Identity;
-import io.tidewater.control.state.Ledger;
+import io.tidewater.control.state.ControllerMetadata;
+import io.tidewater.control.state.StateDelta;
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.control.store.RecordCheck;
 import io.tidewater.spi.cluster.DefinitionsLease;
@@ -93,7 +93,7 @@ public final class LeaseSimulation {
         leader = new Leader();
         events.run(1_000);
         leader.handle(controller -> {
-            controller.prepareFounding(ClusterRecord.NONE, null);
+            controller.prepareBootstrap(ClusterRecord.NONE, null);
             controller.adopt(record, 0, true);
         });
         events.run(5_000);
@@ -115,7 +115,7 @@ public final class LeaseSimulation {
         lateShare = 0;
         heal();
         events.run(3 * DefinitionsLease.WAIT_OUT_MILLIS);
-        assertThat(committed.ledger().unsettledVersion()).as("CHANGES_SETTLE").isZero();
+        assertThat(committed.metadata().unsettledVersion()).as("CHANGES_SETTLE").isZero();
         assertThat(nodes.values()).as("NODES_SERVE_AGAIN").allMatch(Node::serves);
 
         leader.deposed = true;
@@ -205,7 +205,7 @@ public final class LeaseSimulation {
         return random.nextDouble() < lateShare ? random.nextLong(12_000) : random.nextLong(1, 5);
     }
 
-    private void commit(Change change) {
+    private void commit(StateDelta change) {
         Definitions before = Definitions.of(committed);
         committed = change.applyTo(committed);
         Definitions after = Definitions.of(committed);
@@ -213,7 +213,7 @@ public final class LeaseSimulation {
         if (!before.keys().equals(after.keys()) || !after.tables().containsAll(before.tables())) {
             meaningChanges.add(committed.version());
         }
-        meaningChanges.stream().filter(committed.ledger()::hasSettled).forEach(version -> settledVersion = version);
+        meaningChanges.stream().filter(committed.metadata()::hasSettled).forEach(version -> settledVersion = version);
     }
 
     private final class Node {
@@ -231,10 +231,10 @@ public final class LeaseSimulation {
         Node(String id) {
             member = new Member(id, random.nextLong(), id, id, "", Set.of(Member.Role.INGEST), Member.State.UP, false);
             view = new NodeView(id, member.runId());
-            events.every(Timing.STORE_POLL_MILLIS / 2, () -> {
+            events.every(ControllerTimeouts.STORE_POLL_MILLIS / 2, () -> {
                 if (view.mustRegister()) {
                     leader.handle(controller ->
-                            controller.register(new ControlProtocol.Registration(member, 0, Identity.UNKNOWN)));
+                            controller.register(new ControlProtocol.Registration(member, 0, ClusterIdentity.UNKNOWN)));
                 } else if (reachesStore && view.lease().isShort(clockMillis())) {
                     askStore();
                 }
@@ -250,11 +250,11 @@ public final class LeaseSimulation {
             return view.lease().isHeld(clockMillis());
         }
 
-        Report take(ControlProtocol.Sync sync) {
+        SyncReport take(ControlProtocol.Sync sync) {
             view.renew(sync.runId(), sync.grant());
             if (!deaf) {
                 sync.changes()
-                        .forEach(bytes -> view.setState(Change.decode(bytes).advance(view.state())));
+                        .forEach(bytes -> view.setState(StateDelta.decode(bytes).advance(view.state())));
             }
             return view.report(clockMillis());
         }
@@ -278,9 +278,9 @@ public final class LeaseSimulation {
     /** Once deposed it commits nothing and reaches only the minority, but does not know it. */
     private final class Leader implements Controller.Effects {
         final Controller controller = new Controller(
-                committed, List.of("n0", "n1", "n2"), Simulation.TIMING, 64, false, this, events.nowMillis());
+                committed, List.of("n0", "n1", "n2"), Simulation.TIMEOUTS, 64, false, this, events.nowMillis());
         boolean deposed;
-        private Ledger.Pending storing;
+        private ControllerMetadata.Pending storing;
 
         Leader() {
             events.every(Controller.TICK_MILLIS, () -> {
@@ -299,7 +299,7 @@ public final class LeaseSimulation {
         public void propose(byte[] change) {
             events.after(random.nextLong(2, 30), () -> {
                 if (!deposed) {
-                    commit(Change.decode(change));
+                    commit(StateDelta.decode(change));
                     handle(Controller::committed);
                 }
             });
@@ -311,10 +311,10 @@ public final class LeaseSimulation {
             long thereMillis = delayMillis();
             boolean reaches = node.inMinority == deposed;
             boolean answered =
-                    reaches && thereMillis < Simulation.TIMING.failureTimeoutMillis() && random.nextInt(50) > 0;
+                    reaches && thereMillis < Simulation.TIMEOUTS.failureTimeoutMillis() && random.nextInt(50) > 0;
             if (reaches) {
                 events.after(thereMillis, () -> {
-                    Report report = node.take(sync);
+                    SyncReport report = node.take(sync);
                     if (answered) {
                         events.after(2, () -> handle(_ -> controller.answered(member, report)));
                     }
@@ -322,7 +322,8 @@ public final class LeaseSimulation {
             }
             if (!answered) {
                 events.after(
-                        Simulation.TIMING.failureTimeoutMillis(), () -> handle(_ -> controller.failed(member, false)));
+                        Simulation.TIMEOUTS.failureTimeoutMillis(),
+                        () -> handle(_ -> controller.failed(member, false)));
             }
         }
 
@@ -333,7 +334,7 @@ public final class LeaseSimulation {
 
         private void storePendingEdit() {
             ControlState state = controller.state();
-            Ledger.Pending pending = state.ledger().pending();
+            ControllerMetadata.Pending pending = state.metadata().pending();
             if (pending != null && !pending.equals(storing)) {
                 storing = pending;
                 events.after(delayMillis(), () -> {

@@ -3,7 +3,7 @@ package io.tidewater.control.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.Tables;
-import io.tidewater.control.protocol.Answer;
+import io.tidewater.control.protocol.VoterResponse;
 import io.tidewater.control.state.Command;
 import io.tidewater.spi.cluster.Assignment;
 import java.util.Map;
@@ -17,7 +17,8 @@ final class Placements {
 
     static void createTables(Simulation cluster, int... partitionCounts) {
         for (int i = 0; i < partitionCounts.length; i++) {
-            Answer answer = cluster.request(new Command.CreateTable(Tables.table(i + 1, "t" + i, partitionCounts[i])));
+            VoterResponse answer =
+                    cluster.request(new Command.CreateTable(Tables.table(i + 1, "t" + i, partitionCounts[i])));
             assertThat(answer.refusal()).isNull();
         }
     }

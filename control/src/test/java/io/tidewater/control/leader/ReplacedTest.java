@@ -3,9 +3,9 @@ package io.tidewater.control.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.protocol.ControlProtocol;
-import io.tidewater.control.state.Change;
 import io.tidewater.control.state.ControlState;
-import io.tidewater.control.state.Ledger;
+import io.tidewater.control.state.ControllerMetadata;
+import io.tidewater.control.state.StateDelta;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import java.util.List;
@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /** A leader that has found its cluster's successor in the store. */
 class ReplacedTest implements Controller.Effects {
     private ControlState log =
-            new ControlState(new ClusterState(1, 1, Map.of(), Map.of()), List.of(), Map.of(), Ledger.EMPTY);
+            new ControlState(new ClusterState(1, 1, Map.of(), Map.of()), List.of(), Map.of(), ControllerMetadata.EMPTY);
 
     @Test
     void itTellsTheNextLeader() {
@@ -40,14 +40,14 @@ class ReplacedTest implements Controller.Effects {
     }
 
     private Controller lead(boolean inDoubt) {
-        Controller controller = new Controller(log, List.of(), Simulation.TIMING, 4, inDoubt, this, 0);
+        Controller controller = new Controller(log, List.of(), Simulation.TIMEOUTS, 4, inDoubt, this, 0);
         controller.awaitRecord(false);
         return controller;
     }
 
     @Override
     public void propose(byte[] change) {
-        log = Change.decode(change).advance(log);
+        log = StateDelta.decode(change).advance(log);
     }
 
     @Override

@@ -88,7 +88,7 @@ class RolesByLoadTest {
         press(ring(), 55, 0);
 
         IntStream.range(0, 12).forEach(i -> cluster.kill("n" + (3 * i + 1)));
-        cluster.run(Simulation.TIMING.replaceAfterMillis());
+        cluster.run(Simulation.TIMEOUTS.replaceAfterMillis());
         cluster.settle();
 
         assertThat(zonesOf(ring())).containsExactly(6L, 6L);

@@ -2,9 +2,9 @@ package io.tidewater.control.leader;
 
 import io.tidewater.control.link.NodeView;
 import io.tidewater.control.protocol.ControlProtocol;
-import io.tidewater.control.state.Change;
 import io.tidewater.control.state.ControlState;
-import io.tidewater.control.state.Ledger;
+import io.tidewater.control.state.ControllerMetadata;
+import io.tidewater.control.state.StateDelta;
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.spi.cluster.Member;
 import java.util.IdentityHashMap;
@@ -24,7 +24,7 @@ public final class SimulatedController {
     }
 
     /** The clock and the network. */
-    public interface Surroundings {
+    public interface Dependencies {
         long nowMillis();
 
         void after(long millis, Runnable action);
@@ -37,9 +37,9 @@ public final class SimulatedController {
     }
 
     private final RandomGenerator random;
-    private final Timing timing;
-    private final Surroundings world;
-    private final IdentityHashMap<byte[], Change> decoded = new IdentityHashMap<>();
+    private final ControllerTimeouts timeouts;
+    private final Dependencies world;
+    private final IdentityHashMap<byte[], StateDelta> decoded = new IdentityHashMap<>();
     private final Invariants invariants = new Invariants();
     private ControlState state = ControlState.EMPTY;
     private long changes;
@@ -50,9 +50,9 @@ public final class SimulatedController {
     /** It counts from the next election. */
     int logNodes = Integer.MAX_VALUE;
 
-    public SimulatedController(RandomGenerator random, Timing timing, Surroundings world) {
+    public SimulatedController(RandomGenerator random, ControllerTimeouts timeouts, Dependencies world) {
         this.random = random;
-        this.timing = timing;
+        this.timeouts = timeouts;
         this.world = world;
     }
 
@@ -86,7 +86,7 @@ public final class SimulatedController {
             depose();
             Effects effects = new Effects();
             controller = new Controller(
-                    state, List.of("n0", "n1", "n2"), timing, logNodes, false, effects, world.nowMillis());
+                    state, List.of("n0", "n1", "n2"), timeouts, logNodes, false, effects, world.nowMillis());
             effects.owner = controller;
         });
     }
@@ -99,8 +99,8 @@ public final class SimulatedController {
     }
 
     /** Starts the first incarnation if the nodes allow that by now, and says whether they did. */
-    public boolean tryFounding() {
-        boolean allowed = controller != null && controller.prepareFounding(ClusterRecord.NONE, null) == 1;
+    public boolean tryBootstrap() {
+        boolean allowed = controller != null && controller.prepareBootstrap(ClusterRecord.NONE, null) == 1;
         if (allowed) {
             handle(leader -> leader.adopt(ClusterRecord.NONE.leap(1), 0, true));
         }
@@ -133,8 +133,8 @@ public final class SimulatedController {
         }
     }
 
-    Change decode(byte[] encoded) {
-        return decoded.computeIfAbsent(encoded, Change::decode);
+    StateDelta decode(byte[] encoded) {
+        return decoded.computeIfAbsent(encoded, StateDelta::decode);
     }
 
     private final class Effects implements Controller.Effects {
@@ -156,7 +156,7 @@ public final class SimulatedController {
                 proposals++;
                 state = next;
                 handle(owner, Controller::committed);
-                Ledger.Pending pending = state.ledger().pending();
+                ControllerMetadata.Pending pending = state.metadata().pending();
                 if (pending != null) {
                     handle(owner, leader -> leader.editStored(pending.requestId(), null));
                 }

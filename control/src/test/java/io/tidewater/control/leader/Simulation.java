@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.Tables;
 import io.tidewater.control.link.NodeView;
-import io.tidewater.control.protocol.Answer;
 import io.tidewater.control.protocol.ControlProtocol;
-import io.tidewater.control.protocol.Report;
+import io.tidewater.control.protocol.SyncReport;
+import io.tidewater.control.protocol.VoterResponse;
+import io.tidewater.control.state.ClusterIdentity;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
-import io.tidewater.control.state.Feed;
-import io.tidewater.control.state.Identity;
+import io.tidewater.control.state.DeltaBuffer;
 import io.tidewater.core.PartitionId;
 import io.tidewater.core.wire.Records;
 import io.tidewater.spi.cluster.Assignment;
@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 
 /** The production {@link Controller} and {@link NodeView}s on a simulated clock and network, all drawn from one seed. */
 final class Simulation {
-    static final Timing TIMING = new Timing(1_000, 20_000, 3_000);
+    static final ControllerTimeouts TIMEOUTS = new ControllerTimeouts(1_000, 20_000, 3_000);
 
     /** A new connection, and a call on it. */
     private static final long FETCH_MILLIS = 10;
@@ -56,7 +56,7 @@ final class Simulation {
         /** Its answers take up to this much longer, as on a machine that is short of CPU. */
         long maxDelayMillis;
 
-        final Feed feed = new Feed(ControlState.EMPTY);
+        final DeltaBuffer deltas = new DeltaBuffer(ControlState.EMPTY);
         long receivedBytes;
 
         /** Of news, to other nodes. */
@@ -113,7 +113,7 @@ final class Simulation {
     Simulation(long seed, int nodeCount, int zoneCount, Function<String, Set<Member.Role>> roles) {
         this.roles = roles;
         random = new Random(seed);
-        controller = new SimulatedController(random, TIMING, new Network());
+        controller = new SimulatedController(random, TIMEOUTS, new Network());
         for (int i = 0; i < nodeCount; i++) {
             start("n" + i, zoneCount == 0 ? "" : "z" + i % zoneCount);
         }
@@ -122,7 +122,7 @@ final class Simulation {
             controller.handle(_ -> {});
             return true;
         });
-        runUntil("the cluster may be founded", 5_000, controller::tryFounding);
+        runUntil("the cluster may be founded", 5_000, controller::tryBootstrap);
         runUntil(
                 "every node has registered",
                 60_000,
@@ -157,11 +157,11 @@ final class Simulation {
         register(member, _ -> {});
     }
 
-    void register(Member member, Consumer<Answer> answered) {
-        register(new ControlProtocol.Registration(member, 0, Identity.UNKNOWN), answered);
+    void register(Member member, Consumer<VoterResponse> answered) {
+        register(new ControlProtocol.Registration(member, 0, ClusterIdentity.UNKNOWN), answered);
     }
 
-    void register(ControlProtocol.Registration registration, Consumer<Answer> answered) {
+    void register(ControlProtocol.Registration registration, Consumer<VoterResponse> answered) {
         messages += 2;
         toLeader(leader -> answered.accept(leader.register(registration)));
     }
@@ -203,11 +203,11 @@ final class Simulation {
     }
 
     /** Repeats a request until it is answered, with a store that takes every edit at once. */
-    Answer request(Command command) {
+    VoterResponse request(Command command) {
         ControlProtocol.Request request = new ControlProtocol.Request(random.nextLong(), command);
         while (true) {
             runUntil("there is a leader", 10_000, controller::hasLeader);
-            AtomicReference<CompletableFuture<Answer>> answer = new AtomicReference<>();
+            AtomicReference<CompletableFuture<VoterResponse>> answer = new AtomicReference<>();
             controller.handle(leader -> answer.set(leader.request(request)));
             runUntil("the request is answered", 10_000, () -> answer.get().isDone());
             if (answer.get().join().waitingFor() == null) {
@@ -274,7 +274,7 @@ final class Simulation {
                         }));
     }
 
-    private final class Network implements SimulatedController.Surroundings {
+    private final class Network implements SimulatedController.Dependencies {
         @Override
         public long nowMillis() {
             return events.nowMillis();
@@ -293,7 +293,7 @@ final class Simulation {
                 if (node.condition != Condition.RUNNING) {
                     boolean refused = node.condition == Condition.KILLED;
                     events.after(
-                            refused ? 1 : TIMING.failureTimeoutMillis(),
+                            refused ? 1 : TIMEOUTS.failureTimeoutMillis(),
                             () -> sender.handle(leader -> leader.failed(member, refused)));
                     return;
                 }
@@ -306,7 +306,7 @@ final class Simulation {
                 events.after(FETCH_MILLIS, () -> {
                     Node source = nodes.get(sync.source().nodeId());
                     List<byte[]> news = node.reaches(source.member.id())
-                            ? source.feed.since(node.link.state().version())
+                            ? source.deltas.since(node.link.state().version())
                             : List.of();
                     source.servedBytes += sizeOf(news);
                     takeAndAnswer(node, sync, news, member, sender);
@@ -321,7 +321,7 @@ final class Simulation {
                 Member member,
                 SimulatedController.Leader sender) {
             for (byte[] encoded : news) {
-                node.link.setState(node.feed.take(controller.decode(encoded), encoded));
+                node.link.setState(node.deltas.take(controller.decode(encoded), encoded));
             }
             if (!news.isEmpty()) {
                 events.after(10, () -> {
@@ -331,7 +331,7 @@ final class Simulation {
                 });
             }
             node.link.renew(sync.runId(), sync.grant());
-            Report report = node.link.report(events.nowMillis());
+            SyncReport report = node.link.report(events.nowMillis());
             node.receivedBytes += sizeOf(news);
             bytes += Records.toBytes(report).length;
             messages++;

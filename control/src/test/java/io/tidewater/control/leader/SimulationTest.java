@@ -6,7 +6,7 @@ import static io.tidewater.control.leader.Placements.createTables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.Tables;
-import io.tidewater.control.plan.Load;
+import io.tidewater.control.plan.LeaderLoad;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.store.ClusterRecord;
@@ -81,7 +81,7 @@ class SimulationTest {
                             .get(id.tableId())
                             .leader(id.partition())
                             .equals(node.member.id()));
-            Load load = Load.of(led);
+            LeaderLoad load = LeaderLoad.of(led);
             node.link.setLoad(load);
             busiest = Math.max(busiest, load.rowsPerSecond());
         }
@@ -188,7 +188,7 @@ class SimulationTest {
         cluster.run(10_000);
         assertThat(notCaughtUp(cluster)).containsExactly("n3");
 
-        cluster.run(Simulation.TIMING.replaceAfterMillis());
+        cluster.run(Simulation.TIMEOUTS.replaceAfterMillis());
         cluster.settle();
         assertThat(cluster.assignments())
                 .noneMatch(assignment -> assignment.replicas().contains("n3"));
@@ -209,7 +209,7 @@ class SimulationTest {
                 .anyMatch(table -> table.committer().equals("n3"));
 
         cluster.nodes.get("n3").cutFrom.addAll(List.of("n0", "n2", "n4"));
-        cluster.run(10_000 + Simulation.TIMING.replaceAfterMillis());
+        cluster.run(10_000 + Simulation.TIMEOUTS.replaceAfterMillis());
         cluster.settle();
         assertThat(cluster.request(new Command.CreateTable(Tables.table(6, "later", 10)))
                         .refusal())
@@ -227,7 +227,7 @@ class SimulationTest {
         cluster.settle();
 
         List.of("n0", "n3").forEach(id -> cluster.nodes.get(id).cutFrom.addAll(List.of("n1", "n4")));
-        cluster.run(2 * Simulation.TIMING.replaceAfterMillis());
+        cluster.run(2 * Simulation.TIMEOUTS.replaceAfterMillis());
 
         assertThat(cluster.state().ring()).hasSize(6);
     }
@@ -314,7 +314,7 @@ class SimulationTest {
         assertThat(assignment.get().epoch()).isEqualTo(2);
         assertThat(assignment.get().leaderRunId()).isEqualTo(leader.member.runId());
 
-        int ceiling = cluster.state().ledger().epochCeiling();
+        int ceiling = cluster.state().metadata().epochCeiling();
         for (int i = 0; i < ceiling + 10; i++) {
             leader.link.requestEpochs(
                     Map.of(new PartitionId(1, 0), assignment.get().epoch()));

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.ControlProtocol.Sync;
-import io.tidewater.control.protocol.Report;
-import io.tidewater.control.state.Change;
+import io.tidewater.control.protocol.SyncReport;
 import io.tidewater.control.state.ControlState;
-import io.tidewater.control.state.Draft;
+import io.tidewater.control.state.StateDelta;
+import io.tidewater.control.state.StateDraft;
 import io.tidewater.control.store.RecordCheck;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.spi.cluster.Member;
@@ -48,8 +48,8 @@ class RelayTest {
         Node target = start("target");
         LoopbackNode.introduce(List.of(leader.sockets(), source.sockets()));
         LoopbackNode.introduce(List.of(leader.sockets(), target.sockets()));
-        Change first = adding(ControlState.EMPTY, source.member());
-        Change second = adding(first.applyTo(ControlState.EMPTY), target.member());
+        StateDelta first = adding(ControlState.EMPTY, source.member());
+        StateDelta second = adding(first.applyTo(ControlState.EMPTY), target.member());
         Sync referral = Sync.referringTo(source.member(), target.member().runId());
 
         sync(
@@ -69,9 +69,9 @@ class RelayTest {
     }
 
     /** Returns the first report that is ready for more news. */
-    private static Report sync(Node leader, Node node, Sync sync) {
+    private static SyncReport sync(Node leader, Node node, Sync sync) {
         Peers peers = leader.sockets().context().peers();
-        Report report = peers.call(node.member().id(), ControlProtocol.SYNC, sync, 30_000)
+        SyncReport report = peers.call(node.member().id(), ControlProtocol.SYNC, sync, 30_000)
                 .join();
         while (report.applying()) {
             Sync heartbeat = Sync.carrying(List.of(), sync.runId());
@@ -81,8 +81,8 @@ class RelayTest {
         return report;
     }
 
-    private static Change adding(ControlState state, Member member) {
-        Draft draft = new Draft(state);
+    private static StateDelta adding(ControlState state, Member member) {
+        StateDraft draft = new StateDraft(state);
         draft.members().put(member.id(), member);
         return draft.toChange();
     }

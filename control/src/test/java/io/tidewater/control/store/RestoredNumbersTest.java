@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.control.Tables;
-import io.tidewater.control.state.Change;
 import io.tidewater.control.state.ControlState;
-import io.tidewater.control.state.Ledger;
+import io.tidewater.control.state.ControllerMetadata;
+import io.tidewater.control.state.StateDelta;
 import io.tidewater.core.Position;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.core.wire.Records;
@@ -29,7 +29,7 @@ class RestoredNumbersTest {
             new ClusterState(1, 1, Map.of(), Map.of(TABLE.id(), new TablePlacement(TABLE, List.of(), "n1", 1)), FIRST),
             List.of(),
             Map.of(),
-            Ledger.EMPTY.withEpochCeiling(ClusterRecord.EPOCH_HEADROOM)));
+            ControllerMetadata.EMPTY.withEpochCeiling(ClusterRecord.EPOCH_HEADROOM)));
 
     /** A native write names its columns, so one for a column that the backup lacks is refused whatever its field ID. */
     @Test
@@ -81,7 +81,7 @@ class RestoredNumbersTest {
         ObjectMapper json = Records.configure(new ObjectMapper());
         ObjectNode earlier = json.valueToTree(BACKUP.ownedBy(77, Map.of()));
         earlier.remove("history");
-        ControlState upgraded = new Change(
+        ControlState upgraded = new StateDelta(
                         0,
                         1,
                         1,
@@ -91,7 +91,7 @@ class RestoredNumbersTest {
                         List.of(),
                         null,
                         null,
-                        Ledger.EMPTY.withClusterId(77),
+                        ControllerMetadata.EMPTY.withClusterId(77),
                         null,
                         null)
                 .applyTo(ControlState.EMPTY);

@@ -72,7 +72,7 @@ public final class BatchCheck {
     }
 
     /** The error for one bad value. {@code row} counts from 0, and the message from 1. */
-    public static TidewaterException invalidValue(int row, Column column, String cause) {
+    public static TidewaterException invalidValue(long row, Column column, String cause) {
         return new TidewaterException(
                 ErrorCode.INVALID_ROW, "Row %d, column %s: %s".formatted(row + 1, column.name(), cause));
     }

@@ -45,18 +45,18 @@ final class PageCodec implements Codec<QueryPage> {
         cut = head.cut();
         out.writeByte(parts);
         if ((parts & COLUMNS) != 0) {
-            Fields.writeList(out, columns, PageCodec::writeColumn);
+            WireFields.writeList(out, columns, PageCodec::writeColumn);
         }
         if ((parts & CUT) != 0) {
-            Fields.writeBytes(out, cut.bytes());
+            WireFields.writeBytes(out, cut.bytes());
         }
         if ((parts & BEHIND) != 0) {
-            Fields.writeBytes(out, Records.toBytes(head.behind()));
+            WireFields.writeBytes(out, Records.toBytes(head.behind()));
         }
         if (head.write() != null) {
             head.write().writeHead(out);
         }
-        Fields.writeList(out, page.batches(), PageCodec::writeBatch);
+        WireFields.writeList(out, page.batches(), PageCodec::writeBatch);
         out.writeLong(page.cursor());
         if (head.write() != null) {
             out.writeLong(head.write().historyId());
@@ -66,7 +66,7 @@ final class PageCodec implements Codec<QueryPage> {
     @Override
     public QueryPage decode(ByteBuf in) {
         QueryPage.Head head = readHead(in);
-        List<ColumnBatch> batches = Fields.readList(in, PageCodec::readBatch);
+        List<ColumnBatch> batches = WireFields.readList(in, PageCodec::readBatch);
         long cursor = in.readLong();
         WriteAck write = head.write();
         return new QueryPage(
@@ -85,39 +85,41 @@ final class PageCodec implements Codec<QueryPage> {
     private QueryPage.Head readHead(ByteBuf in) {
         int parts = in.readByte();
         if ((parts & COLUMNS) != 0) {
-            columns = List.copyOf(Fields.readList(in, PageCodec::readColumn));
+            columns = List.copyOf(WireFields.readList(in, PageCodec::readColumn));
         }
         if ((parts & CUT) != 0) {
-            cut = Token.ofBytes(Fields.readBytes(in));
+            cut = Token.ofBytes(WireFields.readBytes(in));
         }
         return new QueryPage.Head(
                 requireNonNull(columns),
                 requireNonNull(cut),
-                (parts & BEHIND) == 0 ? List.of() : List.of(Records.fromBytes(Fields.readBytes(in), Laggard[].class)),
+                (parts & BEHIND) == 0
+                        ? List.of()
+                        : List.of(Records.fromBytes(WireFields.readBytes(in), Laggard[].class)),
                 (parts & WRITE) == 0 ? null : WriteAck.readHead(in));
     }
 
     private static void writeColumn(ByteBuf out, ResultColumn column) {
         ColumnType carrier = column.carrier();
-        Fields.writeText(out, column.name());
-        Fields.writeText(out, column.sqlType());
+        WireFields.writeText(out, column.name());
+        WireFields.writeText(out, column.sqlType());
         out.writeByte(carrier.kind().ordinal()).writeByte(carrier.precision()).writeByte(carrier.scale());
         out.writeBoolean(column.json());
     }
 
     private static ResultColumn readColumn(ByteBuf in) {
         return new ResultColumn(
-                Fields.readText(in),
-                Fields.readText(in),
+                WireFields.readText(in),
+                WireFields.readText(in),
                 new ColumnType(KINDS[in.readByte()], in.readByte(), in.readByte()),
                 in.readBoolean());
     }
 
     private static void writeBatch(ByteBuf out, ColumnBatch batch) {
-        Fields.writeBytes(out, batch.bytes().toArray(ValueLayout.JAVA_BYTE));
+        WireFields.writeBytes(out, batch.bytes().toArray(ValueLayout.JAVA_BYTE));
     }
 
     private static ColumnBatch readBatch(ByteBuf in) {
-        return ColumnBatch.of(Fields.readBytes(in));
+        return ColumnBatch.of(WireFields.readBytes(in));
     }
 }

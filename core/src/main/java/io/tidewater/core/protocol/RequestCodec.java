@@ -16,19 +16,19 @@ import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** A query's components in order, as {@link Fields}. Each parameter starts with a letter for its type. */
+/** A query's components in order, as {@link WireFields}. Each parameter starts with a letter for its type. */
 final class RequestCodec implements Codec<QueryRequest> {
     private static final Level[] LEVELS = Level.values();
     private static final int NO_LEVEL = -1;
 
     @Override
     public void encode(QueryRequest request, ByteBuf out) {
-        Fields.writeText(out, request.sql());
-        Fields.<@Nullable Object>writeList(out, request.params(), RequestCodec::writeParameter);
-        Fields.writeList(out, request.after(), RequestCodec::writeToken);
-        Fields.writeList(out, request.at(), RequestCodec::writeToken);
+        WireFields.writeText(out, request.sql());
+        WireFields.<@Nullable Object>writeList(out, request.params(), RequestCodec::writeParameter);
+        WireFields.writeList(out, request.after(), RequestCodec::writeToken);
+        WireFields.writeList(out, request.at(), RequestCodec::writeToken);
         out.writeBoolean(request.staleOk()).writeByte(request.level().ordinal()).writeInt(request.timeoutMillis());
-        Fields.writeList(out, request.since(), RequestCodec::writeToken);
+        WireFields.writeList(out, request.since(), RequestCodec::writeToken);
         out.writeByte(request.follow() == null ? NO_LEVEL : request.follow().ordinal());
         // Clients of 0.4.0 end here.
         if (request.changes() || request.withoutErased()) {
@@ -39,14 +39,14 @@ final class RequestCodec implements Codec<QueryRequest> {
     @Override
     public QueryRequest decode(ByteBuf in) {
         return new QueryRequest(
-                Fields.readText(in),
+                WireFields.readText(in),
                 readParameters(in),
-                Fields.readList(in, RequestCodec::readToken),
-                Fields.readList(in, RequestCodec::readToken),
+                WireFields.readList(in, RequestCodec::readToken),
+                WireFields.readList(in, RequestCodec::readToken),
                 in.readBoolean(),
                 LEVELS[in.readByte()],
                 in.readInt(),
-                Fields.readList(in, RequestCodec::readToken),
+                WireFields.readList(in, RequestCodec::readToken),
                 levelOrNull(in.readByte()),
                 in.isReadable() && in.readBoolean(),
                 in.isReadable() && in.readBoolean());
@@ -57,19 +57,19 @@ final class RequestCodec implements Codec<QueryRequest> {
     }
 
     private static void writeToken(ByteBuf out, Token token) {
-        Fields.writeBytes(out, token.bytes());
+        WireFields.writeBytes(out, token.bytes());
     }
 
     /** It is read at once, so that a damaged one is refused here. */
     private static Token readToken(ByteBuf in) {
-        return Token.ofBytes(Fields.readBytes(in)).checked();
+        return Token.ofBytes(WireFields.readBytes(in)).checked();
     }
 
     private static void writeParameter(ByteBuf out, @Nullable Object value) {
         switch (value) {
             case null -> out.writeByte('n');
             case Long _, Integer _ -> out.writeByte('i').writeLong(((Number) value).longValue());
-            case String text -> Fields.writeText(out.writeByte('s'), text);
+            case String text -> WireFields.writeText(out.writeByte('s'), text);
             case Double number -> out.writeByte('d').writeDouble(number);
             case LocalDate date -> out.writeByte('D').writeLong(date.toEpochDay());
             case LocalTime time -> out.writeByte('t').writeLong(time.toNanoOfDay());
@@ -77,8 +77,8 @@ final class RequestCodec implements Codec<QueryRequest> {
             case Instant time -> writeInstant(out.writeByte('Z'), time);
             case UUID id ->
                 out.writeByte('u').writeLong(id.getMostSignificantBits()).writeLong(id.getLeastSignificantBits());
-            case List<?> list -> Fields.writeList(out.writeByte('l'), list, RequestCodec::writeParameter);
-            default -> Fields.writeBytes(out.writeByte('r'), Records.toBytes(value));
+            case List<?> list -> WireFields.writeList(out.writeByte('l'), list, RequestCodec::writeParameter);
+            default -> WireFields.writeBytes(out.writeByte('r'), Records.toBytes(value));
         }
     }
 
@@ -89,14 +89,14 @@ final class RequestCodec implements Codec<QueryRequest> {
     /** The elements of all lists together are bounded as those of one are. */
     private static List<@Nullable Object> readParameters(ByteBuf in) {
         int[] elements = {0};
-        return Fields.<@Nullable Object>readList(in, _ -> {
+        return WireFields.<@Nullable Object>readList(in, _ -> {
             byte type = in.readByte();
             if (type != 'l') {
                 return readSingle(type, in);
             }
-            List<@Nullable Object> list = Fields.<@Nullable Object>readList(in, _ -> readSingle(in.readByte(), in));
+            List<@Nullable Object> list = WireFields.<@Nullable Object>readList(in, _ -> readSingle(in.readByte(), in));
             elements[0] += list.size();
-            Fields.requireFew(elements[0]);
+            WireFields.requireFew(elements[0]);
             return list;
         });
     }
@@ -105,14 +105,14 @@ final class RequestCodec implements Codec<QueryRequest> {
         return switch (type) {
             case 'n' -> null;
             case 'i' -> narrowed(in.readLong());
-            case 's' -> Fields.readText(in);
+            case 's' -> WireFields.readText(in);
             case 'd' -> in.readDouble();
             case 'D' -> LocalDate.ofEpochDay(in.readLong());
             case 't' -> LocalTime.ofNanoOfDay(in.readLong());
             case 'T' -> LocalDateTime.ofEpochSecond(in.readLong(), in.readInt(), ZoneOffset.UTC);
             case 'Z' -> Instant.ofEpochSecond(in.readLong(), in.readInt());
             case 'u' -> new UUID(in.readLong(), in.readLong());
-            case 'r' -> single(Records.fromClient(Fields.readBytes(in), Object.class));
+            case 'r' -> single(Records.fromClient(WireFields.readBytes(in), Object.class));
             default -> throw new IllegalArgumentException("a parameter has no known type");
         };
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record TableRoute(
         long tableId, String name, Schema schema, List<String> addresses, int[] leaders, long version) {
     /**
-     * Asks by name. With a table ID, that table is meant and a namesake is not.
+     * Asks by name. With a table ID, that table is meant and another table of the same name is not.
      *
      * @param knownVersion of the route that the caller has, or 0. A node that knows no later one answers without leaders
      */

@@ -32,9 +32,9 @@ public final class ClientBuffers {
     }
 
     /** Watches a connection's answers from now on, and returns the watch for its requests. */
-    public Arrival watch(Channel channel) {
+    public ReadStallTimer watch(Channel channel) {
         channel.pipeline().addFirst(new UnreadAnswers(unreadBytes, budgetBytes, 2 * pauseMillis));
-        return new Arrival(channel, pauseMillis);
+        return new ReadStallTimer(channel, pauseMillis);
     }
 
     public long heldBytes() {

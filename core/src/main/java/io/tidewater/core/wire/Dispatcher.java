@@ -113,13 +113,13 @@ public final class Dispatcher<C> {
     /** Sets up an accepted connection. If it is a client's, it is bounded by these buffers. */
     public void attach(Channel channel, ClientBuffers buffers) {
         FrameReader decoder = new FrameReader(Frames.MAX_HELLO_BYTES);
-        Receipts receipts = new Receipts();
+        ReadKeepAlive keepAlive = new ReadKeepAlive();
         channel.pipeline()
                 .addLast(
                         new FlushConsolidationHandler(256, true),
-                        receipts,
+                        keepAlive,
                         decoder,
-                        new Requests(receipts, decoder, buffers));
+                        new Requests(keepAlive, decoder, buffers));
     }
 
     private Route<?, ?, C> route(int methodId) {
@@ -133,7 +133,7 @@ public final class Dispatcher<C> {
     }
 
     private final class Requests extends SimpleChannelInboundHandler<ByteBuf> {
-        private final Receipts receipts;
+        private final ReadKeepAlive keepAlive;
         private final FrameReader decoder;
         private final ClientBuffers buffers;
         private final AnswerCodecs codecs = new AnswerCodecs();
@@ -143,8 +143,8 @@ public final class Dispatcher<C> {
         private int openRequests;
         private final IdentityHashMap<CompletableFuture<Void>, Boolean> longRequests = new IdentityHashMap<>(1);
 
-        Requests(Receipts receipts, FrameReader decoder, ClientBuffers buffers) {
-            this.receipts = receipts;
+        Requests(ReadKeepAlive keepAlive, FrameReader decoder, ClientBuffers buffers) {
+            this.keepAlive = keepAlive;
             this.buffers = buffers;
             this.decoder = decoder;
         }
@@ -200,14 +200,14 @@ public final class Dispatcher<C> {
             if (caller == null) {
                 Hello hello = decode(Hello.METHOD, payload);
                 hello.requireKnownVersion();
-                Doorway.requireTls(context.channel());
+                ConnectionLimiter.requireTls(context.channel());
                 C admitted = admit.apply(hello);
                 if (hello.nodeId() != null) {
                     screen.accept(hello, Hello.METHOD);
                     node = hello;
-                    Doorway.welcomeNode(context.channel());
+                    ConnectionLimiter.welcomeNode(context.channel());
                 } else {
-                    Doorway.welcome(context.channel());
+                    ConnectionLimiter.welcome(context.channel());
                     decoder.bound(buffers, buffers.watch(context.channel()));
                     direct = DirectWrites.to(context.channel());
                 }
@@ -294,7 +294,7 @@ public final class Dispatcher<C> {
             // Several answers for one connection are better sent together.
             if (openRequests == 1 && direct != null && direct.send(frame)) {
                 frame.release();
-                receipts.answered();
+                keepAlive.answered();
             } else {
                 context.writeAndFlush(frame, context.voidPromise());
             }

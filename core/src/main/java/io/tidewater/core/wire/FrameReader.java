@@ -31,7 +31,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
     private boolean damaged;
     private @Nullable ByteBuf partial;
     private @Nullable ClientBuffers buffers;
-    private @Nullable Arrival arrival;
+    private @Nullable ReadStallTimer stallTimer;
     private int sharedBytes;
 
     /** While a frame is being skipped, {@link #partial} holds only its head. */
@@ -48,9 +48,9 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
     }
 
     /** From now on unfinished frames are bounded, as a client's must be. */
-    void bound(ClientBuffers shared, Arrival watch) {
+    void bound(ClientBuffers shared, ReadStallTimer watch) {
         buffers = shared;
-        arrival = watch;
+        stallTimer = watch;
     }
 
     @Override
@@ -82,8 +82,8 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
     private @Nullable ByteBuf gather(ChannelHandlerContext context, ByteBuf in) {
         if (partial == null) {
             partial = context.alloc().ioBuffer(HEAD_BYTES);
-            if (arrival != null) {
-                arrival.begin();
+            if (stallTimer != null) {
+                stallTimer.begin();
             }
         }
         ByteBuf frame = partial;
@@ -101,8 +101,8 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
             }
             frame.capacity(capacity);
         }
-        if (arrival != null) {
-            arrival.add(count);
+        if (stallTimer != null) {
+            stallTimer.add(count);
         }
         if (skippedChecksum != null) {
             skip(context, frame, skippedChecksum, in.readSlice(count));
@@ -144,8 +144,8 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
         partial = null;
         skippedChecksum = null;
         share(0);
-        if (arrival != null) {
-            arrival.end();
+        if (stallTimer != null) {
+            stallTimer.end();
         }
     }
 

@@ -11,7 +11,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -79,9 +78,7 @@ public final class Network implements AutoCloseable {
         this.tls = tls;
         ThreadFactory factory = new DefaultThreadFactory(name, true);
         IoHandlerFactory handlers = epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-        loops = paced
-                ? new PacedLoops(threads, factory, handlers)
-                : new MultiThreadIoEventLoopGroup(threads, factory, handlers);
+        loops = paced ? new PacedLoops(threads, factory, handlers) : new Loops(threads, factory, handlers);
     }
 
     /** Under thousands of messages a second from many connections, its threads take those of a millisecond or two at a time. */
@@ -90,7 +87,7 @@ public final class Network implements AutoCloseable {
     }
 
     /** Has a {@linkplain #paced paced} network read its sockets just before each of the log's rounds. */
-    public void keepStepWith(Supplier<Rounds> log) {
+    public void keepStepWith(Supplier<RoundSchedule> log) {
         ((PacedLoops) loops).keepStepWith(log);
     }
 

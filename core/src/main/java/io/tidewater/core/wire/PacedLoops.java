@@ -2,8 +2,6 @@ package io.tidewater.core.wire;
 
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicReference;
@@ -12,20 +10,20 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Event loops that each obey a {@link Pacer}. */
-final class PacedLoops extends MultiThreadIoEventLoopGroup {
-    private volatile Supplier<Rounds> rounds = () -> Rounds.NONE;
+final class PacedLoops extends Loops {
+    private volatile Supplier<RoundSchedule> rounds = () -> RoundSchedule.NONE;
 
     PacedLoops(int threads, ThreadFactory factory, IoHandlerFactory handlers) {
         super(threads, factory, handlers);
     }
 
-    void keepStepWith(Supplier<Rounds> log) {
+    void keepStepWith(Supplier<RoundSchedule> log) {
         rounds = log;
     }
 
     @Override
     protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... arguments) {
-        return new SingleThreadIoEventLoop(this, executor, handlers) {
+        return new Loop(this, executor, handlers) {
             private final Pacer pacer = new Pacer(System.nanoTime());
 
             // The loop's thread, during a rest that a task ends.

@@ -55,7 +55,7 @@ final class Pacer {
      * A rest until just before the next round, which any task ends, or 0 if the loop should go by {@link #restNanos}. It does so
      * for a while if tasks wake it much more often than that would, as they do when it also serves many reads.
      */
-    long restInStepNanos(long nowNanos, int connections, Rounds rounds) {
+    long restInStepNanos(long nowNanos, int connections, RoundSchedule rounds) {
         if (!busy
                 || connections < MIN_CONNECTIONS
                 || rounds.periodNanos() < 3 * periodNanos(connections)

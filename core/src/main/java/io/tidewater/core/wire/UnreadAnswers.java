@@ -10,8 +10,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the answers that wait in a connection because its client is slow, and closes it if the client takes none of them for
- * long. The more such answers a node has in all, the less patience it has.
+ * Counts the answers that wait in a connection because its client is slow, and closes it if the client takes none of
+ * them for long. The more such answers a node has in all, the shorter that timeout is.
  */
 final class UnreadAnswers extends ChannelDuplexHandler {
     private static final long CHECK_MILLIS = 250;

@@ -41,20 +41,20 @@ class PacerTest {
     @Test
     void aLoopInStepPollsOnceJustBeforeEachRound() {
         poll(500, PERIOD_NANOS / 10, 1);
-        Rounds rounds = new Rounds(nowNanos + 6 * PERIOD_NANOS, 8 * PERIOD_NANOS);
+        RoundSchedule rounds = new RoundSchedule(nowNanos + 6 * PERIOD_NANOS, 8 * PERIOD_NANOS);
         poll(1, pacer.restInStepNanos(nowNanos, Pacer.CROWD_CONNECTIONS, rounds), 30);
 
         assertThat(nowNanos).isEqualTo(rounds.nextNanos() - Pacer.WAKE_NANOS);
         assertThat(pacer.restInStepNanos(nowNanos, Pacer.CROWD_CONNECTIONS, rounds))
                 .isEqualTo(Pacer.MAX_REST_NANOS);
-        assertThat(pacer.restInStepNanos(nowNanos, Pacer.CROWD_CONNECTIONS, Rounds.NONE))
+        assertThat(pacer.restInStepNanos(nowNanos, Pacer.CROWD_CONNECTIONS, RoundSchedule.NONE))
                 .isZero();
     }
 
     @Test
     void aLoopThatTasksKeepWakingFallsOutOfStep() {
         poll(400, PERIOD_NANOS / 10, 1);
-        Rounds rounds = new Rounds(nowNanos + 8 * PERIOD_NANOS, 8 * PERIOD_NANOS);
+        RoundSchedule rounds = new RoundSchedule(nowNanos + 8 * PERIOD_NANOS, 8 * PERIOD_NANOS);
         for (int rest = 0; rest < 40; rest++) {
             pacer.restInStepNanos(nowNanos, Pacer.MIN_CONNECTIONS, rounds);
             poll(1, PERIOD_NANOS / 10, 1);

@@ -37,13 +37,16 @@ public final class LeaderRouter {
 
     private static final long MAX_LONGEST_PAUSE_MILLIS = 250;
 
-    /** Items that are still refused after this long may be going by old news, so the controller is asked for the latest. */
+    /**
+     * Items that are still refused after this long may be routed by an outdated state, so the controller is asked for
+     * the latest.
+     */
     private static final long REFUSED_MILLIS = 2_000;
 
     /** It covers an election. Without the controller this node cannot hear of another leader, so its caller should try elsewhere. */
     private static final long NEWS_MILLIS = 6_000;
 
-    /** A {@link Round} that takes one leader at a time. */
+    /** A {@link LeaderRound} that takes one leader at a time. */
     public interface Ask<T> {
         /** Completes with the items that the node could not answer for. */
         CompletableFuture<List<T>> of(String nodeId, List<T> items);
@@ -53,7 +56,7 @@ public final class LeaderRouter {
 
     private final Cluster cluster;
     private final ScheduledExecutorService timer;
-    private final Set<Errand<?>> errands = ConcurrentHashMap.newKeySet();
+    private final Set<RoutedCall<?>> calls = ConcurrentHashMap.newKeySet();
     private final Map<Long, Leaders> leadersByTable = new ConcurrentHashMap<>();
 
     /** Whether the controller answered. Guarded by this. */
@@ -64,13 +67,13 @@ public final class LeaderRouter {
         this.timer = timer;
         cluster.subscribe(state -> {
             leadersByTable.keySet().retainAll(state.tables().keySet());
-            timer.execute(() -> errands.forEach(Errand::followMoves));
+            timer.execute(() -> calls.forEach(RoutedCall::followMoves));
         });
     }
 
     public <T> CompletableFuture<List<T>> ask(
             long tableId, List<T> items, ToIntFunction<T> partitionOf, Deadline deadline, Ask<T> ask) {
-        return askInRounds(tableId, items, partitionOf, deadline, byLeader -> Round.each(byLeader, ask::of));
+        return askInRounds(tableId, items, partitionOf, deadline, byLeader -> LeaderRound.each(byLeader, ask::of));
     }
 
     /**
@@ -80,16 +83,16 @@ public final class LeaderRouter {
      * @return the items that are still unanswered
      */
     public <T> CompletableFuture<List<T>> askInRounds(
-            long tableId, List<T> items, ToIntFunction<T> partitionOf, Deadline deadline, Round<T> round) {
+            long tableId, List<T> items, ToIntFunction<T> partitionOf, Deadline deadline, LeaderRound<T> round) {
         return items.isEmpty()
                 ? CompletableFuture.completedFuture(List.of())
-                : new Errand<>(tableId, partitionOf, round)
+                : new RoutedCall<>(tableId, partitionOf, round)
                         .start(table -> byLeader(table, items, partitionOf), deadline);
     }
 
     /** The same for every partition of a table. */
-    public CompletableFuture<List<Integer>> askAll(long tableId, Deadline deadline, Round<Integer> round) {
-        return new Errand<>(tableId, Integer::intValue, round).start(this::partitionsByLeader, deadline);
+    public CompletableFuture<List<Integer>> askAll(long tableId, Deadline deadline, LeaderRound<Integer> round) {
+        return new RoutedCall<>(tableId, Integer::intValue, round).start(this::partitionsByLeader, deadline);
     }
 
     public Map<String, Member> members() {
@@ -149,10 +152,10 @@ public final class LeaderRouter {
         }
     }
 
-    private final class Errand<T> {
+    private final class RoutedCall<T> {
         private final long tableId;
         private final ToIntFunction<T> partitionOf;
-        private final Round<T> round;
+        private final LeaderRound<T> round;
         private final CompletableFuture<List<T>> done = new CompletableFuture<>();
 
         // Guarded by this. Every unanswered item is in exactly one attempt. Those that have failed rest, and go again
@@ -166,15 +169,15 @@ public final class LeaderRouter {
         private long refusedSinceMillis = retriedAtMillis;
         private boolean awaitsNews;
 
-        Errand(long tableId, ToIntFunction<T> partitionOf, Round<T> round) {
+        RoutedCall(long tableId, ToIntFunction<T> partitionOf, LeaderRound<T> round) {
             this.tableId = tableId;
             this.partitionOf = partitionOf;
             this.round = round;
         }
 
         CompletableFuture<List<T>> start(Function<TablePlacement, Map<String, List<T>>> group, Deadline deadline) {
-            errands.add(this);
-            done.whenComplete((_, _) -> errands.remove(this));
+            calls.add(this);
+            done.whenComplete((_, _) -> calls.remove(this));
             send(group);
             if (!done.isDone()) {
                 var expiry = timer.schedule(this::expire, deadline.remainingMillis(), TimeUnit.MILLISECONDS);

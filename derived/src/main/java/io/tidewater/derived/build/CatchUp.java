@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills the gaps that the {@link LiveBuilder} leaves, from the hot tier where it can and else from files. New rows do not
@@ -39,20 +40,25 @@ final class CatchUp implements Task.Step {
 
     private final DerivationState state;
     private final PieceMaker maker;
-    private final History history;
+    private final HistoricalRows history;
     private final PieceKind.Limits limits;
     private final Listener listener;
-    private final Failures failures = new Failures();
+    private final PartitionBackoff failures = new PartitionBackoff();
 
     private long stepRows;
-    private Backlog backlog = Backlog.EMPTY;
+    private CatchUpRanges backlog = CatchUpRanges.EMPTY;
     private long doneRows;
     private volatile String progress = "";
 
     /** Partitions whose new rows are left alone for now, since too many pieces are waiting behind their gaps. */
     private volatile Set<Integer> parked = Set.of();
 
-    CatchUp(DerivationState state, PieceMaker maker, History history, PieceKind.Limits limits, Listener listener) {
+    CatchUp(
+            DerivationState state,
+            PieceMaker maker,
+            HistoricalRows history,
+            PieceKind.Limits limits,
+            Listener listener) {
         this.state = state;
         this.maker = maker;
         this.history = history;
@@ -76,22 +82,22 @@ final class CatchUp implements Task.Step {
     public long run() throws IOException {
         failures.keepOnly(partitionsOf(state.gaps()));
         if (dueGaps().isEmpty()) {
-            backlog = Backlog.EMPTY;
+            backlog = CatchUpRanges.EMPTY;
             parked = Set.of();
             doneRows = 0;
             progress = "";
-            return failures.reason().isEmpty() ? Task.SLEEP : Failures.RETRY_MILLIS;
+            return failures.reason().isEmpty() ? Task.SLEEP : PartitionBackoff.RETRY_MILLIS;
         }
-        List<Chain.Link> links = state.links();
-        long readyBytes =
-                Chain.sizeBytes(Chain.followingOn(links, state.manifest().boundary()));
-        boolean isCrowded = Chain.sizeBytes(links) - readyBytes > limits.fullBytes();
+        List<UnsavedChain.Link> links = state.links();
+        long readyBytes = UnsavedChain.sizeBytes(
+                UnsavedChain.followingOn(links, state.manifest().boundary()));
+        boolean isCrowded = UnsavedChain.sizeBytes(links) - readyBytes > limits.fullBytes();
         parked = isCrowded ? partitionsOf(backlog.ranges()) : Set.of();
-        Piece hot = maker.buildFromHotTier(unplanned().onlyPartitions(this::wantsNewRows));
+        Piece hot = buildFromHotTier();
         if (hot != null) {
-            doneRows += Backlog.rowsAtLeast(hot.ranges());
+            doneRows += CatchUpRanges.rowsAtLeast(hot.ranges());
             listener.fill(hot);
-            noteProgress(Backlog.rowsAtLeast(state.gaps()));
+            noteProgress(CatchUpRanges.rowsAtLeast(state.gaps()));
         } else if (readyBytes > MAX_UNSAVED_PIECES * limits.fullBytes()) {
             progress = ": waiting for the store to take its pieces";
             return WAIT_FOR_STORE_MILLIS;
@@ -99,6 +105,16 @@ final class CatchUp implements Task.Step {
             fillFromFiles();
         }
         return 0;
+    }
+
+    private @Nullable Piece buildFromHotTier() throws IOException {
+        for (PositionRanges group : state.byGroup(unplanned().onlyPartitions(this::wantsNewRows))) {
+            Piece piece = maker.buildFromHotTier(group);
+            if (piece != null) {
+                return piece;
+            }
+        }
+        return null;
     }
 
     private void fillFromFiles() throws IOException {
@@ -109,7 +125,7 @@ final class CatchUp implements Task.Step {
         }
         noteProgress(backlog.rowCount());
         if (!backlog.ranges().isEmpty()) {
-            build(backlog.nextStep(stepRows));
+            build(backlog.only(state.byGroup(backlog.ranges()).getFirst()).nextStep(stepRows));
         }
     }
 
@@ -180,7 +196,7 @@ final class CatchUp implements Task.Step {
         backlog = backlog.minus(backlog.ranges().onlyPartitions(other -> other == partition));
         // They could never be saved, nor any later piece of the other partitions in them.
         PositionRanges later = PositionRanges.of(partition, after, Long.MAX_VALUE);
-        state.drop(piece -> Chain.overlap(piece.ranges(), later));
+        state.drop(piece -> UnsavedChain.overlap(piece.ranges(), later));
     }
 
     private static Set<Integer> partitionsOf(PositionRanges ranges) {

@@ -4,18 +4,18 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.node.StageSettings;
-import io.tidewater.derived.node.Workers;
+import io.tidewater.derived.node.StageThreads;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceKind;
-import io.tidewater.derived.store.Collector;
 import io.tidewater.derived.store.Edit;
-import io.tidewater.derived.store.Listing;
 import io.tidewater.derived.store.Manifest;
-import io.tidewater.derived.store.Manifests;
+import io.tidewater.derived.store.ManifestStore;
+import io.tidewater.derived.store.PieceCollector;
 import io.tidewater.derived.store.StageId;
-import io.tidewater.scan.task.SpareTime;
+import io.tidewater.derived.store.StageObjects;
+import io.tidewater.scan.task.FallbackBudget;
 import io.tidewater.spi.cluster.SpareNodes;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.stage.DerivedStages;
@@ -42,7 +42,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     /** A step takes milliseconds, or on a cold or overloaded node some tenths of a second. */
     private static final long STUCK_MILLIS = 2_000;
 
-    /** While some durable rows are not saved, every node asks this often for news of the manifest. */
+    /** While some durable rows are not saved, every node asks this often for the latest manifest. */
     private static final long REFRESH_MILLIS = 5_000;
 
     /** The same for a spare node that has no pieces to save. A read that finds its manifest old fetches the new one. */
@@ -57,23 +57,23 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
 
     private final StageId id;
     private final String name;
-    private final Marks marks = new Marks(TimeUnit.MILLISECONDS.toNanos(STUCK_MILLIS));
+    private final StepTargets marks = new StepTargets(TimeUnit.MILLISECONDS.toNanos(STUCK_MILLIS));
     private final PieceKind kind;
-    private final Neighbours parts;
+    private final StageDependencies parts;
     private final Runnable onAdvance;
     private final DerivationState state;
-    private final Manifests manifests;
-    private final SpareTime spareTime;
+    private final ManifestStore manifests;
+    private final FallbackBudget fallbackBudget;
     private final Runnable onSaved;
     private final CatchUp catchUp;
-    private final Keeper keeper;
+    private final PieceMaintenance maintenance;
     private final LongAdder catchUps;
     private final LongAdder waits;
     private final long deleteAfterMillis;
 
     private final Task loading;
     private final Task refreshing;
-    private final Task borrowing;
+    private final Task handoffPolling;
     private final Task proving;
     private final Task marking;
     private final Task following;
@@ -86,7 +86,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private volatile boolean isCommitter;
     private volatile long restMillis;
     private volatile OwnPieces ownPieces = new OwnPieces(0, List.of());
-    private volatile List<Loan> heardLoans = List.of();
+    private volatile List<Handoff> heardHandoffs = List.of();
 
     /** Until when reads wait for the present gaps, or null if there are none. */
     private volatile @Nullable Deadline filledBy;
@@ -99,8 +99,8 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
             long tableId,
             PieceKind.Binding binding,
             long[] reachedBefore,
-            Keeper.Shared shared,
-            Workers workers,
+            PieceMaintenance.Shared shared,
+            StageThreads workers,
             Runnable onAdvance,
             Runnable onSaved) {
         this.id = new StageId(tableId, binding.storageId());
@@ -108,7 +108,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         this.parts = shared.parts();
         this.onAdvance = onAdvance;
         this.onSaved = onSaved;
-        this.spareTime = workers.spareTime;
+        this.fallbackBudget = workers.fallbackBudget;
         long saveMillis = parts.node().settings().get(StageSettings.SAVE_INTERVAL);
         this.state = new DerivationState(parts.node().nodeId(), reachedBefore, workers::runSoon);
         this.deleteAfterMillis = parts.node().settings().get(StageSettings.DELETE_AFTER);
@@ -118,34 +118,36 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         this.waits = parts.node()
                 .metrics()
                 .counter("piece_read_waits_total", "Times that a read waited for a view or search index to catch up");
-        this.manifests = new Manifests(id, reachedBefore.length, parts, workers, this::committedHere);
+        this.manifests = new ManifestStore(id, reachedBefore.length, parts, workers, this::committedHere);
         PieceMaker maker = new PieceMaker(tableId, kind, parts, shared.slabs());
-        History history = new History(kind, maker, parts);
+        HistoricalRows history = new HistoricalRows(kind, maker, parts);
         this.catchUp = new CatchUp(state, maker, history, kind.limits(), this);
         LiveBuilder live = new LiveBuilder(marks, state, maker, catchUp, piece -> append(piece, false), this::noteGaps);
-        this.keeper = new Keeper(id, kind, shared, state, maker, history, this::commit);
-        Collector collector =
-                new Collector(id, new Listing(parts.store()), state::manifest, this::commit, deleteAfterMillis);
+        this.maintenance = new PieceMaintenance(id, kind, shared, state, maker, history, this::commit);
+        PieceCollector collector = new PieceCollector(
+                id, new StageObjects(parts.store()), state::manifest, this::commit, deleteAfterMillis);
 
         this.name = binding.stageName();
         long stepMillis = parts.node().settings().get(StageSettings.STEP);
         long upkeepMillis = Math.min(UPKEEP_MILLIS, saveMillis);
         this.loading = task("Loading", workers.waiting, this::load).atMostEvery(stepMillis);
-        this.borrowing = task(
+        this.handoffPolling = task(
                 "Taking over",
                 workers.waiting,
-                new Borrower(id, parts, state, this::reloadManifest, this::coverChanged, upkeepMillis));
-        this.proving =
-                task("Proving old pieces of", workers.waiting, new Prover(tableId, parts, state, this::coverChanged));
+                new HandoffPoller(id, parts, state, this::reloadManifest, this::coverChanged, upkeepMillis));
+        this.proving = task(
+                "Proving old pieces of",
+                workers.waiting,
+                new SurvivalChecker(tableId, parts, state, this::coverChanged));
         this.refreshing =
                 task("Refreshing", workers.waiting, this::refresh).atMostEvery(Math.min(REFRESH_MILLIS, saveMillis));
         this.marking = task("Marking a step of", workers.marking, this::mark).atMostEvery(stepMillis);
         this.following = task("Updating", workers.following, live);
         this.catchingUp = task("Backfilling", workers.backfilling, this::fillGaps);
-        this.shortening = task("Merging new pieces of", workers.shortening, keeper::shortenChain)
+        this.shortening = task("Merging new pieces of", workers.shortening, maintenance::shortenChain)
                 .atMostEvery(upkeepMillis);
         this.saving = task("Saving", workers.waiting, this::save).atMostEvery(upkeepMillis);
-        this.merging = task("Merging saved pieces of", workers.waiting, keeper::mergeSaved)
+        this.merging = task("Merging saved pieces of", workers.waiting, maintenance::mergeSaved)
                 .atMostEvery(upkeepMillis);
         this.collecting =
                 task("Deleting old pieces of", workers.waiting, collector).atMostEvery(deleteAfterMillis);
@@ -163,7 +165,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         return kind;
     }
 
-    public Manifests manifests() {
+    public ManifestStore manifests() {
         return manifests;
     }
 
@@ -226,8 +228,8 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     }
 
     /** While the stage lacks many rows of these ranges, a read may take them from the hot tier only in a turn. */
-    public SpareTime.Turn takeTurn(PositionRanges tail, Deadline deadline) {
-        return spareTime.take(() -> {
+    public FallbackBudget.Turn takeTurn(PositionRanges tail, Deadline deadline) {
+        return fallbackBudget.take(() -> {
             if (deadline.hasPassed()) {
                 throw new TidewaterException(ErrorCode.TIMEOUT, "Time ran out while a view or index was far behind");
             }
@@ -265,20 +267,20 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         return againMillis;
     }
 
-    /** Those that the nodes told of in this coordinator's last read. */
-    public List<Loan> heardLoans() {
-        return heardLoans;
+    /** The handoffs that the nodes reported in this coordinator's last read. */
+    public List<Handoff> heardHandoffs() {
+        return heardHandoffs;
     }
 
-    public void hearLoans(List<Loan> loans) {
-        heardLoans = loans;
+    public void hearHandoffs(List<Handoff> handoffs) {
+        heardHandoffs = handoffs;
     }
 
     /** Called with each new placement of the table, the first of which starts the stage. */
     public void follow(TablePlacement placement, long incarnation) {
         String self = parts.node().nodeId();
         if (state.follow(placement.assignments(), incarnation)) {
-            borrowing.wake();
+            handoffPolling.wake();
         }
         if (restMillis > 0 && !isSpare(placement)) {
             refreshing.wake();
@@ -364,7 +366,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         restMillis = placement != null && isSpare(placement) ? SPARE_REFRESH_MILLIS : 0;
         return unsaved.isEmpty()
                 ? Task.SLEEP
-                : Math.max(restMillis, keeper.patienceMillis(unsaved) / REFRESHES_PER_PATIENCE);
+                : Math.max(restMillis, maintenance.patienceMillis(unsaved) / REFRESHES_PER_PATIENCE);
     }
 
     private boolean isSpare(TablePlacement placement) {
@@ -388,12 +390,12 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         if (state.drop(Piece::isDamaged)) {
             marking.wake();
         }
-        return keeper.save();
+        return maintenance.save();
     }
 
     /** A read has failed in this saved piece. */
     public void doubt(Manifest.Entry piece) {
-        keeper.doubt(piece);
+        maintenance.doubt(piece);
         merging.wake();
     }
 
@@ -446,7 +448,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         List.of(
                         loading,
                         refreshing,
-                        borrowing,
+                        handoffPolling,
                         proving,
                         marking,
                         following,

@@ -12,6 +12,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
@@ -23,29 +25,29 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What this node knows of one stage: the newest manifest, its own chain and other nodes' loans beyond that, and its progress.
+ * What this node knows of one stage: the newest manifest, its own chain and other nodes' handoffs beyond that, and its progress.
  * A <i>gap</i> is a range of a partition that it leads which the live builder has passed and none of those covers. Any thread
  * may call.
  */
 public final class DerivationState {
     private final String self;
-    private final Chain chain = new Chain();
+    private final UnsavedChain chain = new UnsavedChain();
     private final Executor closer;
     private final LedPartitions led;
 
     /** The furthest that all rows have ever been covered. Reads stay exact while lost pieces are made again. */
     private final long[] reached;
 
-    private final WholeBatches whole;
+    private final BatchAlignedWatermark whole;
 
-    /** By partition, the last epoch that is known to have all the chain's rows. See {@link Prover}. */
+    /** By partition, the last epoch that is known to have all the chain's rows. See {@link SurvivalChecker}. */
     private final int[] provenEpochs;
 
     private Manifest manifest;
     private boolean loaded;
     private boolean closed;
     private long incarnation;
-    private List<Loan> borrowed = List.of();
+    private List<Handoff> taken = List.of();
 
     /** By partition, the live builder's last mark, or -1. */
     private long[] passed;
@@ -53,7 +55,7 @@ public final class DerivationState {
     // These follow from the rest.
     private PositionRanges vacant = PositionRanges.EMPTY;
     private PositionRanges gaps = PositionRanges.EMPTY;
-    private List<Loan> loans = List.of();
+    private List<Handoff> handoffs = List.of();
 
     /**
      * @param reachedBefore the watermark of the stage that this one rebuilds, or zeros
@@ -64,7 +66,7 @@ public final class DerivationState {
         this.closer = closer;
         this.manifest = Manifest.empty(reachedBefore.length);
         this.reached = reachedBefore.clone();
-        this.whole = new WholeBatches(reachedBefore);
+        this.whole = new BatchAlignedWatermark(reachedBefore);
         this.led = new LedPartitions(reachedBefore.length, self);
         this.passed = everywhere(-1);
         this.provenEpochs = new int[reachedBefore.length];
@@ -84,7 +86,7 @@ public final class DerivationState {
         return reached.clone();
     }
 
-    /** See {@link WholeBatches}. */
+    /** See {@link BatchAlignedWatermark}. */
     synchronized long[] watermark() {
         return whole.positions();
     }
@@ -102,7 +104,7 @@ public final class DerivationState {
     }
 
     /** The pieces may be closed at any moment: to read them, see {@link #retain}. */
-    synchronized List<Chain.Link> links() {
+    synchronized List<UnsavedChain.Link> links() {
         return chain.links();
     }
 
@@ -110,13 +112,14 @@ public final class DerivationState {
         return led.era();
     }
 
-    /** Returns whether the manifest was news. */
+    /** Returns whether the manifest was newer than the known one. */
     synchronized boolean learn(Manifest heard) {
         if (loaded && heard.version() <= manifest.version()) {
             return false;
         }
         loaded = true;
         manifest = heard;
+        led.onSaved(heard.boundary());
         changed(chain.rebase(heard.boundary()));
         return true;
     }
@@ -127,49 +130,53 @@ public final class DerivationState {
         if (isRestored) {
             incarnation = newIncarnation;
             led.forget();
-            borrowed = List.of();
+            taken = List.of();
             passed = everywhere(-1);
         }
-        for (int partition = 0; partition < reached.length; partition++) {
-            Assignment assignment = assignments.get(partition);
-            led.follow(partition, assignment.epoch(), assignment.leader());
-        }
+        led.follow(assignments);
         changed(chain.drop(_ -> isRestored));
         return !led.unasked().isEmpty();
     }
 
-    /** Answers {@link Loan#ASK}. */
-    public synchronized List<Loan> lend(Map<Integer, Integer> epochs, String asker) {
+    /** Answers {@link Handoff#ASK}. */
+    public synchronized List<Handoff> giveHandoff(Map<Integer, Integer> epochs, String asker) {
         epochs.forEach((partition, epoch) -> {
             if (epoch > led.epoch(partition)) {
                 led.follow(partition, epoch, asker);
             }
         });
         changed(List.of());
-        return Loan.narrow(loans, ranges -> ranges.onlyPartitions(epochs::containsKey));
+        return Handoff.narrow(handoffs, ranges -> ranges.onlyPartitions(epochs::containsKey));
     }
 
-    /** By node, what to ask: former leaders of the partitions just gained, and holders whether their loans still stand. */
+    /**
+     * By node, what to ask: possible former leaders of the partitions just gained, and holders whether their handoffs still
+     * stand.
+     */
     synchronized Map<String, Map<Integer, Integer>> inquiries() {
         Map<String, Map<Integer, Integer>> byNode = new HashMap<>();
         ObjIntConsumer<String> ask = (node, partition) ->
                 byNode.computeIfAbsent(node, _ -> new HashMap<>()).put(partition, led.epoch(partition));
-        led.unasked().forEach((partition, node) -> ask.accept(node, partition));
-        for (Loan loan : borrowed) {
-            IntStream.range(0, loan.ranges().size())
-                    .forEach(range -> ask.accept(loan.holder(), loan.ranges().partition(range)));
+        led.unasked().forEach((partition, nodes) -> nodes.forEach(node -> ask.accept(node, partition)));
+        for (Handoff handoff : taken) {
+            IntStream.range(0, handoff.ranges().size())
+                    .forEach(range ->
+                            ask.accept(handoff.holder(), handoff.ranges().partition(range)));
         }
         return byNode;
     }
 
-    synchronized List<Loan> borrowed() {
-        return borrowed;
+    synchronized List<Handoff> taken() {
+        return taken;
     }
 
-    /** Replaces all that it has borrowed. What is left of the partitions that were asked about may now be filled. */
-    synchronized void borrow(List<Loan> heard, Collection<Map<Integer, Integer>> asked) {
+    /**
+     * Replaces all the handoffs that it has taken. What is left of the partitions that were asked about may now be
+     * filled.
+     */
+    synchronized void takeHandoffs(List<Handoff> heard, Collection<Map<Integer, Integer>> asked) {
         asked.forEach(epochs -> epochs.forEach(led::asked));
-        borrowed = heard.stream().filter(loan -> !loan.holder().equals(self)).toList();
+        taken = heard.stream().filter(handoff -> !handoff.holder().equals(self)).toList();
         changed(List.of());
     }
 
@@ -189,7 +196,7 @@ public final class DerivationState {
         return provenEpochs[partition] < led.epoch(partition);
     }
 
-    /** Takes a {@link Prover.Answer}, and returns whether it was news. */
+    /** Takes a {@link SurvivalChecker.Answer}, and returns whether it changed anything. */
     synchronized boolean prove(PositionRanges ranges, int[] epochs) {
         PositionRanges unasked = chain.held().minus(ranges);
         boolean isNews = false;
@@ -197,7 +204,7 @@ public final class DerivationState {
             int partition = ranges.partition(range);
             PositionRanges before =
                     PositionRanges.of(partition, Position.NONE, Position.of(Math.max(0, epochs[range]), 0));
-            if (epochs[range] > provenEpochs[partition] && !Chain.overlap(before, unasked)) {
+            if (epochs[range] > provenEpochs[partition] && !UnsavedChain.overlap(before, unasked)) {
                 provenEpochs[partition] = epochs[range];
                 isNews = true;
             }
@@ -261,10 +268,46 @@ public final class DerivationState {
         return first.build();
     }
 
+    /** Divides gaps into the {@linkplain GapGroup parts} that one piece may fill, oldest first. */
+    synchronized List<PositionRanges> byGroup(PositionRanges some) {
+        return groups(some).values().stream().map(PositionRanges.Builder::build).toList();
+    }
+
+    private SortedMap<GapGroup, PositionRanges.Builder> groups(PositionRanges some) {
+        long[] freeUntil = everywhere(Long.MAX_VALUE);
+        Stream.concat(
+                        taken.stream().map(Handoff::ranges),
+                        chain.links().stream()
+                                .filter(link ->
+                                        !GapGroup.FIRST.equals(link.series().gaps()))
+                                .map(link -> link.piece().ranges()))
+                .forEach(ranges -> {
+                    for (int at = 0; at < ranges.size(); at++) {
+                        freeUntil[ranges.partition(at)] = Math.min(freeUntil[ranges.partition(at)], ranges.after(at));
+                    }
+                });
+        SortedMap<GapGroup, PositionRanges.Builder> groups = new TreeMap<>();
+        int gap = 0;
+        for (int at = 0; at < some.size(); at++) {
+            int partition = some.partition(at);
+            while (gap < gaps.size() && gaps.partition(gap) < partition) {
+                gap++;
+            }
+            // A step takes the start of its partition's first gap.
+            long end = gap < gaps.size() && gaps.partition(gap) == partition
+                    ? Math.max(gaps.through(gap), some.through(at))
+                    : some.through(at);
+            GapGroup group = some.after(at) <= freeUntil[partition] ? GapGroup.FIRST : led.groupOf(partition, end);
+            groups.computeIfAbsent(group, _ -> new PositionRanges.Builder())
+                    .add(partition, some.after(at), some.through(at));
+        }
+        return groups;
+    }
+
     /** Returns when these ranges have no gap that is worth waiting for, or at the deadline. */
     synchronized void awaitFilled(PositionRanges ranges, IntPredicate isWorthWaiting, Deadline deadline)
             throws InterruptedException {
-        while (!closed && !deadline.hasPassed() && Chain.overlap(gaps.onlyPartitions(isWorthWaiting), ranges)) {
+        while (!closed && !deadline.hasPassed() && UnsavedChain.overlap(gaps.onlyPartitions(isWorthWaiting), ranges)) {
             TimeUnit.NANOSECONDS.timedWait(this, deadline.nanos() - System.nanoTime());
         }
     }
@@ -274,7 +317,12 @@ public final class DerivationState {
         synchronized (this) {
             if (!closed
                     && foreign(piece.ranges()).isEmpty()
-                    && chain.append(piece, new Chain.Series(led.era(), fillsGaps), nowNanos)) {
+                    && chain.append(
+                            piece,
+                            new UnsavedChain.Series(
+                                    led.era(),
+                                    fillsGaps ? groups(piece.ranges()).lastKey() : null),
+                            nowNanos)) {
                 changed(List.of());
                 return;
             }
@@ -283,7 +331,7 @@ public final class DerivationState {
     }
 
     /** Takes over the caller's reference to the merged piece. */
-    synchronized void replace(List<Chain.Link> run, Piece merged) {
+    synchronized void replace(List<UnsavedChain.Link> run, Piece merged) {
         release(chain.replace(run, merged));
     }
 
@@ -297,7 +345,7 @@ public final class DerivationState {
     }
 
     /** The links' pieces for the caller to close, or null if some have left the chain. */
-    synchronized @Nullable List<Piece> retain(List<Chain.Link> run) {
+    synchronized @Nullable List<Piece> retain(List<UnsavedChain.Link> run) {
         if (!chain.links().containsAll(run)) {
             return null;
         }
@@ -307,21 +355,22 @@ public final class DerivationState {
     /**
      * The unsaved pieces, for the caller to close, with the manifest that they lie beyond.
      *
-     * @param loans those that this node has given or taken
+     * @param handoffs those that this node has given or taken
      */
-    public record Snapshot(Manifest manifest, List<Piece> unsaved, PositionRanges unsavedRanges, List<Loan> loans) {}
+    public record Snapshot(
+            Manifest manifest, List<Piece> unsaved, PositionRanges unsavedRanges, List<Handoff> handoffs) {}
 
     /** @param cut the positions of the partitions that the tail has */
     public synchronized Snapshot snapshot(PositionRanges tail, long[] cut) {
         if (tail.isEmpty()) {
-            return new Snapshot(manifest, List.of(), PositionRanges.EMPTY, loans);
+            return new Snapshot(manifest, List.of(), PositionRanges.EMPTY, handoffs);
         }
         boolean isAllProven = isProven(tail, cut);
-        List<Chain.Link> links = chain.links().stream()
+        List<UnsavedChain.Link> links = chain.links().stream()
                 .filter(link -> isAllProven || isProven(link.piece().ranges(), cut))
                 .toList();
         List<Piece> pieces = links.stream().map(link -> link.piece().retain()).toList();
-        return new Snapshot(manifest, pieces, isAllProven ? chain.held() : Chain.rangesOf(links), loans);
+        return new Snapshot(manifest, pieces, isAllProven ? chain.held() : UnsavedChain.rangesOf(links), handoffs);
     }
 
     synchronized void close() {
@@ -345,8 +394,8 @@ public final class DerivationState {
         }
         PositionRanges open = PositionRanges.between(manifest.boundary(), everywhere(Long.MAX_VALUE))
                 .minus(chain.held());
-        borrowed = Loan.narrow(borrowed, open::intersect);
-        vacant = borrowed.stream().map(Loan::ranges).reduce(open, PositionRanges::minus);
+        taken = Handoff.narrow(taken, open::intersect);
+        vacant = taken.stream().map(Handoff::ranges).reduce(open, PositionRanges::minus);
         for (int range = 0; range < vacant.size(); range++) {
             int partition = vacant.partition(range);
             if (range == 0 || vacant.partition(range - 1) != partition) {
@@ -354,10 +403,10 @@ public final class DerivationState {
             }
         }
         whole.advanceTo(reached);
-        PositionRanges lent = foreign(chain.held());
-        loans = lent.isEmpty()
-                ? borrowed
-                : Stream.concat(Stream.of(new Loan(self, lent)), borrowed.stream())
+        PositionRanges given = foreign(chain.held());
+        handoffs = given.isEmpty()
+                ? taken
+                : Stream.concat(Stream.of(new Handoff(self, given)), taken.stream())
                         .toList();
         findGaps();
     }

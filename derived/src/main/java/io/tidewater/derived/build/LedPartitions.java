@@ -1,9 +1,14 @@
 package io.tidewater.derived.build;
 
+import io.tidewater.core.Position;
+import io.tidewater.spi.cluster.Assignment;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Which of a table's partitions this node leads, and whom it took them over from. It is not thread-safe. */
 final class LedPartitions {
@@ -11,10 +16,19 @@ final class LedPartitions {
     private final int[] epochs;
     private final String[] leaders;
 
-    /** By partition, the former leaders that have yet to be asked what they hold. */
-    private final Map<Integer, String> unasked = new HashMap<>();
+    /** The change of the controller's that began each epoch with unsaved rows. */
+    private final Map<Epoch, Long> moves = new HashMap<>();
+
+    /**
+     * By partition, the nodes that have yet to be asked what they hold: its former leader and, since that may have died with
+     * its knowledge of earlier ones, its other replicas.
+     */
+    private final Map<Integer, Set<String>> unasked = new HashMap<>();
 
     private long era;
+    private long changes;
+
+    private record Epoch(int partition, int number) {}
 
     LedPartitions(int partitionCount, String self) {
         this.self = self;
@@ -28,24 +42,52 @@ final class LedPartitions {
         Arrays.fill(epochs, -1);
         Arrays.fill(leaders, "");
         unasked.clear();
+        moves.clear();
     }
 
-    /** Takes news from the controller, or from a new leader that has heard it first. */
+    void follow(List<Assignment> assignments) {
+        changes++;
+        for (int partition = 0; partition < epochs.length; partition++) {
+            Assignment assignment = assignments.get(partition);
+            follow(partition, assignment.epoch(), assignment.leader());
+            Set<String> nodes = unasked.get(partition);
+            if (nodes != null) {
+                nodes.addAll(assignment.replicas());
+                nodes.remove(self);
+            }
+        }
+    }
+
+    /** The group of a gap that ends at this position, and may wait for another piece. */
+    GapGroup groupOf(int partition, long end) {
+        Long move = moves.get(new Epoch(partition, Position.epoch(end)));
+        return move == null ? new GapGroup(0, Position.epoch(end)) : new GapGroup(move, 0);
+    }
+
+    void onSaved(long[] boundary) {
+        moves.keySet().removeIf(epoch -> epoch.number() <= Position.epoch(boundary[epoch.partition()]));
+    }
+
+    /** Takes a partition's leader and epoch from the controller, or from a new leader that has heard it first. */
     void follow(int partition, int epoch, String leader) {
         if (epoch < epochs[partition] || (epoch == epochs[partition] && leader.equals(leaders[partition]))) {
             return;
         }
         boolean led = leads(partition);
+        boolean isMove = epochs[partition] >= 0;
         String former = leaders[partition];
         epochs[partition] = epoch;
         leaders[partition] = leader;
+        if (isMove) {
+            moves.put(new Epoch(partition, epoch), changes);
+        }
         if (led || leads(partition)) {
             era++;
         }
         if (!leads(partition)) {
             unasked.remove(partition);
         } else if (!led && !former.isEmpty()) {
-            unasked.put(partition, former);
+            unasked.put(partition, new HashSet<>(Set.of(former)));
         }
     }
 
@@ -62,12 +104,12 @@ final class LedPartitions {
         return epochs[partition];
     }
 
-    /** See {@link Chain.Series}. */
+    /** See {@link UnsavedChain.Series}. */
     long era() {
         return era;
     }
 
-    Map<Integer, String> unasked() {
+    Map<Integer, Set<String>> unasked() {
         return Collections.unmodifiableMap(unasked);
     }
 

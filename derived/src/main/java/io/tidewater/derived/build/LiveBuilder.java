@@ -6,12 +6,12 @@ import java.io.IOException;
 import java.util.function.Consumer;
 
 /**
- * Makes one piece for each of the {@link Marks}, from the new rows of all partitions that this node leads. It reads
+ * Makes one piece for each of the {@link StepTargets}, from the new rows of all partitions that this node leads. It reads
  * only the hot tier, and never waits or looks back: rows that have left it, or that fail, stay behind as a gap for the
  * {@link CatchUp}.
  */
 final class LiveBuilder implements Task.Step {
-    private final Marks marks;
+    private final StepTargets marks;
     private final DerivationState state;
     private final PieceMaker maker;
     private final CatchUp catchUp;
@@ -19,7 +19,7 @@ final class LiveBuilder implements Task.Step {
     private final Runnable onGaps;
 
     LiveBuilder(
-            Marks marks,
+            StepTargets marks,
             DerivationState state,
             PieceMaker maker,
             CatchUp catchUp,

@@ -47,13 +47,13 @@ record MergePolicy(long settleNanos, long saveNanos, long manyRows, long fullByt
     }
 
     /** How much longer these links are too small to be worth a save. Those from before a move never are. */
-    long nanosToPutOff(List<Chain.Link> durable, long era, int stages, long nowNanos) {
+    long nanosToPutOff(List<UnsavedChain.Link> durable, long era, int stages, long nowNanos) {
         long patienceNanos = patienceNanos(stages);
         if (patienceNanos == 0
                 || durable.isEmpty()
                 || durable.stream().anyMatch(link -> link.series().era() != era)
-                || Chain.sizeBytes(durable) > FIRST_TIER_BYTES
-                || Backlog.rowsAtLeast(Chain.rangesOf(durable)) > FEW_ROWS) {
+                || UnsavedChain.sizeBytes(durable) > FIRST_TIER_BYTES
+                || CatchUpRanges.rowsAtLeast(UnsavedChain.rangesOf(durable)) > FEW_ROWS) {
             return 0;
         }
         return Math.max(0, patienceNanos - (nowNanos - durable.getFirst().firstNanos()));
@@ -65,9 +65,10 @@ record MergePolicy(long settleNanos, long saveNanos, long manyRows, long fullByt
      * @param era the current one. After a move the new leader waits for the pieces of the old, and a new replica lacks
      *     their rows, so those are saved at once
      */
-    List<Chain.Link> toSave(List<Chain.Link> durable, long[] boundary, long era, int leaders, long nowNanos) {
+    List<UnsavedChain.Link> toSave(
+            List<UnsavedChain.Link> durable, long[] boundary, long era, int leaders, long nowNanos) {
         boolean isUrgent = durable.stream().anyMatch(link -> link.series().era() != era);
-        List<Chain.Link> ready = Chain.followingOn(
+        List<UnsavedChain.Link> ready = UnsavedChain.followingOn(
                 durable.stream()
                         .filter(link -> isUrgent || isSettled(link, nowNanos))
                         .toList(),
@@ -75,8 +76,8 @@ record MergePolicy(long settleNanos, long saveNanos, long manyRows, long fullByt
         long bytes = 0;
         for (int count = 1; count <= ready.size(); count++) {
             bytes += ready.get(count - 1).piece().sizeBytes();
-            List<Chain.Link> full =
-                    bytes < fullBytes ? List.of() : Chain.followingOn(ready.subList(0, count), boundary);
+            List<UnsavedChain.Link> full =
+                    bytes < fullBytes ? List.of() : UnsavedChain.followingOn(ready.subList(0, count), boundary);
             if (!full.isEmpty()) {
                 return full;
             }
@@ -84,32 +85,32 @@ record MergePolicy(long settleNanos, long saveNanos, long manyRows, long fullByt
         if (ready.isEmpty() || ready.stream().anyMatch(link -> link.series().era() != era)) {
             return ready;
         }
-        long intervals = Backlog.rowsAtLeast(Chain.rangesOf(ready)) >= manyRows
+        long intervals = CatchUpRanges.rowsAtLeast(UnsavedChain.rangesOf(ready)) >= manyRows
                 ? 1
                 : Math.ceilDiv(leaders, LEADERS_PER_INTERVAL);
         return nowNanos - ready.getFirst().firstNanos() >= intervals * saveNanos ? ready : List.of();
     }
 
     /** The run of unsaved pieces that stands for the least time, if the chain is long enough to slow reads. */
-    List<Chain.Link> toMergeUnsaved(List<Chain.Link> chain, long @Nullable [] durable, long nowNanos) {
+    List<UnsavedChain.Link> toMergeUnsaved(List<UnsavedChain.Link> chain, long @Nullable [] durable, long nowNanos) {
         if (chain.size() <= SHORT_CHAIN) {
             return List.of();
         }
         long maxBytes = chain.size() > longChain ? 2 * fullBytes : CHEAP_MERGE_BYTES;
-        List<Chain.Link> best = List.of();
+        List<UnsavedChain.Link> best = List.of();
         long fewestSteps = Long.MAX_VALUE;
-        for (List<Chain.Link> series : chain.stream()
-                .collect(Collectors.groupingBy(Chain.Link::series))
+        for (List<UnsavedChain.Link> series : chain.stream()
+                .collect(Collectors.groupingBy(UnsavedChain.Link::series))
                 .values()) {
             int durableCount = durablePrefix(series, durable);
             int settled = (int)
                     series.stream().takeWhile(link -> isSettled(link, nowNanos)).count();
             for (int end = settled; end >= CHAIN_FAN_IN; end--) {
-                List<Chain.Link> run = series.subList(end - CHAIN_FAN_IN, end);
-                long steps = run.stream().mapToLong(Chain.Link::steps).sum();
+                List<UnsavedChain.Link> run = series.subList(end - CHAIN_FAN_IN, end);
+                long steps = run.stream().mapToLong(UnsavedChain.Link::steps).sum();
                 // Joining durable rows to later ones would keep them from being saved.
                 boolean straddles = end - CHAIN_FAN_IN < durableCount && durableCount < end;
-                if (steps <= fewestSteps && Chain.sizeBytes(run) <= maxBytes && !straddles) {
+                if (steps <= fewestSteps && UnsavedChain.sizeBytes(run) <= maxBytes && !straddles) {
                     best = run;
                     fewestSteps = steps;
                 }
@@ -147,11 +148,11 @@ record MergePolicy(long settleNanos, long saveNanos, long manyRows, long fullByt
         return tier;
     }
 
-    private boolean isSettled(Chain.Link link, long nowNanos) {
+    private boolean isSettled(UnsavedChain.Link link, long nowNanos) {
         return nowNanos - link.lastNanos() >= settleNanos;
     }
 
-    private static int durablePrefix(List<Chain.Link> chain, long @Nullable [] durable) {
+    private static int durablePrefix(List<UnsavedChain.Link> chain, long @Nullable [] durable) {
         if (durable == null) {
             return 0;
         }

@@ -5,13 +5,13 @@ import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
-import io.tidewater.derived.node.Neighbours;
-import io.tidewater.derived.piece.Expiry;
+import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.piece.HotStep;
 import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceExpiry;
 import io.tidewater.derived.piece.PieceKind;
 import io.tidewater.derived.piece.PieceWriter;
-import io.tidewater.derived.piece.Slabs;
+import io.tidewater.derived.piece.SlabAllocator;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.table.TableDefinition;
@@ -29,12 +29,12 @@ public final class PieceMaker {
 
     private final long tableId;
     private final PieceKind kind;
-    private final Neighbours parts;
-    private final Slabs slabs;
+    private final StageDependencies parts;
+    private final SlabAllocator slabs;
     private final LongAdder builtBytes;
     private final LongAdder mergedBytes;
 
-    PieceMaker(long tableId, PieceKind kind, Neighbours parts, Slabs slabs) {
+    PieceMaker(long tableId, PieceKind kind, StageDependencies parts, SlabAllocator slabs) {
         this.slabs = slabs;
         this.tableId = tableId;
         this.kind = kind;
@@ -102,7 +102,7 @@ public final class PieceMaker {
         try (PieceWriter out = writer(table, isForStore)) {
             if (!withRows.isEmpty()) {
                 withRows.forEach(piece -> piece.checkAgainAfter(0));
-                kind.merge(withRows, Expiry.of(kind.timeColumn(table), floorMicros), out, workDeadline());
+                kind.merge(withRows, PieceExpiry.of(kind.timeColumn(table), floorMicros), out, workDeadline());
                 // The new piece's checksums would vouch for any damage that came while they were read.
                 withRows.forEach(piece -> piece.checkAgainAfter(0));
             }

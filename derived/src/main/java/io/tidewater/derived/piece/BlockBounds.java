@@ -16,7 +16,7 @@ final class BlockBounds {
         columns = new long[fieldIds.length][3 * blockCount];
         for (int column = 0; column < fieldIds.length; column++) {
             for (int block = 0; block < blockCount; block++) {
-                Bounds bounds = blocks.get(block).bounds();
+                RowBounds bounds = blocks.get(block).bounds();
                 columns[column][3 * block] = bounds.low(fieldIds[column]);
                 columns[column][3 * block + 1] = bounds.high(fieldIds[column]);
                 columns[column][3 * block + 2] = bounds.mayHaveNulls(fieldIds[column]) ? 1 : 0;
@@ -25,20 +25,20 @@ final class BlockBounds {
     }
 
     /** The first block from this one on that may have a wanted row, or the number of blocks. */
-    int next(int firstBlock, Sieve sieve) {
+    int next(int firstBlock, RangeFilter rangeFilter) {
         int block = firstBlock;
         int agreeing = 0;
         // Backward, since a range of time usually rules out most blocks.
-        for (int span = sieve.spans.size() - 1; agreeing < sieve.spans.size() && block < blockCount; ) {
-            int found = next(block, sieve.spans.get(span));
+        for (int span = rangeFilter.spans.size() - 1; agreeing < rangeFilter.spans.size() && block < blockCount; ) {
+            int found = next(block, rangeFilter.spans.get(span));
             agreeing = found == block ? agreeing + 1 : 1;
             block = found;
-            span = (span == 0 ? sieve.spans.size() : span) - 1;
+            span = (span == 0 ? rangeFilter.spans.size() : span) - 1;
         }
         return block;
     }
 
-    private int next(int firstBlock, Sieve.Span span) {
+    private int next(int firstBlock, RangeFilter.Span span) {
         int block = firstBlock;
         for (int column = 0; column < fieldIds.length; column++) {
             long[] bounds = columns[column];

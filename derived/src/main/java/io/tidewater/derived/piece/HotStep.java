@@ -4,8 +4,8 @@ import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.log.HotRowChunker;
 import io.tidewater.spi.log.HotRows;
-import io.tidewater.spi.log.Steps;
 import java.util.Iterator;
 import java.util.List;
 
@@ -20,12 +20,12 @@ public record HotStep(List<HotBatch> batches, PositionRanges ranges, long sizeBy
 
     /** It has at least one row, if there is one. */
     public static HotStep first(HotRows rows, List<Column> columns, long maxBytes) {
-        Iterator<Steps.Step> steps =
-                Steps.cut(rows.batches(), columns, EXTRA_ROW_BYTES, maxBytes).iterator();
+        Iterator<HotRowChunker.Step> steps = HotRowChunker.cut(rows.batches(), columns, EXTRA_ROW_BYTES, maxBytes)
+                .iterator();
         if (!steps.hasNext()) {
             return new HotStep(List.of(), rows.covered(), 0);
         }
-        Steps.Step step = steps.next();
+        HotRowChunker.Step step = steps.next();
         if (!steps.hasNext()) {
             return new HotStep(step.batches(), rows.covered(), step.sizeBytes());
         }

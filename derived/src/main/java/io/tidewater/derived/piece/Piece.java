@@ -26,7 +26,7 @@ public final class Piece implements AutoCloseable {
      *
      * @param checksums CRC32C of each of the batch's {@link PieceFile#part parts}, in a file
      */
-    public record Block(long offset, int sizeBytes, int firstRow, int rowCount, Bounds bounds, int[] checksums) {}
+    public record Block(long offset, int sizeBytes, int firstRow, int rowCount, RowBounds bounds, int[] checksums) {}
 
     record Section(long offset, long sizeBytes, int checksum) {}
 
@@ -38,7 +38,7 @@ public final class Piece implements AutoCloseable {
             PositionRanges ranges,
             long floorMicros,
             int lastFieldId,
-            Bounds bounds,
+            RowBounds bounds,
             List<Block> blocks,
             Map<String, Section> sections) {}
 
@@ -118,7 +118,7 @@ public final class Piece implements AutoCloseable {
                 .anyMatch(column -> column.fieldId() <= lastFieldId() && first.indexOf(column.fieldId()) < 0);
     }
 
-    public Bounds bounds() {
+    public RowBounds bounds() {
         return footer.bounds();
     }
 

@@ -74,13 +74,13 @@ public interface PieceKind {
     void build(Input rows, TableDefinition table, PieceWriter out, Deadline deadline) throws IOException;
 
     /** Writes what {@link #build} would make of all the pieces' rows. It may leave out those that have expired. */
-    void merge(List<Piece> pieces, Expiry expiry, PieceWriter out, Deadline deadline) throws IOException;
+    void merge(List<Piece> pieces, PieceExpiry expiry, PieceWriter out, Deadline deadline) throws IOException;
 
     /** Does what the first read of a saved piece would otherwise have to wait for. */
     default void prepare(Piece piece) {}
 
-    Finder finder(Selection selection);
+    PieceFinder finder(PieceSelection selection);
 
     /** What a finder would find in a piece of these rows, as blocks that outlive them. It may give more of a view's groups. */
-    List<ColumnBatch> select(List<HotBatch> rows, Selection selection, TableDefinition table, Deadline deadline);
+    List<ColumnBatch> select(List<HotBatch> rows, PieceSelection selection, TableDefinition table, Deadline deadline);
 }

@@ -7,21 +7,21 @@ import io.tidewater.core.schema.Column;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Takes a {@link Picker} through one piece. One thread uses it, and holds the piece meanwhile. */
+/** Takes a {@link RowCopier} through one piece. One thread uses it, and holds the piece meanwhile. */
 public final class PieceScan {
     private final Piece piece;
-    private final Picker picker;
-    private final Finder finder;
+    private final RowCopier copier;
+    private final PieceFinder finder;
     private final @Nullable PositionRanges only;
     private @Nullable Candidates candidates;
     private int nextBlock;
 
     /** @param only if given, just the rows at these positions, which the piece must record */
-    public PieceScan(Piece piece, int firstBlock, @Nullable PositionRanges only, Picker picker, Finder finder) {
+    public PieceScan(Piece piece, int firstBlock, @Nullable PositionRanges only, RowCopier copier, PieceFinder finder) {
         this.piece = piece;
         this.nextBlock = firstBlock;
         this.only = only;
-        this.picker = picker;
+        this.copier = copier;
         this.finder = finder;
     }
 
@@ -34,7 +34,7 @@ public final class PieceScan {
     public boolean addNextBlockTo(BatchBuilder out) {
         List<Piece.Block> blocks = piece.blocks();
         ColumnBatch summary =
-                nextBlock == 0 && only == null && !blocks.isEmpty() ? finder.summaryOf(piece, picker) : null;
+                nextBlock == 0 && only == null && !blocks.isEmpty() ? finder.summaryOf(piece, copier) : null;
         if (summary != null) {
             for (int column = 0; column < out.columnCount(); column++) {
                 out.column(column).addRows(summary.column(column), 0, summary.rowCount());
@@ -43,7 +43,7 @@ public final class PieceScan {
             return true;
         }
         while (true) {
-            nextBlock = piece.blockBounds().next(nextBlock, picker.sieve);
+            nextBlock = piece.blockBounds().next(nextBlock, copier.rangeFilter);
             if (nextBlock == blocks.size()) {
                 return false;
             }
@@ -52,19 +52,19 @@ public final class PieceScan {
                 continue;
             }
             candidates = candidates == null ? finder.find(piece) : candidates;
-            if (picker.begin(block.firstRow(), block.rowCount(), candidates)) {
+            if (copier.begin(block.firstRow(), block.rowCount(), candidates)) {
                 ColumnBatch batch = piece.read(nextBlock - 1, this::isRead);
-                picker.filter(batch, block.bounds());
+                copier.filter(batch, block.bounds());
                 if (only != null) {
-                    picker.keepOnly(batch, only);
+                    copier.keepOnly(batch, only);
                 }
-                picker.copy(batch, block.bounds(), finder, piece.lastFieldId(), out);
+                copier.copy(batch, block.bounds(), finder, piece.lastFieldId(), out);
                 return true;
             }
         }
     }
 
     private boolean isRead(int fieldId) {
-        return picker.reads(fieldId) || (only != null && fieldId < Column.FIRST_USER_FIELD_ID);
+        return copier.reads(fieldId) || (only != null && fieldId < Column.FIRST_USER_FIELD_ID);
     }
 }

@@ -1,6 +1,6 @@
 package io.tidewater.derived.piece;
 
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
@@ -54,14 +54,14 @@ public final class PieceWriter implements AutoCloseable {
 
     private final List<Column> columns;
     private final Supplier<Path> scratch;
-    private final @Nullable Slabs slabs;
+    private final @Nullable SlabAllocator slabs;
     private final BatchBuilder block;
-    private final Values bounded = new Values(false);
+    private final ColumnValues bounded = new ColumnValues(false);
     private final List<Piece.Block> blocks = new ArrayList<>();
     private final Map<String, Piece.Section> sections = new LinkedHashMap<>();
     private final List<ColumnBatch> inMemory = new ArrayList<>();
-    private final List<Slabs.Slab> taken = new ArrayList<>();
-    private long slabBytesUsed = Slabs.SLAB_BYTES;
+    private final List<SlabAllocator.Slab> taken = new ArrayList<>();
+    private long slabBytesUsed = SlabAllocator.SLAB_BYTES;
     private @Nullable Output output;
     private @Nullable Closeable attachment;
     private long sizeBytes;
@@ -71,7 +71,7 @@ public final class PieceWriter implements AutoCloseable {
      * @param scratch gives a new path on a local disk for each call
      * @param slabs null for a piece that is for the store
      */
-    public PieceWriter(List<Column> columns, Supplier<Path> scratch, @Nullable Slabs slabs) {
+    public PieceWriter(List<Column> columns, Supplier<Path> scratch, @Nullable SlabAllocator slabs) {
         this.columns = columns;
         this.scratch = scratch;
         this.slabs = slabs;
@@ -131,8 +131,8 @@ public final class PieceWriter implements AutoCloseable {
             IntStream.range(0, source.blocks().size()).mapToObj(source::read).forEach(this::addInOrder);
             return;
         }
-        Picker everything = new Picker(new Selection(columns, List.of(), List.of(), Expiry.NONE, null));
-        PieceScan scan = new PieceScan(source, 0, null, everything, Finder.ALL);
+        RowCopier everything = new RowCopier(new PieceSelection(columns, List.of(), List.of(), PieceExpiry.NONE, null));
+        PieceScan scan = new PieceScan(source, 0, null, everything, PieceFinder.ALL);
         BatchBuilder rows = new BatchBuilder(columns);
         while (scan.addNextBlockTo(rows)) {
             addInOrder(rows.build());
@@ -151,8 +151,10 @@ public final class PieceWriter implements AutoCloseable {
     /** See {@link Piece.Footer}. The caller owns the piece. */
     public Piece finish(PositionRanges ranges, long floorMicros, int lastFieldId) throws IOException {
         endBlock();
-        Bounds bounds =
-                blocks.stream().map(Piece.Block::bounds).reduce(Bounds::union).orElse(Bounds.UNKNOWN);
+        RowBounds bounds = blocks.stream()
+                .map(Piece.Block::bounds)
+                .reduce(RowBounds::union)
+                .orElse(RowBounds.UNKNOWN);
         Piece.Footer footer = new Piece.Footer(ranges, floorMicros, lastFieldId, bounds, blocks, sections);
         Piece piece = slabs == null || output != null ? finishFile(footer) : finishInMemory(footer, slabs);
         if (attachment != null) {
@@ -161,8 +163,8 @@ public final class PieceWriter implements AutoCloseable {
         return piece;
     }
 
-    private Piece finishInMemory(Piece.Footer footer, Slabs from) {
-        List<Slabs.Slab> own = List.copyOf(taken);
+    private Piece finishInMemory(Piece.Footer footer, SlabAllocator from) {
+        List<SlabAllocator.Slab> own = List.copyOf(taken);
         taken.clear();
         return Piece.inMemory(footer, inMemory, () -> from.giveBack(own));
     }
@@ -199,7 +201,7 @@ public final class PieceWriter implements AutoCloseable {
     private void writeBlock(ColumnBatch rows) {
         int[] checksums = new int[columns.size() + 1];
         blocks.add(new Piece.Block(
-                sizeBytes, rows.sizeBytes(), writtenRows, rows.rowCount(), Bounds.of(rows, bounded), checksums));
+                sizeBytes, rows.sizeBytes(), writtenRows, rows.rowCount(), RowBounds.of(rows, bounded), checksums));
         writtenRows = Math.addExact(writtenRows, rows.rowCount());
         sizeBytes += padded(rows);
         ColumnBatch kept = output == null ? keep(rows) : null;
@@ -220,7 +222,7 @@ public final class PieceWriter implements AutoCloseable {
 
     /** A copy in memory, or null if the piece must go to a file. */
     private @Nullable ColumnBatch keep(ColumnBatch rows) {
-        if (slabs == null || sizeBytes > MAX_MEMORY_BYTES || rows.sizeBytes() > Slabs.SLAB_BYTES) {
+        if (slabs == null || sizeBytes > MAX_MEMORY_BYTES || rows.sizeBytes() > SlabAllocator.SLAB_BYTES) {
             return null;
         }
         if (sizeBytes <= MAX_HEAP_BYTES) {
@@ -233,9 +235,9 @@ public final class PieceWriter implements AutoCloseable {
         return keepIn(slabs, rows);
     }
 
-    private @Nullable ColumnBatch keepIn(Slabs free, ColumnBatch rows) {
-        if (slabBytesUsed + rows.sizeBytes() > Slabs.SLAB_BYTES) {
-            Slabs.Slab slab = free.take();
+    private @Nullable ColumnBatch keepIn(SlabAllocator free, ColumnBatch rows) {
+        if (slabBytesUsed + rows.sizeBytes() > SlabAllocator.SLAB_BYTES) {
+            SlabAllocator.Slab slab = free.take();
             if (slab == null) {
                 return null;
             }

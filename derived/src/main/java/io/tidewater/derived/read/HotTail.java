@@ -5,10 +5,10 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.derived.build.Derivation;
-import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.piece.HotStep;
 import io.tidewater.derived.piece.PieceKind;
-import io.tidewater.derived.piece.Selection;
+import io.tidewater.derived.piece.PieceSelection;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
@@ -23,7 +23,11 @@ record HotTail(PositionRanges ranges, List<ColumnBatch> blocks, int lastFieldId)
 
     /** It takes only what is cheap. A partition with a backlog is left to a scan, and so is a row that fails. */
     static HotTail of(
-            PositionRanges wanted, Derivation stage, Selection selection, Neighbours parts, Deadline deadline) {
+            PositionRanges wanted,
+            Derivation stage,
+            PieceSelection selection,
+            StageDependencies parts,
+            Deadline deadline) {
         PositionRanges few = atMost(wanted, stage.kind().limits().tailRows());
         if (few.isEmpty()) {
             return NONE;

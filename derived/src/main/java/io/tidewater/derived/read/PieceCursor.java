@@ -9,18 +9,18 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.derived.build.Derivation;
 import io.tidewater.derived.build.DerivationState;
-import io.tidewater.derived.node.Neighbours;
-import io.tidewater.derived.piece.Bounds;
+import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.piece.Candidates;
-import io.tidewater.derived.piece.Finder;
-import io.tidewater.derived.piece.Picker;
 import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceFinder;
 import io.tidewater.derived.piece.PieceScan;
 import io.tidewater.derived.piece.Reduction;
+import io.tidewater.derived.piece.RowBounds;
+import io.tidewater.derived.piece.RowCopier;
 import io.tidewater.derived.store.Edit;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.SavedPieces;
-import io.tidewater.scan.task.SpareTime;
+import io.tidewater.scan.task.FallbackBudget;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,14 +41,14 @@ final class PieceCursor implements AutoCloseable {
     private static final int MAX_MISSED_SAVES = 3;
 
     private final Derivation stage;
-    private final Neighbours parts;
+    private final StageDependencies parts;
     private final SavedPieces saved;
     private final ReadProtocol.Plan plan;
     private final ReadProtocol.Share share;
     private final Deadline deadline;
     private final Runnable beforeWaiting;
-    private final Picker picker;
-    private final Finder finder;
+    private final RowCopier copier;
+    private final PieceFinder finder;
     private final Reduction reduction;
     private final BatchBuilder selected;
     private final boolean divisible;
@@ -59,7 +59,7 @@ final class PieceCursor implements AutoCloseable {
     private final List<Piece> held = new ArrayList<>();
 
     private final Deque<ColumnBatch> hotBlocks = new ArrayDeque<>();
-    private final Deque<Cover.Part> unsaved = new ArrayDeque<>();
+    private final Deque<TailCover.Part> unsaved = new ArrayDeque<>();
     private int hotLastFieldId;
     private int savedDone;
     private PositionRanges uncovered = PositionRanges.EMPTY;
@@ -70,14 +70,18 @@ final class PieceCursor implements AutoCloseable {
     private boolean closed;
 
     PieceCursor(
-            Derivation stage, Neighbours parts, SavedPieces saved, ReadProtocol.Plan plan, ReadProtocol.Share share) {
+            Derivation stage,
+            StageDependencies parts,
+            SavedPieces saved,
+            ReadProtocol.Plan plan,
+            ReadProtocol.Share share) {
         this(stage, parts, saved, plan, share, () -> {});
     }
 
     /** @param beforeWaiting runs before the read waits for a piece that is not on this node, and may throw */
     PieceCursor(
             Derivation stage,
-            Neighbours parts,
+            StageDependencies parts,
             SavedPieces saved,
             ReadProtocol.Plan plan,
             ReadProtocol.Share share,
@@ -89,7 +93,7 @@ final class PieceCursor implements AutoCloseable {
         this.plan = plan;
         this.share = share;
         this.deadline = Deadline.afterMillis(plan.timeoutMillis());
-        this.picker = new Picker(plan.selection());
+        this.copier = new RowCopier(plan.selection());
         this.finder = stage.kind().finder(plan.selection());
         this.reduction = finder.reduction();
         this.selected = new BatchBuilder(plan.selection().columns());
@@ -109,7 +113,7 @@ final class PieceCursor implements AutoCloseable {
     synchronized ReadProtocol.Opened begin(long cursorId) {
         stage.awaitSteps(share.tail(), ends, deadline.atMostMillis(plan.timeoutMillis() / 2));
         ReadProtocol.Opened chosen;
-        try (SpareTime.Turn _ = stage.takeTurn(share.tail(), deadline)) {
+        try (FallbackBudget.Turn _ = stage.takeTurn(share.tail(), deadline)) {
             chosen = choose();
         }
         return isStale ? chosen : new ReadProtocol.Opened(chosen.manifestVersion(), next(cursorId), chosen.loans());
@@ -120,23 +124,23 @@ final class PieceCursor implements AutoCloseable {
         DerivationState.Snapshot snapshot = stage.state().snapshot(share.tail(), ends);
         held.addAll(snapshot.unsaved());
         Manifest manifest = snapshot.manifest();
-        Cover cover = new Cover(share.tail(), divisible, plan.floorMicros());
+        TailCover cover = new TailCover(share.tail(), divisible, plan.floorMicros());
         cover.addChain(snapshot.unsaved(), snapshot.unsavedRanges());
         boolean isPlanOld = manifest.version() > plan.manifestVersion()
                 && (startsWithin(cover.left(), manifest.boundary())
                         || !replaced(manifest).isEmpty());
         isStale = isPlanOld && !makeUpForOldPlan(manifest, cover);
         if (isStale) {
-            return new ReadProtocol.Opened(manifest.version(), null, snapshot.loans());
+            return new ReadProtocol.Opened(manifest.version(), null, snapshot.handoffs());
         }
         if (manifest.version() < plan.manifestVersion()
                 && !share.tail().advance(manifest.boundary().clone())) {
             // A leader without new rows commits nothing, so this is how it hears that its pieces must be made again.
             stage.reloadSoon();
         }
-        for (Cover.Part part : cover.parts) {
+        for (TailCover.Part part : cover.parts) {
             if (part.piece().rowCount() > 0
-                    && picker.sieve.mayMatch(part.piece().bounds())) {
+                    && copier.rangeFilter.mayMatch(part.piece().bounds())) {
                 unsaved.add(part);
             }
         }
@@ -144,11 +148,11 @@ final class PieceCursor implements AutoCloseable {
         hotBlocks.addAll(hot.blocks());
         hotLastFieldId = hot.lastFieldId();
         uncovered = cover.left().minus(hot.ranges());
-        return new ReadProtocol.Opened(isPlanOld ? manifest.version() : 0, null, snapshot.loans());
+        return new ReadProtocol.Opened(isPlanOld ? manifest.version() : 0, null, snapshot.handoffs());
     }
 
     /** In a large cluster some node saves or merges all the time, so a plan that is a few seconds old must still do. */
-    private boolean makeUpForOldPlan(Manifest manifest, Cover cover) {
+    private boolean makeUpForOldPlan(Manifest manifest, TailCover cover) {
         List<Manifest.Entry> own = stage.ownPieces(manifest);
         for (int back = 1; back <= Math.min(own.size(), MAX_MISSED_SAVES); back++) {
             if (startsWithin(cover.left(), manifest.boundary())) {
@@ -219,7 +223,7 @@ final class PieceCursor implements AutoCloseable {
 
     private ReadProtocol.Progress progress() {
         PositionRanges left = uncovered;
-        for (Cover.Part part : unsaved) {
+        for (TailCover.Part part : unsaved) {
             left = left.plus(part.ranges());
         }
         int nextBlock = scan != null ? scan.nextBlock() : savedDone == 0 ? share.firstBlock() : 0;
@@ -230,16 +234,16 @@ final class PieceCursor implements AutoCloseable {
     private boolean advance() {
         if (!hotBlocks.isEmpty()) {
             ColumnBatch block = hotBlocks.remove();
-            picker.begin(0, block.rowCount(), Candidates.ALL);
-            picker.filter(block, Bounds.UNKNOWN);
-            picker.copy(block, Bounds.UNKNOWN, finder, hotLastFieldId, selected);
+            copier.begin(0, block.rowCount(), Candidates.ALL);
+            copier.filter(block, RowBounds.UNKNOWN);
+            copier.copy(block, RowBounds.UNKNOWN, finder, hotLastFieldId, selected);
             isInsideUnsaved = !hotBlocks.isEmpty();
         } else if (scan != null) {
             if (!readBlock(scan)) {
                 endPiece();
             }
         } else if (!unsaved.isEmpty()) {
-            Cover.Part part = unsaved.remove();
+            TailCover.Part part = unsaved.remove();
             scan = scanOf(part.piece(), 0, part.only());
             isInsideUnsaved = true;
         } else if (savedDone < share.saved().size()) {
@@ -282,7 +286,7 @@ final class PieceCursor implements AutoCloseable {
 
     private PieceScan scanOf(Piece piece, int firstBlock, @Nullable PositionRanges only) {
         piece.checkAgainAfter(parts.cache().verifyIntervalNanos());
-        return new PieceScan(piece, firstBlock, only, picker, finder);
+        return new PieceScan(piece, firstBlock, only, copier, finder);
     }
 
     private void endPiece() {

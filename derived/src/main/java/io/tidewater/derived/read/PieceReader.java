@@ -7,11 +7,11 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.derived.build.Derivation;
-import io.tidewater.derived.build.Loan;
-import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.build.Handoff;
+import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.piece.PieceKind;
-import io.tidewater.derived.piece.Selection;
-import io.tidewater.derived.piece.Sieve;
+import io.tidewater.derived.piece.PieceSelection;
+import io.tidewater.derived.piece.RangeFilter;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.StageId;
 import io.tidewater.scan.engine.BatchStream;
@@ -43,13 +43,13 @@ public final class PieceReader {
     }
 
     /** @param columns those of the rows that the nodes send, as SQL should see them */
-    public record Request(long storageId, Cut cut, Selection selection, List<ResultColumn> columns, Rest rest) {}
+    public record Request(long storageId, Cut cut, PieceSelection selection, List<ResultColumn> columns, Rest rest) {}
 
-    private final Neighbours parts;
+    private final StageDependencies parts;
     private final Function<StageId, @Nullable Derivation> stages;
     private final LongAdder replans;
 
-    public PieceReader(Neighbours parts, Function<StageId, @Nullable Derivation> stages) {
+    public PieceReader(StageDependencies parts, Function<StageId, @Nullable Derivation> stages) {
         this.parts = parts;
         this.stages = stages;
         this.replans = parts.node()
@@ -94,25 +94,26 @@ public final class PieceReader {
             Request request, Derivation stage, Manifest manifest, long version, Set<String> failed, Deadline deadline) {
         PositionRanges tail = PositionRanges.between(manifest.boundary(), request.cut.positions());
         // If no row of a piece is wanted, then nothing made from a part of its ranges is wanted either.
-        Sieve sieve = new Sieve(request.selection);
+        RangeFilter rangeFilter = new RangeFilter(request.selection);
         List<Manifest.Entry> saved = manifest.pieces().stream()
-                .filter(piece -> sieve.mayMatch(piece.bounds()))
+                .filter(piece -> rangeFilter.mayMatch(piece.bounds()))
                 .toList();
-        Shares shares = new Shares(parts, stage.id(), manifest, request.cut, request.selection, failed, deadline);
-        List<Loan> loans = stage.heardLoans();
-        Shares.Tails tails = shares.divide(tail, loans);
-        List<Shares.Asked> all = shares.ask(tails, saved, version);
-        PieceRows rows = new PieceRows(request.columns, shares, tails.unassigned(), request.rest);
+        PieceReadDispatcher dispatcher =
+                new PieceReadDispatcher(parts, stage.id(), manifest, request.cut, request.selection, failed, deadline);
+        List<Handoff> handoffs = stage.heardHandoffs();
+        PieceReadDispatcher.Tails tails = dispatcher.divide(tail, handoffs);
+        List<PieceReadDispatcher.Asked> all = dispatcher.ask(tails, saved, version);
+        PieceRows rows = new PieceRows(request.columns, dispatcher, tails.unassigned(), request.rest);
         all.forEach(asked -> rows.add(asked.node(), asked.share(), asked.firstPage()));
         boolean holds = false;
         try {
-            List<Loan> heard = new ArrayList<>();
-            holds = holds(all, shares, stage, manifest, heard, deadline);
-            stage.hearLoans(heard);
-            if (holds && version != ReadProtocol.FINAL_PLAN && !loans.containsAll(heard)) {
-                // A holder that is not asked for its loan cannot use any piece with a part of it.
-                holds = tails.equals(shares.divide(
-                        tail, Stream.concat(loans.stream(), heard.stream()).toList()));
+            List<Handoff> heard = new ArrayList<>();
+            holds = holds(all, dispatcher, stage, manifest, heard, deadline);
+            stage.hearHandoffs(heard);
+            if (holds && version != ReadProtocol.FINAL_PLAN && !handoffs.containsAll(heard)) {
+                // A holder that is not asked for its handoff cannot use any piece with a part of it.
+                holds = tails.equals(dispatcher.divide(
+                        tail, Stream.concat(handoffs.stream(), heard.stream()).toList()));
             }
             return holds ? rows : null;
         } finally {
@@ -124,18 +125,18 @@ public final class PieceReader {
 
     /** Waits for every first reply. A plan that is stale, or whose saved pieces may be lost, is dropped before any row is out. */
     private static boolean holds(
-            List<Shares.Asked> all,
-            Shares shares,
+            List<PieceReadDispatcher.Asked> all,
+            PieceReadDispatcher dispatcher,
             Derivation stage,
             Manifest manifest,
-            List<Loan> heard,
+            List<Handoff> heard,
             Deadline deadline) {
         boolean hasFailed = false;
         boolean mayHaveLostPiece = false;
         String newestNode = "";
         long newestVersion = manifest.version();
         boolean isStale = false;
-        for (Shares.Asked asked : all) {
+        for (PieceReadDispatcher.Asked asked : all) {
             try {
                 ReadProtocol.Opened opened = deadline.await(asked.reply());
                 isStale |= opened.first() == null;
@@ -152,7 +153,7 @@ public final class PieceReader {
                     throw e;
                 }
                 LOG.debug("Reading pieces on {} failed", asked.node(), e);
-                shares.giveUp(asked.node());
+                dispatcher.giveUp(asked.node());
                 hasFailed = true;
                 mayHaveLostPiece |= !asked.share().saved().isEmpty();
             }

@@ -3,11 +3,11 @@ package io.tidewater.derived.read;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.derived.build.Derivation;
-import io.tidewater.derived.node.Neighbours;
-import io.tidewater.derived.piece.Selection;
-import io.tidewater.derived.piece.Sieve;
+import io.tidewater.derived.node.StageDependencies;
+import io.tidewater.derived.piece.PieceSelection;
+import io.tidewater.derived.piece.RangeFilter;
 import io.tidewater.derived.store.Manifest;
-import io.tidewater.derived.store.Owners;
+import io.tidewater.derived.store.PieceOwners;
 import io.tidewater.derived.store.SavedPieces;
 import io.tidewater.derived.store.StageId;
 import io.tidewater.scan.batch.BatchProtocol;
@@ -38,24 +38,25 @@ public final class PieceRoute implements ReadSource<PieceRoute.Shape, Manifest.E
     private static final int MAX_FETCHING_READS = 64;
 
     /** @param selection without its filters and its search's text */
-    public record Shape(StageId stage, long floorMicros, Selection selection) {}
+    public record Shape(StageId stage, long floorMicros, PieceSelection selection) {}
 
     private final GroupMethod<Request<Shape>, Task<Manifest.Entry>, Response> method =
             BatchProtocol.method(613, "pieces.batch", Shape.class, ReadProtocol.ENTRIES);
-    private final Neighbours parts;
+    private final StageDependencies parts;
     private final Function<StageId, @Nullable Derivation> stages;
     private final SavedPieces saved;
     private final Semaphore fetching = new Semaphore(MAX_FETCHING_READS);
 
-    public PieceRoute(Neighbours parts, Function<StageId, @Nullable Derivation> stages, SavedPieces saved) {
+    public PieceRoute(StageDependencies parts, Function<StageId, @Nullable Derivation> stages, SavedPieces saved) {
         this.parts = parts;
         this.stages = stages;
         this.saved = saved;
     }
 
     /** For a read that needs no rows from the table, as long as pieces cover its cut. That has no positions yet. */
-    public ReadRequest<?, ?> request(long storageId, Cut open, Selection selection, ReadRequest.Remainder remainder) {
-        Selection.Sought search = selection.search();
+    public ReadRequest<?, ?> request(
+            long storageId, Cut open, PieceSelection selection, ReadRequest.Remainder remainder) {
+        PieceSelection.Sought search = selection.search();
         Shape shape = new Shape(
                 new StageId(open.tableId(), storageId),
                 open.floors().highest(),
@@ -65,14 +66,14 @@ public final class PieceRoute implements ReadSource<PieceRoute.Shape, Manifest.E
         return new ReadRequest<>(this, open, shape, parameters, false, remainder);
     }
 
-    private static Selection with(Selection selection, ReadParameters parameters) {
-        Selection.Sought search = selection.search();
-        return new Selection(
+    private static PieceSelection with(PieceSelection selection, ReadParameters parameters) {
+        PieceSelection.Sought search = selection.search();
+        return new PieceSelection(
                 selection.columns(),
                 parameters.filters(),
                 parameters.rowFilters(),
                 selection.expiry(),
-                search == null ? null : new Selection.Sought(parameters.text(), search.rollup(), search.ranking()),
+                search == null ? null : new PieceSelection.Sought(parameters.text(), search.rollup(), search.ranking()),
                 selection.totals());
     }
 
@@ -84,7 +85,7 @@ public final class PieceRoute implements ReadSource<PieceRoute.Shape, Manifest.E
     @Override
     public @Nullable BaseSnapshot<Manifest.Entry> snapshotFor(ReadRequest<Shape, Manifest.Entry> first) {
         Derivation stage = stages.apply(first.shape().stage());
-        if (stage == null || !stage.heardLoans().isEmpty()) {
+        if (stage == null || !stage.heardHandoffs().isEmpty()) {
             return null;
         }
         Manifest manifest = stage.state().manifest();
@@ -147,7 +148,7 @@ public final class PieceRoute implements ReadSource<PieceRoute.Shape, Manifest.E
         }
     }
 
-    private record Saved(Manifest manifest, Selection selection, Neighbours parts)
+    private record Saved(Manifest manifest, PieceSelection selection, StageDependencies parts)
             implements BaseSnapshot<Manifest.Entry> {
         @Override
         public long[] positions() {
@@ -162,20 +163,20 @@ public final class PieceRoute implements ReadSource<PieceRoute.Shape, Manifest.E
         /** Newest first. */
         @Override
         public List<Manifest.Entry> splitsFor(ReadParameters parameters) {
-            Sieve sieve = new Sieve(with(selection, parameters));
+            RangeFilter rangeFilter = new RangeFilter(with(selection, parameters));
             return manifest.pieces().reversed().stream()
-                    .filter(piece -> sieve.mayMatch(piece.bounds()))
+                    .filter(piece -> rangeFilter.mayMatch(piece.bounds()))
                     .toList();
         }
 
         /** Null if a node would get more than one thread should search. */
         @Override
         public @Nullable Map<String, List<Manifest.Entry>> assign(List<Manifest.Entry> splits, Set<String> avoided) {
-            Owners owners =
-                    Owners.of(parts.cluster().state(), avoided, parts.node().nodeId());
+            PieceOwners owners = PieceOwners.of(
+                    parts.cluster().state(), avoided, parts.node().nodeId());
             Map<String, List<Manifest.Entry>> byOwner = splits.stream().collect(Collectors.groupingBy(owners::of));
             for (List<Manifest.Entry> pieces : byOwner.values()) {
-                if (Shares.countFor(selection, pieces) > 1) {
+                if (PieceReadDispatcher.countFor(selection, pieces) > 1) {
                     return null;
                 }
             }

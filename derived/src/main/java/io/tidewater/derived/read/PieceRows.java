@@ -48,7 +48,7 @@ final class PieceRows implements BatchStream {
     }
 
     private final List<ResultColumn> columns;
-    private final Shares shares;
+    private final PieceReadDispatcher dispatcher;
     private final PieceReader.Rest computeRest;
     private final Deque<Flow> flows = new ArrayDeque<>();
     private final Deque<ColumnBatch> ready = new ArrayDeque<>();
@@ -59,9 +59,13 @@ final class PieceRows implements BatchStream {
     private long heldBytes;
 
     /** @param unassigned the ranges of the cut that no share will stand for */
-    PieceRows(List<ResultColumn> columns, Shares shares, PositionRanges unassigned, PieceReader.Rest computeRest) {
+    PieceRows(
+            List<ResultColumn> columns,
+            PieceReadDispatcher dispatcher,
+            PositionRanges unassigned,
+            PieceReader.Rest computeRest) {
         this.columns = columns;
-        this.shares = shares;
+        this.dispatcher = dispatcher;
         this.uncovered = unassigned;
         this.computeRest = computeRest;
     }
@@ -94,7 +98,7 @@ final class PieceRows implements BatchStream {
             Flow flow = flows.remove();
             ReadProtocol.Page page;
             try {
-                page = shares.await(flow.node, cancelled.applyToEither(flow.page, arrived -> arrived));
+                page = dispatcher.await(flow.node, cancelled.applyToEither(flow.page, arrived -> arrived));
             } catch (TidewaterException e) {
                 moveElsewhere(flow, e);
                 continue;
@@ -117,7 +121,7 @@ final class PieceRows implements BatchStream {
             openCursors.remove(flow);
             leave(Objects.requireNonNull(progress).left());
         } else {
-            flow.page = shares.readOn(flow.node, page.cursor());
+            flow.page = dispatcher.readOn(flow.node, page.cursor());
             flows.add(flow);
         }
     }
@@ -129,14 +133,14 @@ final class PieceRows implements BatchStream {
 
     private void moveElsewhere(Flow flow, TidewaterException failure) {
         ReadProtocol.Share rest = flow.rest;
-        if (rest == null || cancelled.isDone() || !shares.giveUp(flow.node)) {
+        if (rest == null || cancelled.isDone() || !dispatcher.giveUp(flow.node)) {
             throw failure;
         }
         LOG.debug("Reading pieces on {} failed", flow.node, failure);
         endCursor(flow);
         dropHeldBack(flow);
         leave(rest.tail());
-        shares.resume(rest.saved(), rest.firstBlock(), this);
+        dispatcher.resume(rest.saved(), rest.firstBlock(), this);
     }
 
     private @Nullable ColumnBatch nextComputed() {
@@ -158,7 +162,7 @@ final class PieceRows implements BatchStream {
     private void endCursor(Flow flow) {
         Long cursor = openCursors.remove(flow);
         if (cursor != null) {
-            shares.end(flow.node, cursor);
+            dispatcher.end(flow.node, cursor);
         }
     }
 

@@ -4,8 +4,8 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.derived.build.Derivation;
-import io.tidewater.derived.node.Neighbours;
-import io.tidewater.derived.node.Workers;
+import io.tidewater.derived.node.StageDependencies;
+import io.tidewater.derived.node.StageThreads;
 import io.tidewater.derived.store.SavedPieces;
 import io.tidewater.derived.store.StageId;
 import io.tidewater.scan.engine.QueryErrors;
@@ -25,15 +25,16 @@ public final class PieceServer {
 
     private record Read(PieceCursor cursor, Future<?> expiry) {}
 
-    private final Neighbours parts;
+    private final StageDependencies parts;
     private final Function<StageId, Derivation> stages;
     private final SavedPieces saved;
-    private final Workers workers;
+    private final StageThreads workers;
     private final Semaphore admitted = new Semaphore(MAX_READS);
     private final Map<Long, Read> reads = new ConcurrentHashMap<>();
     private final AtomicLong lastCursor;
 
-    public PieceServer(Neighbours parts, Function<StageId, Derivation> stages, SavedPieces saved, Workers workers) {
+    public PieceServer(
+            StageDependencies parts, Function<StageId, Derivation> stages, SavedPieces saved, StageThreads workers) {
         this.parts = parts;
         this.stages = stages;
         this.saved = saved;

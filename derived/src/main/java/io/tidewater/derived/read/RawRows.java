@@ -5,12 +5,12 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
-import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.ResumedStream;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +35,7 @@ public final class RawRows {
     private final List<Semaphore> turns =
             Stream.generate(() -> new Semaphore(1, true)).limit(TURNS).toList();
 
-    public RawRows(Neighbours parts) {
+    public RawRows(StageDependencies parts) {
         this.scans = parts.scans();
         this.scanCount = parts.node()
                 .metrics()
@@ -43,7 +43,7 @@ public final class RawRows {
     }
 
     /** @param columns what the statement reads, of the rows that the filters do not rule out */
-    public record Work(Statement statement, List<Column> columns, List<ColumnFilter> filters) {}
+    public record Work(EngineStatement statement, List<Column> columns, List<ColumnFilter> filters) {}
 
     /**
      * Runs a statement on disjoint sets of the rows in the ranges, and gives its results one after another.

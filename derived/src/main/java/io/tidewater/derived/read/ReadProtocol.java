@@ -5,9 +5,9 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
-import io.tidewater.derived.build.Loan;
-import io.tidewater.derived.piece.Bounds;
-import io.tidewater.derived.piece.Selection;
+import io.tidewater.derived.build.Handoff;
+import io.tidewater.derived.piece.PieceSelection;
+import io.tidewater.derived.piece.RowBounds;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.StageId;
 import io.tidewater.spi.node.Codecs;
@@ -28,7 +28,7 @@ final class ReadProtocol {
             long manifestVersion,
             long @Nullable [] cut,
             long floorMicros,
-            Selection selection,
+            PieceSelection selection,
             int timeoutMillis) {}
 
     /**
@@ -49,7 +49,7 @@ final class ReadProtocol {
      * @param first null if that manifest has made the share stale
      * @param loans those that the node has given or taken
      */
-    record Opened(long manifestVersion, @Nullable Page first, List<Loan> loans) {}
+    record Opened(long manifestVersion, @Nullable Page first, List<Handoff> loans) {}
 
     /**
      * How much of a share the pages so far stand for, so that others can do the rest.
@@ -76,10 +76,10 @@ final class ReadProtocol {
             (entry, out) -> {
                 Codecs.TEXT.encode(entry.key(), out);
                 Codecs.TEXT.encode(entry.writer(), out.writeLong(entry.sizeBytes()));
-                Bounds.CODEC.encode(entry.bounds(), out);
+                RowBounds.CODEC.encode(entry.bounds(), out);
             },
             in -> new Manifest.Entry(
-                    Codecs.TEXT.decode(in), in.readLong(), Codecs.TEXT.decode(in), Bounds.CODEC.decode(in))));
+                    Codecs.TEXT.decode(in), in.readLong(), Codecs.TEXT.decode(in), RowBounds.CODEC.decode(in))));
 
     private static final Codec<Share> SHARE = Codecs.of(
             (share, out) -> {
@@ -104,12 +104,12 @@ final class ReadProtocol {
                     in.readBoolean() ? new Progress(Codecs.RANGES.decode(in), in.readInt(), in.readInt()) : null,
                     in.readLong()));
 
-    private static final Codec<List<Loan>> LOANS = Codecs.listOf(Codecs.of(
-            (loan, out) -> {
-                Codecs.TEXT.encode(loan.holder(), out);
-                Codecs.RANGES.encode(loan.ranges(), out);
+    private static final Codec<List<Handoff>> HANDOFFS = Codecs.listOf(Codecs.of(
+            (handoff, out) -> {
+                Codecs.TEXT.encode(handoff.holder(), out);
+                Codecs.RANGES.encode(handoff.ranges(), out);
             },
-            in -> new Loan(Codecs.TEXT.decode(in), Codecs.RANGES.decode(in))));
+            in -> new Handoff(Codecs.TEXT.decode(in), Codecs.RANGES.decode(in))));
 
     private static final Codec<Opened> OPENED = Codecs.of(
             (opened, out) -> {
@@ -117,9 +117,9 @@ final class ReadProtocol {
                 if (opened.first != null) {
                     PAGE.encode(opened.first, out);
                 }
-                LOANS.encode(opened.loans, out);
+                HANDOFFS.encode(opened.loans, out);
             },
-            in -> new Opened(in.readLong(), in.readBoolean() ? PAGE.decode(in) : null, LOANS.decode(in)));
+            in -> new Opened(in.readLong(), in.readBoolean() ? PAGE.decode(in) : null, HANDOFFS.decode(in)));
 
     static final GroupMethod<Plan, Share, Opened> OPEN =
             new GroupMethod<>(610, "read pieces", Codec.of(Plan.class), SHARE, OPENED);

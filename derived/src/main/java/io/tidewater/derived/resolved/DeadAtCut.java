@@ -17,15 +17,18 @@ import org.jspecify.annotations.Nullable;
  * @param floorMicros all this says nothing about rows before this retention floor
  */
 record DeadAtCut(
-        List<ResolvedPiece> pieces, Deaths rest, @Nullable Gap gap, long floorMicros) {
+        List<ResolvedPiece> pieces,
+        DeadRowFinder rest,
+        @Nullable UnresolvedRange gap,
+        long floorMicros) {
     /** @param chain it must reach the cut */
-    static DeadAtCut of(List<ResolvedPiece> chain, Boundary cut, Times times) {
+    static DeadAtCut of(List<ResolvedPiece> chain, ResolvedBoundary cut, TimeRange times) {
         int within = chain.size();
         while (within > 0 && !cut.covers(chain.get(within - 1).to())) {
             within--;
         }
         List<ResolvedPiece> pieces = new ArrayList<>();
-        Gap gap = null;
+        UnresolvedRange gap = null;
         long floorMicros = Floors.NO_TIME;
         for (ResolvedPiece piece : chain.subList(0, within)) {
             if (piece.summary().deadTimes().overlaps(times)) {
@@ -35,9 +38,9 @@ record DeadAtCut(
                     gap, piece.from(), piece.to(), piece.summary().unresolved().intersect(times));
             floorMicros = Math.max(floorMicros, piece.summary().floorMicros());
         }
-        Deaths rest = new Deaths(false);
+        DeadRowFinder rest = new DeadRowFinder(false);
         if (within < chain.size()) {
-            Boundary start = chain.get(within).from();
+            ResolvedBoundary start = chain.get(within).from();
             List<PackedRows> contested = new ArrayList<>();
             for (int index = within;
                     index < chain.size() && !chain.get(index).from().covers(cut);
@@ -62,12 +65,13 @@ record DeadAtCut(
                 .toList();
     }
 
-    private static @Nullable Gap widen(@Nullable Gap gap, Boundary from, Boundary to, Times times) {
+    private static @Nullable UnresolvedRange widen(
+            @Nullable UnresolvedRange gap, ResolvedBoundary from, ResolvedBoundary to, TimeRange times) {
         if (times.isEmpty()) {
             return gap;
         }
         return gap == null
-                ? new Gap(from, to, times)
-                : new Gap(gap.from(), to, gap.times().span(times));
+                ? new UnresolvedRange(from, to, times)
+                : new UnresolvedRange(gap.from(), to, gap.times().span(times));
     }
 }

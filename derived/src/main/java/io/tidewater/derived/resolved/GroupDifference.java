@@ -1,6 +1,6 @@
 package io.tidewater.derived.resolved;
 
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ColumnVector;
@@ -108,7 +108,7 @@ final class GroupDifference {
 
     /** Dates and times stay numbers, since Java's own classes lack their infinities. */
     static @Nullable Object valueAt(ColumnVector vector, int row) {
-        if (vector.isNull(row) || !Values.isIntegral(vector.type())) {
+        if (vector.isNull(row) || !ColumnValues.isIntegral(vector.type())) {
             return vector.valueAt(row);
         }
         if (vector.type().widthBytes() == Integer.BYTES) {

@@ -4,9 +4,9 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.node.StageSettings;
-import io.tidewater.derived.node.Workers;
+import io.tidewater.derived.node.StageThreads;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.stage.DerivedStages;
 import io.tidewater.spi.task.Task;
@@ -20,13 +20,14 @@ final class LeaderWatermark implements AutoCloseable {
     private static final long CALL_MILLIS = 2_000;
 
     private final long tableId;
-    private final Neighbours parts;
+    private final StageDependencies parts;
     private final Runnable announce;
     private final long stepMillis;
     private final Task asking;
     private volatile DerivedStages.Progress known;
 
-    LeaderWatermark(long tableId, int partitionCount, Neighbours parts, Workers workers, Runnable announce) {
+    LeaderWatermark(
+            long tableId, int partitionCount, StageDependencies parts, StageThreads workers, Runnable announce) {
         this.tableId = tableId;
         this.parts = parts;
         this.announce = announce;

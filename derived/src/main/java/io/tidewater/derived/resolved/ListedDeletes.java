@@ -9,7 +9,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Records;
-import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.scan.OpenLists;
 import io.tidewater.scan.RowList;
 import io.tidewater.scan.RowMask;
@@ -30,7 +30,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the resolver's lists of dead rows into position deletes. */
-public record ListedDeletes(Neighbours parts, DeadLists lists) implements PositionDeletes {
+public record ListedDeletes(StageDependencies parts, DeadLists lists) implements PositionDeletes {
     @Override
     public Hidden at(TableDefinition table, Cut cut, Deadline deadline) {
         RowMask listed = lists.liveRows(table, cut, List.of(), false, parts.scans(), deadline);
@@ -43,10 +43,10 @@ public record ListedDeletes(Neighbours parts, DeadLists lists) implements Positi
 
     /** As a read does when the resolver cannot help. */
     private RowMask withoutLists(TableDefinition table, Cut cut, Deadline deadline) {
-        Gap.Found found = new Gap.Found();
+        UnresolvedRange.Found found = new UnresolvedRange.Found();
         Runnable endTurn = lists.takeTurn(deadline);
         try {
-            new Gap(Boundary.startOf(table), Boundary.of(table, cut), Times.ALL)
+            new UnresolvedRange(ResolvedBoundary.startOf(table), ResolvedBoundary.of(table, cut), TimeRange.ALL)
                     .find(
                             table,
                             cut.floors(),

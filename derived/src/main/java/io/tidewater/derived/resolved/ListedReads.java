@@ -11,8 +11,8 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
-import io.tidewater.derived.node.Neighbours;
-import io.tidewater.derived.piece.Selection;
+import io.tidewater.derived.node.StageDependencies;
+import io.tidewater.derived.piece.PieceSelection;
 import io.tidewater.derived.read.Concatenation;
 import io.tidewater.derived.read.OldRows;
 import io.tidewater.derived.view.Buckets;
@@ -58,7 +58,7 @@ public final class ListedReads implements DeadLists {
 
     private static final long FAILOVER_MILLIS = 5_000;
 
-    private final Neighbours parts;
+    private final StageDependencies parts;
     private final ViewReads views;
     /** The tables whose resolvers did not answer this node's last question. */
     private final Cache<Long, Boolean> unanswered = Caches.ofCount(10_000);
@@ -73,7 +73,7 @@ public final class ListedReads implements DeadLists {
     private final LongAdder gaps;
     private final LongAdder recomputed;
 
-    public ListedReads(Neighbours parts, ViewReads views) {
+    public ListedReads(StageDependencies parts, ViewReads views) {
         this.parts = parts;
         this.views = views;
         resolving = new Semaphore(Math.max(2, parts.node().cores() / 2), true);
@@ -108,7 +108,7 @@ public final class ListedReads implements DeadLists {
             Scans stored,
             Deadline deadline) {
         ResolverProtocol.Answer answer = ask(table, cut, filters, 0, null, true, deadline);
-        Unlisted unlisted = answer == null ? null : lookUp(table, cut, filters, answer, isNarrow, stored, deadline);
+        UnlistedRows unlisted = answer == null ? null : lookUp(table, cut, filters, answer, isNarrow, stored, deadline);
         return answer == null || unlisted == null ? null : usable(unlisted.liveRows(answer.lists()));
     }
 
@@ -120,7 +120,7 @@ public final class ListedReads implements DeadLists {
             Scans stored,
             Deadline deadline) {
         Buckets buckets = views.bucketsOf(read);
-        if (buckets == null || !Subtraction.takes(read.plan())) {
+        if (buckets == null || !DeadRowSubtraction.takes(read.plan())) {
             return null;
         }
         TableDefinition table = read.table();
@@ -136,13 +136,13 @@ public final class ListedReads implements DeadLists {
         if (answer == null || answer.partials() == null) {
             return null;
         }
-        Unlisted unlisted = lookUp(table, read.cut(), read.rowFilters(), answer, false, stored, deadline);
+        UnlistedRows unlisted = lookUp(table, read.cut(), read.rowFilters(), answer, false, stored, deadline);
         RowMask mask = unlisted == null ? null : usable(unlisted.liveRows(answer.lists()));
         if (unlisted == null || mask == null) {
             return null;
         }
-        Subtraction result =
-                new Subtraction(read.plan(), written, keys -> live.apply(buckets.rowFilters(keys)), recomputed);
+        DeadRowSubtraction result =
+                new DeadRowSubtraction(read.plan(), written, keys -> live.apply(buckets.rowFilters(keys)), recomputed);
         List<ResultColumn> columns = Results.columnsOf(read.plan().partialColumns());
         List<ColumnBatch> listed = answer.partials();
         RowMask onlyUnlisted = unlisted.deadRowsBeyond(answer.lists());
@@ -214,7 +214,7 @@ public final class ListedReads implements DeadLists {
             Cut cut,
             List<ColumnFilter> filters,
             long viewId,
-            @Nullable Selection selection,
+            @Nullable PieceSelection selection,
             boolean wantsLists,
             Deadline deadline) {
         // The lists and their partial rows count erased rows until the files have been rewritten.
@@ -224,11 +224,11 @@ public final class ListedReads implements DeadLists {
             return null;
         }
         Deadline patience = deadline.atMostMillis(deadline.remainingMillis() / 2);
-        Boundary wanted = Boundary.of(table, cut);
+        ResolvedBoundary wanted = ResolvedBoundary.of(table, cut);
         ResolverProtocol.Question question = new ResolverProtocol.Question(
                 ResolverService.idOf(table),
                 wanted,
-                Times.of(table, filters),
+                TimeRange.of(table, filters),
                 viewId,
                 selection,
                 wantsLists,
@@ -274,7 +274,7 @@ public final class ListedReads implements DeadLists {
         }
     }
 
-    private @Nullable Unlisted lookUp(
+    private @Nullable UnlistedRows lookUp(
             TableDefinition table,
             Cut cut,
             List<ColumnFilter> filters,
@@ -288,7 +288,7 @@ public final class ListedReads implements DeadLists {
             deadline.acquire(lookingUp, "other reads were looking up dead rows");
         }
         try {
-            return Unlisted.find(
+            return UnlistedRows.find(
                     table,
                     cut,
                     filters,

@@ -43,23 +43,23 @@ final class ResolvedChain implements AutoCloseable {
 
     private final List<ResolvedPiece> all;
     /** The ends of the pieces that some task is about to replace. */
-    private final Set<Boundary> claimed = new HashSet<>();
+    private final Set<ResolvedBoundary> claimed = new HashSet<>();
 
-    private Boundary end;
+    private ResolvedBoundary end;
     private @Nullable RowPacker packer;
     private boolean isClosed;
 
-    ResolvedChain(Boundary start, List<ResolvedPiece> saved) {
+    ResolvedChain(ResolvedBoundary start, List<ResolvedPiece> saved) {
         all = new ArrayList<>(saved);
         end = saved.isEmpty() ? start : saved.getLast().to();
     }
 
-    synchronized Boundary end() {
+    synchronized ResolvedBoundary end() {
         return end;
     }
 
     /** Up to here, every dead row is listed. */
-    synchronized Optional<Boundary> watermark() {
+    synchronized Optional<ResolvedBoundary> watermark() {
         return all.stream()
                 .takeWhile(piece -> piece.summary().unresolved().isEmpty())
                 .map(ResolvedPiece::to)

@@ -84,8 +84,9 @@ record ResolvedManifest(int format, long historyId, List<Entry> pieces) {
                     partials.put(view, new ResolvedPiece.Partials(null, saved));
                 }
             });
-            Boundary from =
-                    chain.isEmpty() ? Boundary.startOf(table) : chain.getLast().to();
+            ResolvedBoundary from = chain.isEmpty()
+                    ? ResolvedBoundary.startOf(table)
+                    : chain.getLast().to();
             chain.add(ResolvedPiece.saved(from, entry.summary, partials));
         }
         return chain;

@@ -15,15 +15,15 @@ import org.jspecify.annotations.Nullable;
  * The rows that die between two boundaries. It never changes.
  *
  * @param partials by the storage ID of a view, its partial rows for the listed rows
- * @param contested see {@link Deaths#contested}. Only the newest pieces have them
+ * @param contested see {@link DeadRowFinder#contested}. Only the newest pieces have them
  * @param uncontested the times for which those may be incomplete
  */
 record ResolvedPiece(
-        Boundary from,
+        ResolvedBoundary from,
         Summary summary,
         Map<Long, Partials> partials,
         List<PackedRows> contested,
-        Times uncontested,
+        TimeRange uncontested,
         boolean isSaved) {
     /**
      * The part of a piece that the manifest holds as it is.
@@ -32,17 +32,17 @@ record ResolvedPiece(
      * @param unresolved the times of the dead rows that may not be listed yet
      * @param floorMicros it says nothing about rows before this retention floor
      */
-    record Summary(Boundary to, long weight, RowList dead, Times unresolved, long floorMicros) {
+    record Summary(ResolvedBoundary to, long weight, RowList dead, TimeRange unresolved, long floorMicros) {
         Summary with(RowList list) {
             return new Summary(to, weight, list, unresolved, floorMicros);
         }
 
-        Times deadTimes() {
-            return new Times(dead.firstTime(), dead.lastTime());
+        TimeRange deadTimes() {
+            return new TimeRange(dead.firstTime(), dead.lastTime());
         }
 
         /** No row of another time dies in the piece. */
-        Times touched() {
+        TimeRange touched() {
             return deadTimes().span(unresolved);
         }
     }
@@ -51,13 +51,14 @@ record ResolvedPiece(
     record Partials(@Nullable Piece unsaved, Manifest.@Nullable Entry saved) {}
 
     /** One that lists nothing yet. */
-    static ResolvedPiece unresolved(Boundary from, Boundary to, long weight, Times times) {
-        Summary summary = new Summary(to, weight, Times.NONE.list(PositionSet.EMPTY), times, Floors.NO_TIME);
+    static ResolvedPiece unresolved(ResolvedBoundary from, ResolvedBoundary to, long weight, TimeRange times) {
+        Summary summary = new Summary(to, weight, TimeRange.NONE.list(PositionSet.EMPTY), times, Floors.NO_TIME);
         return new ResolvedPiece(from, summary, Map.of(), List.of(), times, false);
     }
 
-    static ResolvedPiece of(Boundary from, Boundary to, Stepper.Step step, Map<Long, Partials> partials) {
-        Deaths deaths = step.deaths();
+    static ResolvedPiece of(
+            ResolvedBoundary from, ResolvedBoundary to, StepResolver.Step step, Map<Long, Partials> partials) {
+        DeadRowFinder deaths = step.deaths();
         Summary summary = new Summary(
                 to,
                 1 + to.rowsSince(from),
@@ -80,16 +81,16 @@ record ResolvedPiece(
      * @param settled the times for which all dead rows have now been found. They reach to the end of time, or are none
      */
     static ResolvedPiece merge(
-            List<ResolvedPiece> run, PositionSet dead, Times found, Times settled, long floorMicros) {
-        Times unresolved = span(run, piece -> piece.summary.unresolved);
+            List<ResolvedPiece> run, PositionSet dead, TimeRange found, TimeRange settled, long floorMicros) {
+        TimeRange unresolved = span(run, piece -> piece.summary.unresolved);
         Summary summary = new Summary(
                 run.getLast().to(),
                 run.stream().mapToLong(piece -> piece.summary.weight).sum(),
                 (dead.isEmpty()
-                                ? Times.NONE
+                                ? TimeRange.NONE
                                 : span(run, piece -> piece.summary.deadTimes()).span(found))
                         .list(dead),
-                settled.isEmpty() ? unresolved : unresolved.intersect(Times.before(settled.first())),
+                settled.isEmpty() ? unresolved : unresolved.intersect(TimeRange.before(settled.first())),
                 run.stream().mapToLong(piece -> piece.summary.floorMicros).reduce(floorMicros, Math::max));
         return new ResolvedPiece(
                 run.getFirst().from,
@@ -100,15 +101,15 @@ record ResolvedPiece(
                 false);
     }
 
-    static ResolvedPiece saved(Boundary from, Summary summary, Map<Long, Partials> partials) {
+    static ResolvedPiece saved(ResolvedBoundary from, Summary summary, Map<Long, Partials> partials) {
         return new ResolvedPiece(from, summary, partials, List.of(), summary.touched(), true);
     }
 
-    static Times span(List<ResolvedPiece> pieces, Function<ResolvedPiece, Times> times) {
-        return pieces.stream().map(times).reduce(Times.NONE, Times::span);
+    static TimeRange span(List<ResolvedPiece> pieces, Function<ResolvedPiece, TimeRange> times) {
+        return pieces.stream().map(times).reduce(TimeRange.NONE, TimeRange::span);
     }
 
-    Boundary to() {
+    ResolvedBoundary to() {
         return summary.to;
     }
 

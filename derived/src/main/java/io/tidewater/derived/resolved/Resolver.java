@@ -7,12 +7,12 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
-import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.node.StageSettings;
-import io.tidewater.derived.node.Workers;
+import io.tidewater.derived.node.StageThreads;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceKind;
-import io.tidewater.derived.piece.Selection;
+import io.tidewater.derived.piece.PieceSelection;
 import io.tidewater.derived.store.SavedPieces;
 import io.tidewater.derived.store.StageId;
 import io.tidewater.scan.Scans;
@@ -70,9 +70,9 @@ final class Resolver implements AutoCloseable {
      * @param holders how many of them have winners in memory
      */
     record Shared(
-            Neighbours parts,
+            StageDependencies parts,
             Supplier<Cuts> cuts,
-            Workers workers,
+            StageThreads workers,
             Threads stepping,
             Threads lookingUp,
             Threads saving,
@@ -81,8 +81,8 @@ final class Resolver implements AutoCloseable {
             ViewPartials partials,
             AtomicInteger holders,
             LongAdder saves) {
-        Budget budget() {
-            return Budget.of(parts.node().bytesFor(MemoryShare.RESOLVERS) / Math.max(1, holders.get()));
+        ResolverBudget budget() {
+            return ResolverBudget.of(parts.node().bytesFor(MemoryShare.RESOLVERS) / Math.max(1, holders.get()));
         }
 
         long maxListBytes() {
@@ -90,13 +90,13 @@ final class Resolver implements AutoCloseable {
         }
     }
 
-    private record Loaded(ResolvedChain chain, Upkeep upkeep) {}
+    private record Loaded(ResolvedChain chain, ResolverMaintenance maintenance) {}
 
-    private record Waiting(Boundary cut, CompletableFuture<Loaded> reached) {}
+    private record Waiting(ResolvedBoundary cut, CompletableFuture<Loaded> reached) {}
 
     private final StageId id;
     private final Shared shared;
-    private final Neighbours parts;
+    private final StageDependencies parts;
     private final Scans urgent;
     private final Task stepping;
     private final long stepMillis;
@@ -112,10 +112,10 @@ final class Resolver implements AutoCloseable {
     private long revision = -1;
 
     // Owned by the task.
-    private @Nullable Stepper stepper;
+    private @Nullable StepResolver stepper;
     private long stepRows = MAX_STEP_ROWS / 4;
     /** The fresh cut that the last step stopped short of, if it did. */
-    private @Nullable Boundary goal;
+    private @Nullable ResolvedBoundary goal;
 
     private Deadline nextStep = Deadline.afterMillis(0);
     private boolean lookupsFailed;
@@ -156,7 +156,7 @@ final class Resolver implements AutoCloseable {
         stepping.wake();
         Loaded known = loaded;
         if (known != null) {
-            known.upkeep.wake();
+            known.maintenance.wake();
         }
     }
 
@@ -168,10 +168,10 @@ final class Resolver implements AutoCloseable {
         if (known == null) {
             return new DerivedStages.Progress(new long[0], stepping.error());
         }
-        Boundary watermark = known.chain.watermark().orElseGet(() -> Boundary.startOf(table()));
+        ResolvedBoundary watermark = known.chain.watermark().orElseGet(() -> ResolvedBoundary.startOf(table()));
         String reason = Stream.of(
                         stepping.error(),
-                        known.upkeep.error(),
+                        known.maintenance.error(),
                         watermark.covers(known.chain.end()) ? "" : "it is looking up the keys of late rows")
                 .filter(text -> !text.isEmpty())
                 .findFirst()
@@ -201,7 +201,7 @@ final class Resolver implements AutoCloseable {
     void doubt(List<String> keys) {
         Loaded known = loaded;
         if (known != null) {
-            known.upkeep.doubt(keys);
+            known.maintenance.doubt(keys);
         }
     }
 
@@ -218,7 +218,12 @@ final class Resolver implements AutoCloseable {
                     question.selection() == null
                             ? null
                             : partialsOf(
-                                    dead, held.packer, question.viewId(), question.selection(), known.upkeep, deadline),
+                                    dead,
+                                    held.packer,
+                                    question.viewId(),
+                                    question.selection(),
+                                    known.maintenance,
+                                    deadline),
                     weightOf(held.pieces));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -229,8 +234,8 @@ final class Resolver implements AutoCloseable {
             DeadAtCut dead,
             @Nullable RowPacker packer,
             long viewId,
-            Selection selection,
-            Upkeep upkeep,
+            PieceSelection selection,
+            ResolverMaintenance maintenance,
             Deadline deadline)
             throws IOException {
         TableDefinition table = table();
@@ -238,10 +243,10 @@ final class Resolver implements AutoCloseable {
         if (view == null || !dead.pieces().stream().allMatch(piece -> piece.hasPartialsOf(viewId))) {
             return null;
         }
-        ViewPartials.Selected selected = shared.partials().new Selected(selection, Subtraction.MAX_DEAD_BYTES);
+        ViewPartials.Selected selected = shared.partials().new Selected(selection, DeadRowSubtraction.MAX_DEAD_BYTES);
         for (ResolvedPiece each : dead.pieces()) {
             try (Piece piece =
-                    upkeep.open(Objects.requireNonNull(each.partials().get(viewId)), deadline)) {
+                    maintenance.open(Objects.requireNonNull(each.partials().get(viewId)), deadline)) {
                 if (!selected.add(piece)) {
                     return null;
                 }
@@ -309,10 +314,10 @@ final class Resolver implements AutoCloseable {
         replace(null);
         TableDefinition table = table();
         SavedChain store = new SavedChain(id, parts, shared.saved());
-        ResolvedChain chain = new ResolvedChain(Boundary.startOf(table), store.load(table));
-        known = new Loaded(chain, new Upkeep(id.tableId(), shared, chain, store, this::startAgain));
+        ResolvedChain chain = new ResolvedChain(ResolvedBoundary.startOf(table), store.load(table));
+        known = new Loaded(chain, new ResolverMaintenance(id.tableId(), shared, chain, store, this::startAgain));
         replace(known);
-        known.upkeep.wake();
+        known.maintenance.wake();
         return known;
     }
 
@@ -322,7 +327,7 @@ final class Resolver implements AutoCloseable {
     }
 
     private void step(Loaded known) throws IOException {
-        Boundary from = known.chain.end();
+        ResolvedBoundary from = known.chain.end();
         boolean isCatchingUp = goal != null;
         Cut fresh = goal == null ? chooseCut(List.of()) : goal.cut();
         goal = null;
@@ -331,17 +336,17 @@ final class Resolver implements AutoCloseable {
             throw new TidewaterException(
                     ErrorCode.UNAVAILABLE, "This node has not yet heard of the table's last change");
         }
-        Boundary to = Boundary.of(table, fresh.join(from.cut()).withFloors(fresh.floors()));
+        ResolvedBoundary to = ResolvedBoundary.of(table, fresh.join(from.cut()).withFloors(fresh.floors()));
         if (from.covers(to)) {
             return;
         }
         if (table.primaryKey() == null) {
-            known.chain.append(ResolvedPiece.unresolved(from, to, 1, Times.ALL), 0);
+            known.chain.append(ResolvedPiece.unresolved(from, to, 1, TimeRange.ALL), 0);
         } else {
             requireSurvived(from, to);
             countAsHolder(true);
             idleFrom = Deadline.afterMillis(IDLE_MILLIS);
-            Budget budget = shared.budget();
+            ResolverBudget budget = shared.budget();
             if (known.chain.pieces().stream()
                             .filter(piece -> !piece.isSaved())
                             .mapToLong(piece -> piece.summary().dead().sizeBytes())
@@ -365,11 +370,11 @@ final class Resolver implements AutoCloseable {
             // Reads may have come since the goal was set.
             isAsked.compareAndSet(false, isCatchingUp);
         }
-        known.upkeep.wake();
+        known.maintenance.wake();
     }
 
     /** A new epoch may follow the loss of rows that unsaved pieces have counted. */
-    private void requireSurvived(Boundary from, Boundary to) {
+    private void requireSurvived(ResolvedBoundary from, ResolvedBoundary to) {
         try {
             if (!to.hasEpochsOf(from)) {
                 chooseCut(List.of(Token.of(List.of(to.cut().withPositions(from.positions())))));
@@ -382,15 +387,20 @@ final class Resolver implements AutoCloseable {
         }
     }
 
-    /** Leaves all these rows to the upkeep. */
-    private ResolvedPiece skip(Boundary from, Boundary to) {
+    /** Leaves all these rows to the maintenance. */
+    private ResolvedPiece skip(ResolvedBoundary from, ResolvedBoundary to) {
         stepper = null;
-        return ResolvedPiece.unresolved(from, to, to.rowsSince(from), Times.ALL);
+        return ResolvedPiece.unresolved(from, to, to.rowsSince(from), TimeRange.ALL);
     }
 
     /** Null if the step does not fit its memory. */
     private @Nullable ResolvedPiece resolve(
-            TableDefinition table, ResolvedChain chain, Boundary from, Boundary to, Budget budget) throws IOException {
+            TableDefinition table,
+            ResolvedChain chain,
+            ResolvedBoundary from,
+            ResolvedBoundary to,
+            ResolverBudget budget)
+            throws IOException {
         Deadline deadline = Deadline.afterMillis(STEP_MILLIS);
         Map<Long, PieceKind> views = shared.partials().viewsOf(table);
         RowPacker packer = RowPacker.of(
@@ -401,7 +411,7 @@ final class Resolver implements AutoCloseable {
                         .collect(Collectors.toSet()));
         boolean isSmall = weightOf(chain.pieces()) <= SMALL_ROWS;
         // It is put back only if the step succeeds.
-        Stepper current = stepper;
+        StepResolver current = stepper;
         stepper = null;
 
         if (current == null || !current.packer().equals(packer)) {
@@ -409,8 +419,8 @@ final class Resolver implements AutoCloseable {
             current = newStepper(table, packer, from, to, isSmall, deadline);
         }
         lookupsFailed &= parts.store().isKnownDown();
-        Times lookedUp = lookupsFailed ? Times.NONE : isSmall ? Times.ALL : recentTimes(table);
-        Stepper.Step step = current.take(table, from, to, lookedUp, budget, deadline);
+        TimeRange lookedUp = lookupsFailed ? TimeRange.NONE : isSmall ? TimeRange.ALL : recentTimes(table);
+        StepResolver.Step step = current.take(table, from, to, lookedUp, budget, deadline);
         if (step == null) {
             stepRows = Math.min(stepRows, to.rowsSince(from)) / 4;
             return null;
@@ -431,7 +441,7 @@ final class Resolver implements AutoCloseable {
                     partials.put(view.getKey(), new ResolvedPiece.Partials(piece, null));
                 }
             } catch (TidewaterException _) {
-                // The upkeep makes the partials that a piece lacks, and reports why it cannot.
+                // The maintenance makes the partials that a piece lacks, and reports why it cannot.
             }
         }
         stepper = current;
@@ -439,37 +449,44 @@ final class Resolver implements AutoCloseable {
     }
 
     /** It holds all times, or else those that new rows have, or else those to come, or none. */
-    private Stepper newStepper(
-            TableDefinition table, RowPacker packer, Boundary from, Boundary to, boolean isSmall, Deadline deadline) {
-        List<Times> choices = new ArrayList<>(isSmall || table.timeColumn().isEmpty() ? List.of(Times.ALL) : List.of());
+    private StepResolver newStepper(
+            TableDefinition table,
+            RowPacker packer,
+            ResolvedBoundary from,
+            ResolvedBoundary to,
+            boolean isSmall,
+            Deadline deadline) {
+        List<TimeRange> choices =
+                new ArrayList<>(isSmall || table.timeColumn().isEmpty() ? List.of(TimeRange.ALL) : List.of());
         if (table.timeColumn().isPresent()) {
-            long margin = Times.at(table, TimeUnit.MILLISECONDS.toMicros(SEEDED_MILLIS) + 1) - 1;
-            Stream.of(recentTimes(table), Times.ALL)
-                    .flatMapToLong(times -> Stepper.usualTime(table, from, to, times, urgent, deadline).stream())
+            long margin = TimeRange.at(table, TimeUnit.MILLISECONDS.toMicros(SEEDED_MILLIS) + 1) - 1;
+            Stream.of(recentTimes(table), TimeRange.ALL)
+                    .flatMapToLong(times -> StepResolver.usualTime(table, from, to, times, urgent, deadline).stream())
                     .findFirst()
-                    .ifPresent(usual -> choices.add(Times.from(Math.max(usual, Long.MIN_VALUE + margin) - margin)));
+                    .ifPresent(usual -> choices.add(TimeRange.from(Math.max(usual, Long.MIN_VALUE + margin) - margin)));
             choices.add(since(table, 0));
         }
-        for (Times held : choices) {
-            Stepper next = new Stepper(packer, urgent, parts.engine(), held);
+        for (TimeRange held : choices) {
+            StepResolver next = new StepResolver(packer, urgent, parts.engine(), held);
             if (next.seed(table, to.cut().withPositions(from.positions()), shared.budget(), deadline)) {
                 return next;
             }
         }
-        return new Stepper(packer, urgent, parts.engine(), Times.NONE);
+        return new StepResolver(packer, urgent, parts.engine(), TimeRange.NONE);
     }
 
     private static long weightOf(List<ResolvedPiece> pieces) {
         return pieces.stream().mapToLong(piece -> piece.summary().weight()).sum();
     }
 
-    static Times recentTimes(TableDefinition table) {
+    static TimeRange recentTimes(TableDefinition table) {
         // Without a primary key, rows may have no time, and no range of times would find them.
-        return table.primaryKey() == null ? Times.ALL : since(table, RECENT_MILLIS);
+        return table.primaryKey() == null ? TimeRange.ALL : since(table, RECENT_MILLIS);
     }
 
-    private static Times since(TableDefinition table, long ageMillis) {
-        return Times.from(Times.at(table, TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() - ageMillis)));
+    private static TimeRange since(TableDefinition table, long ageMillis) {
+        return TimeRange.from(
+                TimeRange.at(table, TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() - ageMillis)));
     }
 
     private Cut chooseCut(List<Token> after) {
@@ -480,7 +497,7 @@ final class Resolver implements AutoCloseable {
 
     private void endWaits() {
         Loaded known = loaded;
-        Boundary end = known == null ? null : known.chain.end();
+        ResolvedBoundary end = known == null ? null : known.chain.end();
         waiting.removeIf(read -> read.reached.isDone()
                 || (known != null && end != null && end.covers(read.cut) && read.reached.complete(known)));
     }
@@ -509,7 +526,7 @@ final class Resolver implements AutoCloseable {
         Loaded old = loaded;
         loaded = next;
         if (old != null) {
-            old.upkeep.close();
+            old.maintenance.close();
             List<ResolvedPiece> pieces = old.chain.pieces();
             old.chain.close();
             if (isClosed) {

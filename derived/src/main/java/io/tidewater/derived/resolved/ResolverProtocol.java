@@ -3,7 +3,7 @@ package io.tidewater.derived.resolved;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
-import io.tidewater.derived.piece.Selection;
+import io.tidewater.derived.piece.PieceSelection;
 import io.tidewater.derived.store.StageId;
 import io.tidewater.scan.RowList;
 import io.tidewater.spi.stage.DerivedStages;
@@ -29,10 +29,10 @@ final class ResolverProtocol {
      */
     record Question(
             StageId stage,
-            Boundary cut,
-            Times times,
+            ResolvedBoundary cut,
+            TimeRange times,
             long viewId,
-            @Nullable Selection selection,
+            @Nullable PieceSelection selection,
             boolean wantsLists,
             int timeoutMillis) {}
 
@@ -45,7 +45,7 @@ final class ResolverProtocol {
      */
     record Answer(
             List<RowList> lists,
-            @Nullable Gap gap,
+            @Nullable UnresolvedRange gap,
             long floorMicros,
             @Nullable List<ColumnBatch> partials,
             long weight) {}

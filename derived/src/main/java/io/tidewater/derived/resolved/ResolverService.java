@@ -3,10 +3,9 @@ package io.tidewater.derived.resolved;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
-import io.tidewater.core.wire.Progress;
 import io.tidewater.derived.StageService;
-import io.tidewater.derived.build.Keeper;
-import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.build.PieceMaintenance;
+import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.store.StageId;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
@@ -32,9 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Resolver} for each table that can have dead rows and has this node as its committer, and follows the others. */
 public final class ResolverService implements DerivedStages, AutoCloseable {
-    private final Neighbours parts;
+    private final StageDependencies parts;
     private final StageService views;
-    private final Keeper.Shared pieces;
+    private final PieceMaintenance.Shared pieces;
     private final Resolver.Shared shared;
     private final Map<StageId, Resolver> resolvers = new ConcurrentHashMap<>();
     private final Map<Long, LeaderWatermark> watermarks = new ConcurrentHashMap<>();
@@ -43,7 +42,7 @@ public final class ResolverService implements DerivedStages, AutoCloseable {
     private boolean isClosed;
 
     /** @param views its progress is given together with that of this stage */
-    public ResolverService(Neighbours parts, Supplier<Cuts> cuts, StageService views) {
+    public ResolverService(StageDependencies parts, Supplier<Cuts> cuts, StageService views) {
         this.parts = parts;
         this.views = views;
         this.pieces = views.shared();

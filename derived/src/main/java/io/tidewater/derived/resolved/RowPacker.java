@@ -1,6 +1,6 @@
 package io.tidewater.derived.resolved;
 
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
@@ -51,9 +51,9 @@ record RowPacker(@Nullable Column time, @Nullable Column version, List<Column> k
 
     /** @param batch it has the {@link #columns} in order, and perhaps one more, which is negative for the rows that a DELETE hides */
     PackedRows pack(ColumnBatch batch) {
-        Values[] values = new Values[batch.columnCount()];
+        ColumnValues[] values = new ColumnValues[batch.columnCount()];
         for (int index = 0; index < values.length; index++) {
-            values[index] = new Values(false).reset(batch.column(index).type());
+            values[index] = new ColumnValues(false).reset(batch.column(index).type());
             values[index].add(batch.column(index), 0, batch.rowCount());
         }
         List<Column> columns = columns();
@@ -95,9 +95,9 @@ record RowPacker(@Nullable Column time, @Nullable Column version, List<Column> k
     /** @param wanted some of the {@link #columns}, under any names */
     ColumnBatch unpack(PackedRows rows, List<Column> wanted) {
         List<Column> columns = columns();
-        Values[] values = columns.stream()
-                .map(column -> new Values(false).reset(column.type()))
-                .toArray(Values[]::new);
+        ColumnValues[] values = columns.stream()
+                .map(column -> new ColumnValues(false).reset(column.type()))
+                .toArray(ColumnValues[]::new);
         int[] starts = IntStream.iterate(0, start -> start < rows.end, start -> start + rows.length(start))
                 .toArray();
         Arrays.stream(values).forEach(column -> column.grow(starts.length));
@@ -110,7 +110,7 @@ record RowPacker(@Nullable Column time, @Nullable Column version, List<Column> k
             int keyEnd = at;
             at += nullWords();
             for (int index = 0; index < others.size(); index++) {
-                Values into = values[column++];
+                ColumnValues into = values[column++];
                 into.nulls[row] = (rows.words[keyEnd + (index >>> 6)] >>> index & 1) != 0;
                 into.hasNulls |= into.nulls[row];
                 at = read(rows.words, at, into, row);
@@ -146,24 +146,24 @@ record RowPacker(@Nullable Column time, @Nullable Column version, List<Column> k
     }
 
     /** What a column's values take beyond one word each. */
-    private static long longWords(Values values) {
-        return Values.isBinary(values.type)
+    private static long longWords(ColumnValues values) {
+        return ColumnValues.isBinary(values.type)
                 ? Arrays.stream(values.words, 0, values.size)
-                        .map(span -> Math.ceilDiv(Values.lengthOf(span), Long.BYTES))
+                        .map(span -> Math.ceilDiv(ColumnValues.lengthOf(span), Long.BYTES))
                         .sum()
                 : 0;
     }
 
-    private static int write(Values values, int row, long[] words, int at) {
-        if (!Values.isBinary(values.type)) {
+    private static int write(ColumnValues values, int row, long[] words, int at) {
+        if (!ColumnValues.isBinary(values.type)) {
             words[at] = values.words[row];
             return at + 1;
         }
-        int length = Values.lengthOf(values.words[row]);
+        int length = ColumnValues.lengthOf(values.words[row]);
         words[at] = length;
         MemorySegment.copy(
                 values.heap.array,
-                Values.offsetOf(values.words[row]),
+                ColumnValues.offsetOf(values.words[row]),
                 MemorySegment.ofArray(words),
                 ValueLayout.JAVA_BYTE,
                 Long.BYTES * (at + 1L),
@@ -171,14 +171,14 @@ record RowPacker(@Nullable Column time, @Nullable Column version, List<Column> k
         return at + 1 + Math.ceilDiv(length, Long.BYTES);
     }
 
-    private static int read(long[] words, int at, Values into, int row) {
-        if (!Values.isBinary(into.type)) {
+    private static int read(long[] words, int at, ColumnValues into, int row) {
+        if (!ColumnValues.isBinary(into.type)) {
             into.words[row] = words[at];
             return at + 1;
         }
         int length = (int) words[at];
         into.heap.reserve(length);
-        into.words[row] = Values.span(into.heap.at, length);
+        into.words[row] = ColumnValues.span(into.heap.at, length);
         MemorySegment.copy(
                 MemorySegment.ofArray(words),
                 ValueLayout.JAVA_BYTE,

@@ -4,11 +4,11 @@ import io.tidewater.columns.filter.PositionSet;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.piece.Piece;
-import io.tidewater.derived.store.Listing;
 import io.tidewater.derived.store.SavedPieces;
 import io.tidewater.derived.store.StageId;
+import io.tidewater.derived.store.StageObjects;
 import io.tidewater.scan.RowList;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
@@ -34,13 +34,13 @@ final class SavedChain {
     private static final int ON_HEAP_BYTES = 16 << 10;
 
     private final StageId id;
-    private final Neighbours parts;
+    private final StageDependencies parts;
     private final SavedPieces savedPartials;
     private final ObjectStore store;
     private Set<String> unnamed = Set.of();
     private @Nullable String etag;
 
-    SavedChain(StageId id, Neighbours parts, SavedPieces savedPartials) {
+    SavedChain(StageId id, StageDependencies parts, SavedPieces savedPartials) {
         this.id = id;
         this.parts = parts;
         this.savedPartials = savedPartials;
@@ -113,7 +113,7 @@ final class SavedChain {
         stored.removeAll(manifestOf(chain).keys());
         stored.remove(id.manifestKey());
         List<String> stale = stored.stream().filter(unnamed::contains).toList();
-        new Listing(store).delete(stale).requireNone();
+        new StageObjects(store).delete(stale).requireNone();
         stale.forEach(stored::remove);
         unnamed = stored;
         return unnamed.isEmpty() ? Sweep.CLEAN : Sweep.UNFINISHED;
@@ -147,7 +147,7 @@ final class SavedChain {
     }
 
     private Set<String> storedKeys() {
-        return new HashSet<>(new Listing(store).keys(id));
+        return new HashSet<>(new StageObjects(store).keys(id));
     }
 
     private static Deadline request() {

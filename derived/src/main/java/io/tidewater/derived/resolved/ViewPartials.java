@@ -7,16 +7,16 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
-import io.tidewater.derived.node.Neighbours;
-import io.tidewater.derived.piece.Expiry;
-import io.tidewater.derived.piece.Finder;
-import io.tidewater.derived.piece.Picker;
+import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceExpiry;
+import io.tidewater.derived.piece.PieceFinder;
 import io.tidewater.derived.piece.PieceKind;
 import io.tidewater.derived.piece.PieceScan;
+import io.tidewater.derived.piece.PieceSelection;
 import io.tidewater.derived.piece.PieceWriter;
-import io.tidewater.derived.piece.Selection;
-import io.tidewater.derived.piece.Slabs;
+import io.tidewater.derived.piece.RowCopier;
+import io.tidewater.derived.piece.SlabAllocator;
 import io.tidewater.derived.read.PieceReader;
 import io.tidewater.derived.store.SavedPieces;
 import io.tidewater.derived.view.ViewKind;
@@ -37,15 +37,15 @@ import org.jspecify.annotations.Nullable;
 /** Makes and reads the partial rows that a table's views have for dead rows. Any thread may call, and calls block. */
 final class ViewPartials {
     /** With no room in these, small pieces lie on the heap and others in files. */
-    private static final Slabs NO_SLABS = new Slabs(0);
+    private static final SlabAllocator NO_SLABS = new SlabAllocator(0);
 
     private static final long BATCH_BYTES = 1 << 20;
 
-    private final Neighbours parts;
+    private final StageDependencies parts;
     private final PieceReader stages;
     private final SavedPieces saved;
 
-    ViewPartials(Neighbours parts, PieceReader stages, SavedPieces saved) {
+    ViewPartials(StageDependencies parts, PieceReader stages, SavedPieces saved) {
         this.parts = parts;
         this.stages = stages;
         this.saved = saved;
@@ -98,7 +98,7 @@ final class ViewPartials {
                 pieces.stream().filter(piece -> piece.rowCount() > 0).toList();
         try (PieceWriter out = writer(view, table, isForStore)) {
             if (!withRows.isEmpty()) {
-                view.merge(withRows, Expiry.NONE, out, deadline);
+                view.merge(withRows, PieceExpiry.NONE, out, deadline);
                 // The new piece's checksums would vouch for any damage that came since they were first read.
                 withRows.forEach(piece -> piece.checkAgainAfter(0));
             }
@@ -115,13 +115,13 @@ final class ViewPartials {
 
     /** Gathers what one read wants of some pieces. One thread uses it. */
     final class Selected {
-        private final Picker picker;
+        private final RowCopier copier;
         private final BatchBuilder next;
         private final List<ColumnBatch> batches = new ArrayList<>();
         private long bytesLeft;
 
-        Selected(Selection selection, long maxBytes) {
-            picker = new Picker(selection);
+        Selected(PieceSelection selection, long maxBytes) {
+            copier = new RowCopier(selection);
             next = new BatchBuilder(selection.columns());
             bytesLeft = maxBytes;
         }
@@ -129,7 +129,7 @@ final class ViewPartials {
         /** False once the rows are too many. */
         boolean add(Piece piece) {
             piece.checkAgainAfter(parts.cache().verifyIntervalNanos());
-            PieceScan scan = new PieceScan(piece, 0, null, picker, Finder.ALL);
+            PieceScan scan = new PieceScan(piece, 0, null, copier, PieceFinder.ALL);
             while (bytesLeft > 0 && scan.addNextBlockTo(next)) {
                 if (next.sizeBytes() >= BATCH_BYTES) {
                     bytesLeft -= next.sizeBytes();

@@ -14,9 +14,9 @@ final class WinnerIndex {
     private long[] slots = new long[8];
 
     private int count;
-    private Times held;
+    private TimeRange held;
 
-    WinnerIndex(Times held) {
+    WinnerIndex(TimeRange held) {
         this.held = held;
     }
 
@@ -25,7 +25,7 @@ final class WinnerIndex {
         return held.contains(time);
     }
 
-    Times held() {
+    TimeRange held() {
         return held;
     }
 
@@ -88,7 +88,7 @@ final class WinnerIndex {
                 .sorted()
                 .toArray();
         long last = times.length == 0 ? Long.MAX_VALUE : times[times.length / 3];
-        held = last == Long.MAX_VALUE ? Times.NONE : Times.from(last + 1);
+        held = last == Long.MAX_VALUE ? TimeRange.NONE : TimeRange.from(last + 1);
         Arrays.fill(slots, 0);
         count = 0;
         int oldEnd = rows.end;

@@ -5,9 +5,9 @@ import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
-import io.tidewater.derived.piece.Bounds;
+import io.tidewater.derived.piece.PieceSelection;
 import io.tidewater.derived.piece.Reduction;
-import io.tidewater.derived.piece.Selection;
+import io.tidewater.derived.piece.RowBounds;
 import io.tidewater.sql.extension.Searches;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -39,7 +39,7 @@ final class BestHits implements Reduction {
     private long heldBytes;
 
     /** @param scorer the search, if the ranking is by its score */
-    BestHits(Selection selection, Searches.Ranking ranking, @Nullable Search scorer) {
+    BestHits(PieceSelection selection, Searches.Ranking ranking, @Nullable Search scorer) {
         this.columns = selection.columns();
         this.ranking = ranking;
         this.scorer = scorer;
@@ -63,7 +63,7 @@ final class BestHits implements Reduction {
         return wants(Double.doubleToLongBits(score));
     }
 
-    boolean mayWant(Bounds bounds) {
+    boolean mayWant(RowBounds bounds) {
         int fieldId = ranking.fieldId();
         return bounds.mayHaveNulls(fieldId)
                 || wants(ranking.descending() ? bounds.high(fieldId) : ~bounds.low(fieldId));
@@ -101,7 +101,7 @@ final class BestHits implements Reduction {
         if (scorer != null) {
             return Double.doubleToLongBits(scorer.score(values.sliceAt(row)));
         }
-        return ranking.descending() ? Bounds.valueAt(values, row) : ~Bounds.valueAt(values, row);
+        return ranking.descending() ? RowBounds.valueAt(values, row) : ~RowBounds.valueAt(values, row);
     }
 
     /** Leaves one batch, of the rows that are still in the running. */

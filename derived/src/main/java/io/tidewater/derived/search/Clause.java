@@ -90,10 +90,10 @@ sealed interface Clause {
     }
 
     /** Lucene's own fuzzy query keeps only the 50 nearest terms, so its answer would depend on how rows fall into pieces. */
-    record Fuzzy(Nearness nearness) implements Pattern {
+    record Fuzzy(EditDistance editDistance) implements Pattern {
         @Override
         public boolean ends(List<String> words) {
-            return nearness.includes(words.getLast());
+            return editDistance.includes(words.getLast());
         }
     }
 

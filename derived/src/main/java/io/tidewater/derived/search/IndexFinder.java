@@ -3,12 +3,12 @@ package io.tidewater.derived.search;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.derived.piece.Bounds;
 import io.tidewater.derived.piece.Candidates;
-import io.tidewater.derived.piece.Finder;
 import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceFinder;
+import io.tidewater.derived.piece.PieceSelection;
 import io.tidewater.derived.piece.Reduction;
-import io.tidewater.derived.piece.Selection;
+import io.tidewater.derived.piece.RowBounds;
 import io.tidewater.spi.table.Stemming;
 import io.tidewater.sql.extension.Searches;
 import java.util.List;
@@ -17,8 +17,8 @@ import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one search on a node's pieces, and sums up or ranks its hits there if the query allows. */
-final class IndexFinder implements Finder {
-    private final Selection selection;
+final class IndexFinder implements PieceFinder {
+    private final PieceSelection selection;
     private final int textFieldId;
     private final Search search;
     private final Query query;
@@ -26,13 +26,13 @@ final class IndexFinder implements Finder {
     private final @Nullable BestHits best;
     private final boolean ranksByScore;
 
-    IndexFinder(Selection selection, int textFieldId, Stemming stemming) {
-        Selection.Sought sought = Objects.requireNonNull(selection.search());
+    IndexFinder(PieceSelection selection, int textFieldId, Stemming stemming) {
+        PieceSelection.Sought sought = Objects.requireNonNull(selection.search());
         Searches.Ranking ranking = sought.ranking();
         this.selection = selection;
         this.textFieldId = textFieldId;
         this.search = new Search(sought.query(), stemming);
-        this.query = search.toQuery(Split.FIELD);
+        this.query = search.toQuery(IndexSegment.FIELD);
         this.rollup = sought.rollup();
         this.ranksByScore = ranking != null && ranking.fieldId() == textFieldId;
         this.best = ranking == null ? null : new BestHits(selection, ranking, ranksByScore ? search : null);
@@ -40,14 +40,14 @@ final class IndexFinder implements Finder {
 
     @Override
     public Candidates find(Piece piece) {
-        Split split = Split.of(piece);
+        IndexSegment split = IndexSegment.of(piece);
         Candidates hits = split.find(query);
         Candidates indexed = best != null && ranksByScore ? new ScoreCeilings(split, search, hits, best) : hits;
         return new LongTexts(piece, textFieldId, search, indexed);
     }
 
     @Override
-    public boolean mayWant(Bounds bounds) {
+    public boolean mayWant(RowBounds bounds) {
         return best == null || best.mayWant(bounds);
     }
 
@@ -79,7 +79,7 @@ final class IndexFinder implements Finder {
         private final Reduction partials = new Reduction.None();
         private final RowFilter groups;
 
-        RolledUp(Selection selection, Rollup rollup) {
+        RolledUp(PieceSelection selection, Rollup rollup) {
             groups = new RowFilter(selection.columns(), selection.filters(), List.of(), partials::add);
             if (!groups.rollUp(rollup)) {
                 throw new IllegalStateException("A search came with a rollup that cannot be computed");

@@ -7,18 +7,18 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
-import io.tidewater.derived.piece.Expiry;
-import io.tidewater.derived.piece.Finder;
 import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceExpiry;
+import io.tidewater.derived.piece.PieceFinder;
 import io.tidewater.derived.piece.PieceKind;
+import io.tidewater.derived.piece.PieceSelection;
 import io.tidewater.derived.piece.PieceWriter;
-import io.tidewater.derived.piece.Selection;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.log.HotBatch;
-import io.tidewater.spi.log.Steps;
+import io.tidewater.spi.log.HotRowChunker;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.Stemming;
@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A search index's pieces: whole rows, and a {@link Split} over one of their columns. A hit then costs a copy from a mapped
+ * A search index's pieces: whole rows, and an {@link IndexSegment} over one of their columns. A hit then costs a copy from a mapped
  * file, where fetching it from Parquet would cost a page's decompression for each column.
  */
 public final class IndexKind implements PieceKind {
@@ -67,7 +67,7 @@ public final class IndexKind implements PieceKind {
     }
 
     public static long storageId(IndexDefinition index) {
-        return index.id() ^ (Words.RULES_VERSION << 40) ^ index.rebuilds();
+        return index.id() ^ (WordTokenizer.RULES_VERSION << 40) ^ index.rebuilds();
     }
 
     /** The same column under a name that SQL need not quote. */
@@ -104,9 +104,9 @@ public final class IndexKind implements PieceKind {
     public void build(Input rows, TableDefinition table, PieceWriter out, Deadline deadline) throws IOException {
         List<Column> columns = inputColumns(table);
         int textIndex = textIndex(columns);
-        try (SplitWriter split = new SplitWriter(out, stemming, PieceKind.unreservedBytes(memory))) {
+        try (IndexSegmentWriter split = new IndexSegmentWriter(out, stemming, PieceKind.unreservedBytes(memory))) {
             if (rows instanceof Input.TableRows live && live.files().isEmpty()) {
-                for (Steps.Step step : Steps.cut(live.hot(), columns, RUN_BYTES, STEP_BYTES)) {
+                for (HotRowChunker.Step step : HotRowChunker.cut(live.hot(), columns, RUN_BYTES, STEP_BYTES)) {
                     try (MemoryPool.Reservation _ =
                             step.sizeBytes() > STEP_BYTES ? memory.forBackground(COPIES * step.sizeBytes()) : null) {
                         for (ColumnBatch batch : pack(step.batches(), table, (_, _) -> true)) {
@@ -118,7 +118,8 @@ public final class IndexKind implements PieceKind {
             } else {
                 String sql = "SELECT * FROM raw WHERE %s IS NOT NULL"
                         .formatted(columns.get(textIndex).name());
-                try (BatchStream stream = engine.run(new Statement(sql, List.of(), Map.of("raw", rows)), deadline)) {
+                try (BatchStream stream =
+                        engine.run(new EngineStatement(sql, List.of(), Map.of("raw", rows)), deadline)) {
                     for (ColumnBatch batch = stream.next(); batch != null; batch = stream.next()) {
                         if (out.sizeBytes() > MAX_PIECE_BYTES) {
                             throw new TidewaterException(ErrorCode.TOO_LARGE, "These rows are too many for one piece");
@@ -172,12 +173,12 @@ public final class IndexKind implements PieceKind {
 
     /** Expired rows stay until their whole piece has expired, which keeps rows and documents in step. */
     @Override
-    public void merge(List<Piece> pieces, Expiry expiry, PieceWriter out, Deadline deadline) throws IOException {
-        try (SplitWriter split = new SplitWriter(out, stemming, PieceKind.unreservedBytes(memory))) {
+    public void merge(List<Piece> pieces, PieceExpiry expiry, PieceWriter out, Deadline deadline) throws IOException {
+        try (IndexSegmentWriter split = new IndexSegmentWriter(out, stemming, PieceKind.unreservedBytes(memory))) {
             for (Piece piece : pieces) {
                 out.addAll(piece);
                 if (piece.isStorable()) {
-                    split.add(Split.of(piece));
+                    split.add(IndexSegment.of(piece));
                     continue;
                 }
                 // Going through the texts again is quicker than joining many small dictionaries.
@@ -193,18 +194,18 @@ public final class IndexKind implements PieceKind {
     @Override
     public void prepare(Piece piece) {
         if (piece.rowCount() > 0) {
-            Split.of(piece);
+            IndexSegment.of(piece);
         }
     }
 
     @Override
-    public Finder finder(Selection selection) {
+    public PieceFinder finder(PieceSelection selection) {
         return new IndexFinder(selection, textFieldId, stemming);
     }
 
     @Override
     public List<ColumnBatch> select(
-            List<HotBatch> rows, Selection selection, TableDefinition table, Deadline deadline) {
+            List<HotBatch> rows, PieceSelection selection, TableDefinition table, Deadline deadline) {
         Search search = new Search(Objects.requireNonNull(selection.search()).query(), stemming);
         return pack(rows, table, (texts, row) -> search.matches(texts.sliceAt(row)));
     }

@@ -7,8 +7,8 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
-import io.tidewater.derived.piece.Expiry;
-import io.tidewater.derived.piece.Selection;
+import io.tidewater.derived.piece.PieceExpiry;
+import io.tidewater.derived.piece.PieceSelection;
 import io.tidewater.derived.read.Concatenation;
 import io.tidewater.derived.read.OldRows;
 import io.tidewater.derived.read.PieceReader;
@@ -18,9 +18,9 @@ import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.batch.ReadRequest;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.sql.extension.Searches;
 import io.tidewater.sql.plan.Read;
 import java.util.List;
@@ -49,7 +49,7 @@ public final class IndexReads implements Searches {
 
     @Override
     public @Nullable ReadRequest<?, ?> batchRequest(Read read) {
-        Selection selection = selectionOf(read);
+        PieceSelection selection = selectionOf(read);
         boolean needsEngine = read.summary() != null
                 && Objects.requireNonNull(selection.search()).rollup() == null;
         return needsEngine || OldRows.mayBeWanted(read.table(), read.cut(), read.filters(), 0)
@@ -61,22 +61,22 @@ public final class IndexReads implements Searches {
                         (cut, ranges, deadline) -> rest(read, read.summary(), cut, ranges, deadline));
     }
 
-    private static Selection selectionOf(Read read) {
+    private static PieceSelection selectionOf(Read read) {
         // A malformed search is refused here, before any node could take it for a failure of its own.
         SearchParser.parse(read.query(), read.index().stemming());
         Rollup rollup = read.summary() == null ? null : read.summary().rollup();
         boolean canFilter = new RowFilter(read.columns(), read.filters(), List.of(), _ -> {}).usesEveryFilter();
-        Selection.Sought sought =
-                new Selection.Sought(read.query(), canFilter ? rollup : null, canFilter ? read.ranking() : null);
-        Expiry expiry = Expiry.of(
+        PieceSelection.Sought sought =
+                new PieceSelection.Sought(read.query(), canFilter ? rollup : null, canFilter ? read.ranking() : null);
+        PieceExpiry expiry = PieceExpiry.of(
                 read.table().timeColumn().orElse(null), read.cut().floors().highest());
-        return new Selection(read.columns(), read.filters(), List.of(), expiry, sought);
+        return new PieceSelection(read.columns(), read.filters(), List.of(), expiry, sought);
     }
 
     @Override
     public BatchStream matches(Read read, Deadline deadline) {
-        Selection selection = selectionOf(read);
-        Selection.Sought sought = Objects.requireNonNull(selection.search());
+        PieceSelection selection = selectionOf(read);
+        PieceSelection.Sought sought = Objects.requireNonNull(selection.search());
         ScanRequest.Fragment summary = read.summary();
         List<ResultColumn> hitColumns = Results.columnsOf(read.columns());
         PositionRanges only = read.only();
@@ -100,9 +100,9 @@ public final class IndexReads implements Searches {
 
     private BatchStream summarize(
             ScanRequest.Fragment summary, List<ResultColumn> columns, Supplier<BatchStream> hits, Deadline deadline) {
-        Statement statement = summary.statement();
+        EngineStatement statement = summary.statement();
         Map<String, Input> inputs = Map.of(summary.inputName(), new Input.Reopened(columns, hits));
-        return engine.run(new Statement(statement.sql(), statement.parameters(), inputs), deadline);
+        return engine.run(new EngineStatement(statement.sql(), statement.parameters(), inputs), deadline);
     }
 
     /** The hits that pieces do not give, or their summary. Null if there can be none. */
@@ -140,7 +140,8 @@ public final class IndexReads implements Searches {
                                 : OldRows.isBeforeFloor(IndexKind.plainlyNamed(old.time()), read.cut()) + " AND ",
                         IndexKind.plainlyNamed(text).name());
         return new RawRows.Work(
-                new Statement(sql, List.of(read.query(), read.index().stemming().label()), Map.of()),
+                new EngineStatement(
+                        sql, List.of(read.query(), read.index().stemming().label()), Map.of()),
                 inputs,
                 old == null ? read.filters() : old.filters());
     }

@@ -1,7 +1,7 @@
 package io.tidewater.derived.search;
 
 import io.tidewater.columns.vector.Bytes;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.spi.table.Stemming;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -20,7 +20,7 @@ final class Inverter {
     /** By byte: its small form if it is an ASCII letter or digit, 0 for other ASCII, and -1 for the rest. */
     private static final byte[] FOLDED = foldedBytes();
 
-    private final Words words;
+    private final WordTokenizer words;
     private final boolean stems;
 
     private byte[] text = new byte[1024];
@@ -46,7 +46,7 @@ final class Inverter {
     private int textCount;
 
     Inverter(Stemming stemming) {
-        words = new Words(stemming);
+        words = new WordTokenizer(stemming);
         stems = stemming != Stemming.NONE;
     }
 
@@ -54,7 +54,7 @@ final class Inverter {
         byte[] folded = new byte[256];
         Arrays.fill(folded, 0x80, 256, (byte) -1);
         for (char character = 0; character < 0x80; character++) {
-            List<String> word = Words.of(String.valueOf(character), Stemming.NONE, 1);
+            List<String> word = WordTokenizer.of(String.valueOf(character), Stemming.NONE, 1);
             folded[character] = word.isEmpty() ? 0 : (byte) word.getFirst().charAt(0);
         }
         return folded;
@@ -79,7 +79,7 @@ final class Inverter {
         textStarts[++textCount] = wordCount;
     }
 
-    /** No word reaches across an ASCII sign or space, so only the runs that go beyond ASCII, and stems, need {@link Words}. */
+    /** No word reaches across an ASCII sign or space, so only the runs that go beyond ASCII, and stems, need {@link WordTokenizer}. */
     private void addRuns(MemorySegment utf8) {
         int length = Math.toIntExact(utf8.byteSize());
         text = ArrayUtil.growNoCopy(text, length + Long.BYTES);
@@ -98,7 +98,7 @@ final class Inverter {
                 if (seen < 0 || stems) {
                     addWords(MemorySegment.ofArray(bytes).asSlice(start, at - start));
                 } else if (at > start) {
-                    addWord(bytes, start, Math.min(at - start, Words.MAX_LENGTH));
+                    addWord(bytes, start, Math.min(at - start, WordTokenizer.MAX_LENGTH));
                 }
                 start = at + 1;
                 seen = 0;
@@ -133,8 +133,8 @@ final class Inverter {
     }
 
     private int slotOf(long head, byte[] bytes, int start, int length) {
-        long hash = length <= Long.BYTES ? head ^ head >>> 32 : Values.hashOf(bytes, start, length);
-        return (int) ((hash * Values.GOLDEN_RATIO) >>> (Long.numberOfLeadingZeros(slots.length) + 1));
+        long hash = length <= Long.BYTES ? head ^ head >>> 32 : ColumnValues.hashOf(bytes, start, length);
+        return (int) ((hash * ColumnValues.GOLDEN_RATIO) >>> (Long.numberOfLeadingZeros(slots.length) + 1));
     }
 
     private boolean isTerm(int term, byte[] bytes, int start, int length) {
@@ -168,7 +168,7 @@ final class Inverter {
     }
 
     /** The inverter is of no further use after this. */
-    Inversion finish() {
+    HeapIndex finish() {
         int[] next = new int[termCount];
         for (int word = 0; word < wordCount; word++) {
             next[termOfWord[word]]++;
@@ -195,7 +195,7 @@ final class Inverter {
         Arrays.setAll(lengths, document -> textStarts[document + 1] - textStarts[document]);
         int withWords =
                 (int) Arrays.stream(lengths).filter(length -> length > 0).count();
-        return new Inversion(new InvertedTerms(sortedBytes, sortedStarts, firstUses, uses, withWords), lengths);
+        return new HeapIndex(new InvertedTerms(sortedBytes, sortedStarts, firstUses, uses, withWords), lengths);
     }
 
     private int[] termsInOrder() {

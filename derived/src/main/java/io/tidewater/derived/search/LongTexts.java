@@ -31,7 +31,7 @@ final class LongTexts implements Candidates {
         this.textFieldId = textFieldId;
         this.search = search;
         this.indexed = indexed;
-        this.unindexed = Split.of(piece).find(new TermQuery(new Term(Split.FIELD, TERM)));
+        this.unindexed = IndexSegment.of(piece).find(new TermQuery(new Term(IndexSegment.FIELD, TERM)));
     }
 
     static boolean includes(MemorySegment text) {

@@ -25,7 +25,7 @@ final class PatternQuery extends MultiTermQuery {
     protected TermsEnum getTermsEnum(Terms terms, AttributeSource attributes) throws IOException {
         return switch (pattern) {
             case Clause.Prefix(String start) -> new StartingWith(terms.iterator(), new BytesRef(start));
-            case Clause.Fuzzy(Nearness nearness) -> new Near(terms.iterator(), nearness);
+            case Clause.Fuzzy(EditDistance editDistance) -> new Near(terms.iterator(), editDistance);
         };
     }
 
@@ -45,20 +45,20 @@ final class PatternQuery extends MultiTermQuery {
     }
 
     private static final class Near extends FilteredTermsEnum {
-        private final Nearness nearness;
+        private final EditDistance editDistance;
         private BytesRef leapTo = new BytesRef();
 
-        Near(TermsEnum terms, Nearness nearness) {
+        Near(TermsEnum terms, EditDistance editDistance) {
             super(terms, false);
-            this.nearness = nearness;
+            this.editDistance = editDistance;
         }
 
         @Override
         protected AcceptStatus accept(BytesRef term) {
             String word = term.utf8ToString();
-            int verdict = nearness.judge(word);
-            if (verdict == Nearness.NEAR || verdict == Nearness.NOT_NEAR) {
-                return verdict == Nearness.NEAR ? AcceptStatus.YES : AcceptStatus.NO;
+            int verdict = editDistance.judge(word);
+            if (verdict == EditDistance.NEAR || verdict == EditDistance.NOT_NEAR) {
+                return verdict == EditDistance.NEAR ? AcceptStatus.YES : AcceptStatus.NO;
             }
             leapTo = new BytesRef(word.substring(0, verdict));
             // No byte of UTF-8 is the highest, so this follows every term with that start.

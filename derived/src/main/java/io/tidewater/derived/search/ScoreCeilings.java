@@ -24,14 +24,14 @@ final class ScoreCeilings implements Candidates {
         int atMost(int document) throws IOException;
     }
 
-    private final Split split;
+    private final IndexSegment split;
     private final List<Clause.Leaf> leaves;
     private final Candidates hits;
     private final BestHits best;
     private Counter @Nullable [] counters;
     private long countedBytes;
 
-    ScoreCeilings(Split split, Search search, Candidates hits, BestHits best) {
+    ScoreCeilings(IndexSegment split, Search search, Candidates hits, BestHits best) {
         this.split = split;
         this.leaves = search.sought();
         this.hits = hits;
@@ -71,7 +71,7 @@ final class ScoreCeilings implements Candidates {
                 Clause.Leaf leaf = leaves.get(index);
                 counters[index] = switch (leaf) {
                     case Clause.Phrase(List<String> words) -> rarestOf(words);
-                    case Clause.Pattern pattern -> sumOf(pattern.toQuery(Split.FIELD));
+                    case Clause.Pattern pattern -> sumOf(pattern.toQuery(IndexSegment.FIELD));
                 };
             }
         }
@@ -81,7 +81,7 @@ final class ScoreCeilings implements Candidates {
     private Counter rarestOf(List<String> words) throws IOException {
         PostingsEnum[] all = new PostingsEnum[words.size()];
         for (int index = 0; index < all.length; index++) {
-            all[index] = split.segment().postings(new Term(Split.FIELD, words.get(index)), PostingsEnum.FREQS);
+            all[index] = split.segment().postings(new Term(IndexSegment.FIELD, words.get(index)), PostingsEnum.FREQS);
             if (all[index] == null) {
                 return _ -> 0;
             }
@@ -102,7 +102,7 @@ final class ScoreCeilings implements Candidates {
             return _ -> Integer.MAX_VALUE;
         }
         byte[] counts = new byte[split.segment().maxDoc()];
-        Terms terms = split.segment().terms(Split.FIELD);
+        Terms terms = split.segment().terms(IndexSegment.FIELD);
         TermsEnum matching = terms == null ? TermsEnum.EMPTY : query.getTermsEnum(terms);
         for (PostingsEnum uses = null; matching.next() != null; ) {
             uses = matching.postings(uses, PostingsEnum.FREQS);

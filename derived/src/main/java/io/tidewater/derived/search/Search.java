@@ -87,7 +87,7 @@ final class Search {
         int[] hits = new int[leaves.size()];
         int wordCount = 0;
         List<String> last = new ArrayList<>();
-        for (Words words = new Words(stemming).reset(text); words.next(); wordCount++) {
+        for (WordTokenizer words = new WordTokenizer(stemming).reset(text); words.next(); wordCount++) {
             if (last.size() == 2 * longestLeaf) {
                 last.subList(0, longestLeaf).clear();
             }

@@ -125,14 +125,14 @@ final class SearchParser {
         return switch (term.substring(modifier.start())) {
             case "*" -> new Clause.Prefix(word);
             case "~0" -> new Clause.Phrase(words);
-            case "~1" -> new Clause.Fuzzy(new Nearness(word, 1));
-            case "~", "~2" -> new Clause.Fuzzy(new Nearness(word, MAX_EDITS));
+            case "~1" -> new Clause.Fuzzy(new EditDistance(word, 1));
+            case "~", "~2" -> new Clause.Fuzzy(new EditDistance(word, MAX_EDITS));
             default -> throw malformed(modifierAt, "a word can only end in *, ~, ~0, ~1 or ~2");
         };
     }
 
     private List<String> words(int from, int to) {
-        List<String> words = Words.of(text.substring(from, to), stemming, MAX_WORDS + 1);
+        List<String> words = WordTokenizer.of(text.substring(from, to), stemming, MAX_WORDS + 1);
         wordCount += words.size();
         if (words.isEmpty()) {
             throw malformed(from, "expected a letter or a digit");
@@ -178,7 +178,7 @@ final class SearchParser {
     /** A stray * or ~ was meant to do something, so it is left to be refused. */
     private boolean isLoosePunctuation(String term) {
         return !term.isEmpty()
-                && !new Words(Stemming.NONE).reset(term).next()
+                && !new WordTokenizer(Stemming.NONE).reset(term).next()
                 && !MODIFIER.matcher(term).find()
                 && !SIGNS_OF_GROUP.matcher(text).region(at, text.length()).lookingAt();
     }

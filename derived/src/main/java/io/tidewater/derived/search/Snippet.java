@@ -18,7 +18,7 @@ final class Snippet {
         List<String> words = new ArrayList<>();
         List<Span> spans = new ArrayList<>();
         BitSet hits = new BitSet();
-        for (Words cursor = new Words(stemming).reset(text); cursor.next(); ) {
+        for (WordTokenizer cursor = new WordTokenizer(stemming).reset(text); cursor.next(); ) {
             words.add(cursor.word());
             spans.add(new Span(cursor.start(), cursor.end()));
             for (Clause.Leaf leaf : sought) {

@@ -7,7 +7,7 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.wire.Records;
-import io.tidewater.derived.piece.Bounds;
+import io.tidewater.derived.piece.RowBounds;
 import io.tidewater.spi.cluster.History;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -51,7 +51,7 @@ public record Manifest(
     private static final int TRAILER_BYTES = Integer.BYTES + 1;
 
     /** @param writer the node that serves and merges it while that node is up */
-    public record Entry(String key, long sizeBytes, String writer, Bounds bounds) {}
+    public record Entry(String key, long sizeBytes, String writer, RowBounds bounds) {}
 
     public static Manifest empty(int partitionCount) {
         return new Manifest(FORMAT, 0, new long[partitionCount], Floors.NO_TIME, 0, List.of(), Token.NO_HISTORY, 0);

@@ -1,7 +1,7 @@
 package io.tidewater.derived.store;
 
 import io.tidewater.spi.cluster.Cluster;
-import io.tidewater.spi.task.Trouble;
+import io.tidewater.spi.task.FailureTracker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -38,7 +38,7 @@ public final class ManifestFiles {
         } catch (NoSuchFileException _) {
             return Optional.empty();
         } catch (IOException e) {
-            Trouble.report("Reading " + pathOf(stage), e);
+            FailureTracker.report("Reading " + pathOf(stage), e);
             return Optional.empty();
         }
     }

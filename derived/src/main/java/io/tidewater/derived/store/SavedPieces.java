@@ -3,9 +3,9 @@ package io.tidewater.derived.store;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.node.StageSettings;
-import io.tidewater.derived.node.Workers;
+import io.tidewater.derived.node.StageThreads;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceFile;
 import io.tidewater.spi.objects.CheckedFile;
@@ -38,7 +38,7 @@ public final class SavedPieces implements AutoCloseable {
     private final ObjectStore store;
     private final FileCache cache;
     private final long maxOpenBytes;
-    private final Workers workers;
+    private final StageThreads workers;
     private final long retireNanos;
     private final Task closingIdle;
     private final Set<String> retiring = ConcurrentHashMap.newKeySet();
@@ -49,7 +49,7 @@ public final class SavedPieces implements AutoCloseable {
     private final Set<String> damagedInStore = ConcurrentHashMap.newKeySet();
     private long openBytes;
 
-    public SavedPieces(Neighbours parts, Workers workers) {
+    public SavedPieces(StageDependencies parts, StageThreads workers) {
         this.nodeId = parts.node().nodeId();
         this.store = parts.store().at(ObjectStore.Priority.BACKGROUND);
         this.cache = parts.cache();

@@ -3,11 +3,11 @@ package io.tidewater.derived.view;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
-import io.tidewater.derived.piece.Selection;
+import io.tidewater.derived.piece.PieceSelection;
 import io.tidewater.derived.read.OldRows;
 import io.tidewater.derived.read.RawRows;
 import io.tidewater.scan.ScanRequest;
-import io.tidewater.scan.engine.Statement;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.sql.extension.Views;
 import io.tidewater.sql.run.Pruning;
@@ -27,7 +27,7 @@ public final class Buckets {
     }
 
     /** What the read wants of pieces. */
-    public Selection selection() {
+    public PieceSelection selection() {
         return ViewReads.selectionOf(read, layout);
     }
 
@@ -71,12 +71,12 @@ public final class Buckets {
         return filters;
     }
 
-    Statement partials(boolean isBeforeFloor) {
+    EngineStatement partials(boolean isBeforeFloor) {
         ViewLayout.TimeKey key = layout.timeKey();
         String isBefore = key == null || read.cut().floors().isEmpty()
                 ? "false"
                 : OldRows.isBeforeFloor(key.column(), read.cut());
-        return Statement.of("SELECT %s FROM (%s) WHERE %s"
+        return EngineStatement.of("SELECT %s FROM (%s) WHERE %s"
                 .formatted(
                         layout.shown().stream().map(Column::name).collect(Collectors.joining(", ")),
                         layout.stored().partialSql(RawRows.INPUT),

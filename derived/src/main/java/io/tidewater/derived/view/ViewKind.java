@@ -11,17 +11,17 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
-import io.tidewater.derived.piece.Expiry;
-import io.tidewater.derived.piece.Finder;
 import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceExpiry;
+import io.tidewater.derived.piece.PieceFinder;
 import io.tidewater.derived.piece.PieceKind;
+import io.tidewater.derived.piece.PieceSelection;
 import io.tidewater.derived.piece.PieceWriter;
-import io.tidewater.derived.piece.Selection;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.TableDefinition;
@@ -184,7 +184,7 @@ public final class ViewKind implements PieceKind {
             if (parts.size() == 1) {
                 out.addAll(parts.getFirst());
             } else {
-                merge(parts, Expiry.NONE, out, deadline);
+                merge(parts, PieceExpiry.NONE, out, deadline);
             }
         } finally {
             parts.forEach(Piece::close);
@@ -209,16 +209,16 @@ public final class ViewKind implements PieceKind {
     }
 
     @Override
-    public void merge(List<Piece> pieces, Expiry expiry, PieceWriter out, Deadline deadline) {
+    public void merge(List<Piece> pieces, PieceExpiry expiry, PieceWriter out, Deadline deadline) {
         Column key = layout().leadingKey();
         if (key == null) {
-            mergeRows(pieces.stream().flatMap(Slices::wholeBlocks).toList(), out, deadline);
+            mergeRows(pieces.stream().flatMap(KeySlices::wholeBlocks).toList(), out, deadline);
             return;
         }
         ViewLayout.TimeKey time = layout().timeKey();
-        Slices slices = new Slices(pieces, key, time == null ? 1 : time.window());
+        KeySlices slices = new KeySlices(pieces, key, time == null ? 1 : time.window());
         long lowest = expiry.fieldId() == key.fieldId() ? expiry.lowestKept() : Long.MIN_VALUE;
-        for (Slices.Slice slice : slices.plan(lowest, SLICE_ROWS)) {
+        for (KeySlices.Slice slice : slices.plan(lowest, SLICE_ROWS)) {
             mergeRows(slices.rowsOf(slice), out, deadline);
         }
     }
@@ -254,7 +254,7 @@ public final class ViewKind implements PieceKind {
     }
 
     private void run(String sql, Input input, Deadline deadline, Consumer<ColumnBatch> result) {
-        try (BatchStream partials = engine.run(new Statement(sql, List.of(), Map.of(INPUT, input)), deadline)) {
+        try (BatchStream partials = engine.run(new EngineStatement(sql, List.of(), Map.of(INPUT, input)), deadline)) {
             for (ColumnBatch batch = partials.next(); batch != null; batch = partials.next()) {
                 result.accept(batch);
             }
@@ -262,15 +262,15 @@ public final class ViewKind implements PieceKind {
     }
 
     @Override
-    public Finder finder(Selection selection) {
+    public PieceFinder finder(PieceSelection selection) {
         Rollup totals = selection.totals();
-        return totals == null ? Finder.ALL : new Totals(totals, layout().shown());
+        return totals == null ? PieceFinder.ALL : new PartialTotals(totals, layout().shown());
     }
 
     /** The rows are filtered in Java first, so a node that has none of the wanted ones never starts DuckDB. */
     @Override
     public List<ColumnBatch> select(
-            List<HotBatch> rows, Selection selection, TableDefinition newest, Deadline deadline) {
+            List<HotBatch> rows, PieceSelection selection, TableDefinition newest, Deadline deadline) {
         ViewPlan plan = layout().stored();
         List<ColumnBatch> wanted = new ArrayList<>();
         RowFilter filter = new RowFilter(plan.tableColumns(), selection.rowFilters(), plan.tableColumns(), wanted::add);

@@ -1,7 +1,7 @@
 package io.tidewater.derived.view;
 
 import io.tidewater.columns.rollup.Rollup;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.sql.plan.ViewPlan;
@@ -89,6 +89,6 @@ record ViewLayout(
             return timeKey.column;
         }
         Column first = stored.partialColumns().getFirst();
-        return stored.keyCount() > 0 && Values.isIntegral(first.type()) ? first : null;
+        return stored.keyCount() > 0 && ColumnValues.isIntegral(first.type()) ? first : null;
     }
 }

@@ -6,8 +6,8 @@ import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.QueryErrors;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.plan.ViewCompiler;
@@ -154,7 +154,7 @@ public final class ViewLayouts {
         String interval = call.name().equals("time_bucket") ? "(%s)" : "'1 ' || (%s)";
         String sql = "SELECT epoch_us(TRY_CAST(%s AS INTERVAL))".formatted(interval.formatted(first));
         ColumnVector width =
-                engine.run(Statement.of(sql), deadline).drain().getFirst().column(0);
+                engine.run(EngineStatement.of(sql), deadline).drain().getFirst().column(0);
         return width.isNull(0) ? 0 : width.longAt(0);
     }
 

@@ -5,8 +5,8 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ResultColumn;
-import io.tidewater.derived.piece.Expiry;
-import io.tidewater.derived.piece.Selection;
+import io.tidewater.derived.piece.PieceExpiry;
+import io.tidewater.derived.piece.PieceSelection;
 import io.tidewater.derived.read.Concatenation;
 import io.tidewater.derived.read.OldRows;
 import io.tidewater.derived.read.PieceReader;
@@ -14,8 +14,8 @@ import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.derived.read.RawRows;
 import io.tidewater.scan.batch.ReadRequest;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Results;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.sql.extension.Views;
 import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.plan.ViewPlan;
@@ -93,12 +93,12 @@ public final class ViewReads implements Views {
         return hasFloor && kind.layout().timeKey() == null ? null : new Buckets(read, kind.layout());
     }
 
-    static Selection selectionOf(Read read, ViewLayout layout) {
+    static PieceSelection selectionOf(Read read, ViewLayout layout) {
         ViewLayout.TimeKey key = layout.timeKey();
-        Expiry expiry =
-                Expiry.of(key == null ? null : key.column(), read.cut().floors().highest());
+        PieceExpiry expiry = PieceExpiry.of(
+                key == null ? null : key.column(), read.cut().floors().highest());
         Rollup totals = read.totals() == null ? null : layout.asStored(read.totals());
-        return new Selection(
+        return new PieceSelection(
                 totals == null ? layout.shown() : totals.columnsRead(),
                 read.keyFilters(),
                 read.rowFilters(),
@@ -112,8 +112,8 @@ public final class ViewReads implements Views {
             return null;
         }
         ViewPlan plan = read.plan();
-        RawRows.Work work =
-                new RawRows.Work(Statement.of(plan.partialSql(RawRows.INPUT)), plan.tableColumns(), read.rowFilters());
+        RawRows.Work work = new RawRows.Work(
+                EngineStatement.of(plan.partialSql(RawRows.INPUT)), plan.tableColumns(), read.rowFilters());
         boolean isLookup =
                 read.rowFilters().stream().anyMatch(filter -> !filter.anyOf().isEmpty());
         return isLookup

@@ -2,7 +2,7 @@ package io.tidewater.derived.view;
 
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.rollup.SortedRollup;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.schema.Column;
 import io.tidewater.sql.plan.Rollups;
 import io.tidewater.sql.tree.Expr;
@@ -76,7 +76,9 @@ final class ViewRollups {
         ViewLayout.TimeKey bucket = time != null && time.column().equals(column) && isRounded(time) ? time : null;
         Expr rounded = bucket != null && value instanceof Expr.Call rounding ? rounding.argument(1) : value;
         Column input = rounded instanceof Expr.Name name ? inputOf(name).orElse(null) : null;
-        return input != null && Values.isIntegral(column.type()) && input.type().equals(column.type())
+        return input != null
+                        && ColumnValues.isIntegral(column.type())
+                        && input.type().equals(column.type())
                 ? new Rollup.Key(input, bucket == null ? 1 : bucket.step())
                 : null;
     }

@@ -43,12 +43,12 @@ class HandoverTest {
         older.follow(BEFORE, 1);
         append(older, PositionRanges.of(1, OLD_END, OLD_END + 1));
         assertThat(older.links()).hasSize(1);
-        assertThat(older.snapshot(PositionRanges.EMPTY, new long[2]).loans())
-                .containsExactly(new Loan("old", PositionRanges.of(1, 0, OLD_END)));
+        assertThat(older.snapshot(PositionRanges.EMPTY, new long[2]).handoffs())
+                .containsExactly(new Handoff("old", PositionRanges.of(1, 0, OLD_END)));
     }
 
     @Test
-    void aLoanThatIsLostBecomesAGapAndLaterPiecesStay() {
+    void aHandoffThatIsLostBecomesAGapAndLaterPiecesStay() {
         borrow();
         append(newer, newer.gapsToFill());
         older.drop(_ -> true);
@@ -64,17 +64,17 @@ class HandoverTest {
     }
 
     @Test
-    void aRestoreEndsPiecesAndLoans() {
+    void aRestoreEndsPiecesAndHandoffs() {
         borrow();
         older.follow(AFTER, 2);
         newer.follow(AFTER, 2);
         assertThat(older.links()).isEmpty();
-        assertThat(newer.borrowed()).isEmpty();
+        assertThat(newer.taken()).isEmpty();
     }
 
     private void borrow() {
         Map<Integer, Integer> epochs = newer.inquiries().get("old");
-        newer.borrow(older.lend(epochs, "new"), List.of(epochs));
+        newer.takeHandoffs(older.giveHandoff(epochs, "new"), List.of(epochs));
     }
 
     private static DerivationState start(String node) {

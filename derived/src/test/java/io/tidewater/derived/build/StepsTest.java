@@ -20,7 +20,7 @@ class StepsTest {
                 .add(0, Position.of(9_000, 0), Position.of(9_000, 50))
                 .add(1, Position.of(1, 400), Position.of(1, 500))
                 .build();
-        Backlog backlog = new Backlog(all, rows);
+        CatchUpRanges backlog = new CatchUpRanges(all, rows);
         long[] reached = new long[3];
         List<Long> sizes = new ArrayList<>();
         while (!backlog.ranges().isEmpty()) {

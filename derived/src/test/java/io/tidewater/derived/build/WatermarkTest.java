@@ -59,13 +59,13 @@ class WatermarkTest {
     }
 
     @Test
-    void aNewLeaderPassesOverALoanThatEndsInsideABatchAndRestsAtItsStartRecord() {
+    void aNewLeaderPassesOverAHandoffThatEndsInsideABatchAndRestsAtItsStartRecord() {
         append(state, 0, at(60));
         DerivationState newer = start("new", 0);
         newer.follow(ledBy(2, "new"), 1);
         newer.noteBatchEnds(new long[] {Position.of(2, 100)});
         Map<Integer, Integer> epochs = newer.inquiries().get("old");
-        newer.borrow(state.lend(epochs, "new"), List.of(epochs));
+        newer.takeHandoffs(state.giveHandoff(epochs, "new"), List.of(epochs));
         assertThat(newer.watermark()).containsExactly(at(0));
         append(newer, at(60), Position.of(2, 60));
         assertThat(newer.watermark()).containsExactly(Position.of(2, 0));

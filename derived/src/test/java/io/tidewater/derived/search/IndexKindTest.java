@@ -13,11 +13,11 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
-import io.tidewater.derived.piece.Expiry;
 import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceExpiry;
 import io.tidewater.derived.piece.PieceKind;
+import io.tidewater.derived.piece.PieceSelection;
 import io.tidewater.derived.piece.PieceWriter;
-import io.tidewater.derived.piece.Selection;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.scan.engine.DuckEngine;
 import io.tidewater.scan.engine.Input;
@@ -65,7 +65,7 @@ class IndexKindTest {
                 .hasMessageContaining("wider column");
         try (Piece piece = build(rows, WIDE);
                 PieceWriter out = writer(NARROW)) {
-            assertThatThrownBy(() -> kind.merge(List.of(piece), Expiry.NONE, out, deadline))
+            assertThatThrownBy(() -> kind.merge(List.of(piece), PieceExpiry.NONE, out, deadline))
                     .hasMessageContaining("wider column");
         }
     }
@@ -93,9 +93,9 @@ class IndexKindTest {
     @Test
     void aWordIsFoldedOnlyAsFarAsItCounts() {
         String word = "\uFDFA".repeat(1_000_000);
-        Words words = new Words(Stemming.NONE).reset(word);
+        WordTokenizer words = new WordTokenizer(Stemming.NONE).reset(word);
         assertThat(Allocations.bytesOf(words::next)).isLessThan(word.length() * 32L);
-        assertThat(words.word()).hasSize(Words.MAX_LENGTH);
+        assertThat(words.word()).hasSize(WordTokenizer.MAX_LENGTH);
     }
 
     @Test
@@ -146,9 +146,9 @@ class IndexKindTest {
                 .toList();
     }
 
-    private static Selection searchFor(String search) {
-        return new Selection(
-                List.of(NOTE), List.of(), List.of(), Expiry.NONE, new Selection.Sought(search, null, null));
+    private static PieceSelection searchFor(String search) {
+        return new PieceSelection(
+                List.of(NOTE), List.of(), List.of(), PieceExpiry.NONE, new PieceSelection.Sought(search, null, null));
     }
 
     private static ColumnBatch notes(String... texts) {

@@ -23,7 +23,7 @@ class SearchTest {
             مُحَوِّل बिजली ไฟดับ                 | محول बिजली ไ ฟ ดั บ
             """)
     void foldsWordsOfAnyScript(String text, String words) {
-        assertThat(String.join(" ", Words.of(text, Stemming.NONE, 100))).isEqualTo(words);
+        assertThat(String.join(" ", WordTokenizer.of(text, Stemming.NONE, 100))).isEqualTo(words);
     }
 
     @Test
@@ -31,9 +31,9 @@ class SearchTest {
         IntStream.rangeClosed(0x0E00, 0x2FFFF).mapToObj(Character::toString).forEach(character -> {
             String plain = Normalizer.normalize(character, Normalizer.Form.NFKC);
             if (!plain.equals(character) && plain.codePoints().anyMatch(SpacelessScripts::standsAlone)) {
-                assertThat(Words.of("ハ" + character + "1", Stemming.NONE, 100))
+                assertThat(WordTokenizer.of("ハ" + character + "1", Stemming.NONE, 100))
                         .as(character)
-                        .isEqualTo(Words.of("ハ" + plain + "1", Stemming.NONE, 100));
+                        .isEqualTo(WordTokenizer.of("ハ" + plain + "1", Stemming.NONE, 100));
             }
         });
     }
@@ -43,11 +43,12 @@ class SearchTest {
         assertThat(search("ポンプ OR キ").snippet("旧ﾎﾟﾝﾌﾟ 5㌔")).isEqualTo("旧<mark>ﾎﾟﾝﾌﾟ</mark> 5<mark>㌔</mark>");
     }
 
-    /** Stored indexes hold these stems. If a new Lucene changes one, raise {@link Words#RULES_VERSION}. */
+    /** Stored indexes hold these stems. If a new Lucene changes one, raise {@link WordTokenizer#RULES_VERSION}. */
     @Test
     void stemsStayAsTheyAre() {
         assertThat(String.join(
-                        " ", Words.of("Leaking fuses, replaced batteries; dying generation", Stemming.ENGLISH, 100)))
+                        " ",
+                        WordTokenizer.of("Leaking fuses, replaced batteries; dying generation", Stemming.ENGLISH, 100)))
                 .isEqualTo("leak fuse replac batteri die generat");
     }
 
@@ -57,7 +58,7 @@ class SearchTest {
 
     @Test
     void aVeryLongWordIsComparedByItsStart() {
-        assertThat(Words.of("é".repeat(40_000) + " " + "E".repeat(40_000), Stemming.NONE, 100))
+        assertThat(WordTokenizer.of("é".repeat(40_000) + " " + "E".repeat(40_000), Stemming.NONE, 100))
                 .containsExactly("e".repeat(255), "e".repeat(255));
     }
 
@@ -100,7 +101,7 @@ class SearchTest {
             变器                        | 二号变压器漏油                 | false
             """)
     void matches(String search, String text, boolean expected) {
-        assertThat(search(search).matches(Words.utf8(text))).isEqualTo(expected);
+        assertThat(search(search).matches(WordTokenizer.utf8(text))).isEqualTo(expected);
     }
 
     @ParameterizedTest
@@ -137,11 +138,13 @@ class SearchTest {
     @Test
     void moreHitsInFewerWordsScoreHigher() {
         Search search = search("oil OR leak");
-        assertThat(search.score(Words.utf8("oil leak"))).isGreaterThan(search.score(Words.utf8("oil oil")));
-        assertThat(search.score(Words.utf8("oil oil"))).isGreaterThan(search.score(Words.utf8("oil pan")));
-        assertThat(search.score(Words.utf8("oil pan")))
-                .isGreaterThan(search.score(Words.utf8("oil pan under the pole")));
-        assertThat(search.score(Words.utf8("pole"))).isZero();
+        assertThat(search.score(WordTokenizer.utf8("oil leak")))
+                .isGreaterThan(search.score(WordTokenizer.utf8("oil oil")));
+        assertThat(search.score(WordTokenizer.utf8("oil oil")))
+                .isGreaterThan(search.score(WordTokenizer.utf8("oil pan")));
+        assertThat(search.score(WordTokenizer.utf8("oil pan")))
+                .isGreaterThan(search.score(WordTokenizer.utf8("oil pan under the pole")));
+        assertThat(search.score(WordTokenizer.utf8("pole"))).isZero();
     }
 
     @Test

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.wire.Records;
-import io.tidewater.derived.piece.Bounds;
+import io.tidewater.derived.piece.RowBounds;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,7 +41,7 @@ class ManifestLogTest {
     private void save(int count) {
         for (int piece = 0; piece < count; piece++) {
             long end = manifest.boundary()[0];
-            Manifest.Entry entry = new Manifest.Entry(new StageId(1, 2).newPieceKey(end), 8, "n1", Bounds.UNKNOWN);
+            Manifest.Entry entry = new Manifest.Entry(new StageId(1, 2).newPieceKey(end), 8, "n1", RowBounds.UNKNOWN);
             Edit edit = new Edit.Append(PositionRanges.of(0, end, end + 1), entry, Floors.NO_TIME);
             manifest = committer.learn(new ManifestLog.News(manifest, manifest.version(), List.of(edit)));
         }

@@ -6,7 +6,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.wire.Records;
-import io.tidewater.derived.piece.Bounds;
+import io.tidewater.derived.piece.RowBounds;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,7 +39,8 @@ class ManifestTest {
                 new Edit.Admit(2),
                 new Edit.Lose(first.key()));
         for (Edit edit : edits) {
-            Edit sent = Records.fromBytes(Records.toBytes(new Manifests.Commit(STAGE, edit, 0)), Manifests.Commit.class)
+            Edit sent = Records.fromBytes(
+                            Records.toBytes(new ManifestStore.Commit(STAGE, edit, 0)), ManifestStore.Commit.class)
                     .edit();
             Manifest once = Manifest.parse(sent.applyTo(manifest).toBytes()).orElseThrow();
             assertThat(once.version()).isEqualTo(manifest.version() + 1);
@@ -80,9 +81,9 @@ class ManifestTest {
                 .forEach(piece -> store.put(piece.key(), new byte[1], Deadline.afterMillis(1)));
         Manifest[] stored = {manifest};
         Manifest known = manifest;
-        Listing listing = new Listing(store);
-        Collector collector =
-                new Collector(STAGE, listing, () -> known, edit -> stored[0] = edit.applyTo(stored[0]), 1);
+        StageObjects listing = new StageObjects(store);
+        PieceCollector collector =
+                new PieceCollector(STAGE, listing, () -> known, edit -> stored[0] = edit.applyTo(stored[0]), 1);
 
         collector.run();
         stored[0] = stored[0].append(PositionRanges.of(0, 20, 30), justInTime, Floors.NO_TIME);
@@ -98,6 +99,6 @@ class ManifestTest {
     }
 
     private static Manifest.Entry entry(long birthVersion) {
-        return new Manifest.Entry(STAGE.newPieceKey(birthVersion), 1, "n1", Bounds.UNKNOWN);
+        return new Manifest.Entry(STAGE.newPieceKey(birthVersion), 1, "n1", RowBounds.UNKNOWN);
     }
 }

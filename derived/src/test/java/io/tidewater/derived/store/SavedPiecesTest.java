@@ -7,11 +7,11 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
-import io.tidewater.derived.node.Neighbours;
-import io.tidewater.derived.node.Workers;
-import io.tidewater.derived.piece.Bounds;
+import io.tidewater.derived.node.StageDependencies;
+import io.tidewater.derived.node.StageThreads;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceWriter;
+import io.tidewater.derived.piece.RowBounds;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.FileCache;
@@ -41,9 +41,9 @@ class SavedPiecesTest {
         long sizeBytes = Files.size(file);
         CountingCache cache = new CountingCache(file, CAPACITY_PIECES * sizeBytes);
         try (LoopbackNode node = new LoopbackNode("n1", directory, Map.of());
-                Workers workers = new Workers(node.context());
+                StageThreads workers = new StageThreads(node.context());
                 SavedPieces saved = new SavedPieces(
-                        new Neighbours(
+                        new StageDependencies(
                                 node.context(), null, null, null, null, new MemoryObjectStore(), cache, null, null),
                         workers)) {
             for (int number = 0; number < 2 * CAPACITY_PIECES; number++) {
@@ -68,9 +68,10 @@ class SavedPiecesTest {
         try (PieceWriter writer = new PieceWriter(List.of(Column.POSITION), () -> scratch, null);
                 Piece piece = writer.finish(PositionRanges.of(0, 0, 1), Floors.NO_TIME, 0);
                 LoopbackNode node = new LoopbackNode("n1", directory, Map.of());
-                Workers workers = new Workers(node.context());
+                StageThreads workers = new StageThreads(node.context());
                 SavedPieces saved = new SavedPieces(
-                        new Neighbours(node.context(), null, null, null, null, store, cache, null, null), workers)) {
+                        new StageDependencies(node.context(), null, null, null, null, store, cache, null, null),
+                        workers)) {
             byte[] bytes = Files.readAllBytes(scratch);
             bytes[5] ^= 1;
             Files.write(scratch, bytes, StandardOpenOption.WRITE);
@@ -82,7 +83,7 @@ class SavedPiecesTest {
     }
 
     private static Manifest.Entry entry(String key, long sizeBytes) {
-        return new Manifest.Entry(key, sizeBytes, "n1", Bounds.UNKNOWN);
+        return new Manifest.Entry(key, sizeBytes, "n1", RowBounds.UNKNOWN);
     }
 
     /** Every key is the same file. */

@@ -10,16 +10,16 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
-import io.tidewater.derived.piece.Expiry;
 import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceExpiry;
 import io.tidewater.derived.piece.PieceWriter;
-import io.tidewater.derived.piece.Slabs;
+import io.tidewater.derived.piece.SlabAllocator;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.DuckEngine;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.TableDefinition;
@@ -71,7 +71,7 @@ class ViewKindTest {
     private final Deadline deadline = Deadline.afterMillis(60_000);
     private final Random random = new Random(1);
     /** Enough for some of the large pieces, so that others go to files. */
-    private final Slabs slabs = new Slabs(8 << 20);
+    private final SlabAllocator slabs = new SlabAllocator(8 << 20);
 
     private MemoryPool memory = node.context().memory();
     private TableDefinition table;
@@ -116,7 +116,7 @@ class ViewKindTest {
             all.addAll(step);
             pieces.add(build(step));
         }
-        try (Piece merged = merge(pieces, Expiry.NONE)) {
+        try (Piece merged = merge(pieces, PieceExpiry.NONE)) {
             assertThat(finish(merged)).isEqualTo(query(sql, new Input.TableRows(COLUMNS, all, List.of())));
         }
     }
@@ -149,7 +149,7 @@ class ViewKindTest {
         }
         String kept =
                 "SELECT count(*), sum(n), sum(hash(minute, g, n)) FROM (%s) WHERE minute IS NULL OR epoch(minute) >= -400000";
-        Expiry expiry = Expiry.of(kind.timeColumn(table), -400_000_000_000L);
+        PieceExpiry expiry = PieceExpiry.of(kind.timeColumn(table), -400_000_000_000L);
         try (Piece merged = merge(pieces, expiry)) {
             List<List<Object>> truth = query(kept.formatted(sql), new Input.TableRows(COLUMNS, all, List.of()));
             assertThat(query(kept.formatted(kind.layout().stored().finalSql("t")), rowsOf(merged)))
@@ -181,7 +181,7 @@ class ViewKindTest {
         Piece piece = build(List.of(new HotBatch(0, 1, rows.build(), 0, 200_000)));
         long pieceBytes = piece.sizeBytes();
         assertThat(Allocations.bytesOf(() -> {
-                    try (Piece merged = merge(List.of(piece), Expiry.NONE)) {
+                    try (Piece merged = merge(List.of(piece), PieceExpiry.NONE)) {
                         assertThat(merged.rowCount()).isEqualTo(200_000);
                     }
                 }))
@@ -195,7 +195,8 @@ class ViewKindTest {
         define("ts", 0, sql);
         Input rows = new Input.TableRows(COLUMNS, Collections.nCopies(300, randomRows(2_000, 0, 2_000)), List.of());
         String names = kind.inputColumns(table).stream().map(Column::name).collect(Collectors.joining(", "));
-        Statement history = new Statement("SELECT %s FROM t".formatted(names), List.of(), Map.of("t", rows));
+        EngineStatement history =
+                new EngineStatement("SELECT %s FROM t".formatted(names), List.of(), Map.of("t", rows));
         try (PieceWriter out = writer();
                 BatchStream stream = engine.run(history, deadline)) {
             kind.build(new Input.Stream(stream), table, out, deadline);
@@ -276,7 +277,7 @@ class ViewKindTest {
         }
     }
 
-    private Piece merge(List<Piece> pieces, Expiry expiry) throws IOException {
+    private Piece merge(List<Piece> pieces, PieceExpiry expiry) throws IOException {
         try (PieceWriter out = writer()) {
             kind.merge(pieces, expiry, out, deadline);
             pieces.forEach(Piece::close);
@@ -303,7 +304,7 @@ class ViewKindTest {
 
     private List<List<Object>> query(String sql, Input rows) {
         String ordered = "SELECT COLUMNS(*)::TEXT FROM (%s) ORDER BY ALL".formatted(sql);
-        return Results.rowsOf(engine.run(new Statement(ordered, List.of(), Map.of("t", rows)), deadline)
+        return Results.rowsOf(engine.run(new EngineStatement(ordered, List.of(), Map.of("t", rows)), deadline)
                 .drain());
     }
 }

@@ -5,8 +5,8 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Records;
-import io.tidewater.lake.format.Damage;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.CorruptObjects;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.spi.lake.ErasureCondition;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
@@ -22,7 +22,7 @@ public record ErasureConditions(ObjectStore store, FileCache cache) {
     private static final long TIMEOUT_MILLIS = 60_000;
 
     public Erasure put(long tableId, ErasureCondition condition, Erasure.Footprint footprint, Deadline deadline) {
-        String key = Keys.erasure(
+        String key = ObjectKeys.erasure(
                 tableId, footprint.schemaVersion(), ThreadLocalRandom.current().nextLong());
         byte[] bytes = Records.toBytes(condition);
         store.put(key, bytes, deadline);
@@ -36,7 +36,7 @@ public record ErasureConditions(ObjectStore store, FileCache cache) {
             throw new TidewaterException(
                     ErrorCode.UNAVAILABLE, "Cannot read %s: %s".formatted(erasure.conditionKey(), e), e);
         } catch (TidewaterException e) {
-            if (Damage.isCauseOf(e)) {
+            if (CorruptObjects.isCauseOf(e)) {
                 cache.forget(erasure.conditionKey(), erasure.conditionBytes());
             }
             throw e;
@@ -46,16 +46,16 @@ public record ErasureConditions(ObjectStore store, FileCache cache) {
     public static ErasureCondition parse(Erasure erasure, Path copy) throws IOException {
         byte[] bytes = Files.readAllBytes(copy);
         if (Checksums.crc32c(bytes) != erasure.checksum()) {
-            throw Damage.of(erasure.conditionKey() + " fails its checksum");
+            throw CorruptObjects.of(erasure.conditionKey() + " fails its checksum");
         }
         return Records.fromBytes(bytes, ErasureCondition.class);
     }
 
     /** With them go those that failed statements have left, which no later definition can name. */
     public void deleteThrough(long tableId, int schemaVersion) {
-        new TableStore(store).forEachPage(Keys.erasures(tableId), TIMEOUT_MILLIS, keys -> {
+        new TableStore(store).forEachPage(ObjectKeys.erasures(tableId), TIMEOUT_MILLIS, keys -> {
             List<String> old = keys.stream()
-                    .filter(key -> Keys.version(key) <= schemaVersion)
+                    .filter(key -> ObjectKeys.version(key) <= schemaVersion)
                     .toList();
             if (!old.isEmpty()) {
                 store.delete(old, Deadline.afterMillis(TIMEOUT_MILLIS)).requireNone();

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.lake.format.Bounds;
+import io.tidewater.lake.format.FileBounds;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.spi.lake.ColumnBounds;
@@ -70,13 +70,13 @@ public final class FilePruner {
             return false;
         }
         for (int fieldId : nullFieldIds) {
-            ColumnBounds bounds = Bounds.of(entry.file(), fieldId);
+            ColumnBounds bounds = FileBounds.of(entry.file(), fieldId);
             if (bounds != null && bounds.nullCount() == 0) {
                 return false;
             }
         }
         for (Check check : checks) {
-            ColumnBounds bounds = Bounds.of(entry.file(), check.fieldId());
+            ColumnBounds bounds = FileBounds.of(entry.file(), check.fieldId());
             if (bounds != null
                     && (bounds.nullCount() == entry.file().rowCount()
                             || !check.mayMatch().test(bounds))) {
@@ -105,7 +105,7 @@ public final class FilePruner {
             return found >= 0 || anyOf[-found - 1] <= to;
         }));
         if (time != null) {
-            long unitsPerDay = time.type().kind() == ColumnType.Kind.DATE ? 1 : Bounds.MICROS_PER_DAY;
+            long unitsPerDay = time.type().kind() == ColumnType.Kind.DATE ? 1 : FileBounds.MICROS_PER_DAY;
             limitsTime = true;
             firstDay = Math.max(firstDay, Math.floorDiv(lower, unitsPerDay));
             lastDay = Math.min(lastDay, Math.floorDiv(upper, unitsPerDay));

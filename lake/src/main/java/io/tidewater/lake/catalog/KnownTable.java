@@ -119,7 +119,7 @@ final class KnownTable {
         return all;
     }
 
-    /** Completes once there is news for one who knows this much, or after the given time. */
+    /** Completes once there is something to tell a node that knows only this much, or after the given time. */
     synchronized CompletableFuture<Void> whenNews(long version, boolean knownGoneBack, long timeoutMillis) {
         KnownVersion known = newest;
         if (goneBack != knownGoneBack || (known != null && known.version() > version)) {
@@ -139,7 +139,7 @@ final class KnownTable {
         return nextPin;
     }
 
-    synchronized @Nullable PinnedVersion pin(Planners planners) {
+    synchronized @Nullable PinnedVersion pin(ManifestPlanners planners) {
         nextPin.complete(null);
         KnownVersion known = newest;
         if (known == null) {

@@ -4,8 +4,8 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.Position;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.FileEntry;
-import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.ManifestRef;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.spi.lake.DataFile;
 import java.util.Comparator;
@@ -71,12 +71,12 @@ public final class KnownVersion {
     }
 
     /** An old version, which takes none of the room that the table's newest has in the cache. */
-    static KnownVersion recalled(News news, @Nullable KnownVersion base, ManifestCache cache) {
+    static KnownVersion recalled(VersionDelta delta, @Nullable KnownVersion base, ManifestCache cache) {
         Root baseRoot = base == null ? null : base.root;
-        Root root = news.appliedTo(baseRoot);
+        Root root = delta.appliedTo(baseRoot);
         Set<String> keys = smallManifests(root).stream().map(ManifestRef::key).collect(Collectors.toSet());
         return new KnownVersion(
-                        root, base, news.entries(baseRoot, base == null ? _ -> null : base::inMemory), cache, keys)
+                        root, base, delta.entries(baseRoot, base == null ? _ -> null : base::inMemory), cache, keys)
                 .alone();
     }
 
@@ -137,7 +137,7 @@ public final class KnownVersion {
             }
         });
         for (ManifestRef ref : root.manifests()) {
-            if (!gone.isEmpty() && Keys.version(ref.key()) > older.version()) {
+            if (!gone.isEmpty() && ObjectKeys.version(ref.key()) > older.version()) {
                 List<FileEntry> entries = inMemory(ref);
                 if (entries == null) {
                     return List.of();
@@ -149,15 +149,15 @@ public final class KnownVersion {
     }
 
     /**
-     * What a node that knows an older version, or none, needs to make this one. A number would not do, since a store that
-     * has gone back by a merge gives it to a second version.
+     * What a node that knows an older version, or none, needs to build this one. It takes a commit's ID because a
+     * version number can be used twice, if the store was rolled back by a merge.
      */
-    News newsSince(@Nullable CommitId known) {
+    VersionDelta deltaSince(@Nullable CommitId known) {
         Root base = recent.stream()
                 .filter(old -> old.snapshot().commit().equals(known))
                 .findFirst()
                 .orElse(null);
-        return News.between(base, root, this::inMemory);
+        return VersionDelta.between(base, root, this::inMemory);
     }
 
     /** A late version whose boundary lies within the given positions, or 0. */

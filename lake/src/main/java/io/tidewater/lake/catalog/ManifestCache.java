@@ -5,9 +5,9 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tidewater.core.Deadline;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.FileEntry;
-import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.ManifestCodec;
 import io.tidewater.lake.format.ManifestRef;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.HashMap;
@@ -98,7 +98,7 @@ final class ManifestCache {
 
     /** Null if it is not cached and the store is down. */
     long @Nullable [] boundary(long tableId, CommitId landmark, Deadline deadline) {
-        String key = Keys.root(tableId, landmark);
+        String key = ObjectKeys.root(tableId, landmark);
         long[] boundary = boundaries.getIfPresent(key);
         if (boundary == null && !store.objects().isKnownDown()) {
             boundary = store.root(tableId, landmark, deadline).boundary();

@@ -6,8 +6,8 @@ import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import io.tidewater.lake.format.FileEntry;
-import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.ManifestRef;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.format.Root;
 import io.tidewater.spi.lake.DataFile;
@@ -56,9 +56,9 @@ public final class NodeCatalog {
     private final TableStore store;
     private final FileCache files;
     private final Threads threads;
-    private final Planners planners;
+    private final ManifestPlanners planners;
     private final ManifestCache cache;
-    private final Incarnation incarnation;
+    private final CatalogIncarnation incarnation;
     private final Map<Long, KnownTable> tables = new ConcurrentHashMap<>();
     private final List<LongConsumer> listeners = new CopyOnWriteArrayList<>();
 
@@ -67,8 +67,8 @@ public final class NodeCatalog {
             FileCache files,
             Threads threads,
             long cacheBytes,
-            Planners planners,
-            Incarnation incarnation) {
+            ManifestPlanners planners,
+            CatalogIncarnation incarnation) {
         this(store, files, threads, new ManifestCache(store, cacheBytes), planners, incarnation);
     }
 
@@ -77,8 +77,8 @@ public final class NodeCatalog {
             FileCache files,
             Threads threads,
             ManifestCache cache,
-            Planners planners,
-            Incarnation incarnation) {
+            ManifestPlanners planners,
+            CatalogIncarnation incarnation) {
         this.incarnation = incarnation;
         this.planners = planners;
         this.files = files;
@@ -91,10 +91,10 @@ public final class NodeCatalog {
     public NodeCatalog in(long wanted) {
         return wanted == incarnation.number()
                 ? this
-                : new NodeCatalog(store, files, threads, cache, planners, Incarnation.fixed(wanted));
+                : new NodeCatalog(store, files, threads, cache, planners, CatalogIncarnation.fixed(wanted));
     }
 
-    public Incarnation incarnation() {
+    public CatalogIncarnation incarnation() {
         return incarnation;
     }
 
@@ -135,12 +135,12 @@ public final class NodeCatalog {
         table(tableId).forgetRemembered(test);
     }
 
-    History history(long tableId) {
-        return History.of(incarnation.number(), table(tableId).history());
+    VersionHistory history(long tableId) {
+        return VersionHistory.of(incarnation.number(), table(tableId).history());
     }
 
     /** Remembers what an earlier run did, unless that was of another incarnation. */
-    void recall(long tableId, History history) {
+    void recall(long tableId, VersionHistory history) {
         if (history.incarnation() == incarnation.number()) {
             table(tableId).recall(history.byTurn(cache));
         }
@@ -179,7 +179,7 @@ public final class NodeCatalog {
         incarnation.require(tableId, pointer);
         KnownVersion known = newest(tableId);
         if (known == null || known.version() < pointer.commit().version()) {
-            String key = Keys.root(tableId, pointer.commit());
+            String key = ObjectKeys.root(tableId, pointer.commit());
             Optional<ObjectStore.Versioned> found = store.objects().get(key, deadline);
             // A root is deleted only after the pointer has moved on.
             if (found.isEmpty()
@@ -214,7 +214,7 @@ public final class NodeCatalog {
     }
 
     /** Blocks. This node need not know a version that has the manifest. */
-    List<DataFile> prune(Planners.Question question, Deadline deadline) {
+    List<DataFile> prune(ManifestPlanners.Question question, Deadline deadline) {
         List<FileEntry> entries = cache.find(question.manifest());
         if (entries == null) {
             entries = cache.fetch(question.table(), question.manifest(), deadline);
@@ -222,7 +222,7 @@ public final class NodeCatalog {
         }
         return entries.stream()
                 .filter(new FilePruner(question.table(), question.filters(), question.afterVersion())::mayMatch)
-                .map(entry -> Keys.describe(
+                .map(entry -> ObjectKeys.describe(
                         entry.key(), entry.file().sizeBytes(), entry.file().rowCount(), List.of()))
                 .toList();
     }

@@ -9,8 +9,8 @@ import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.task.FailureTracker;
 import io.tidewater.spi.task.Threads;
-import io.tidewater.spi.task.Trouble;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.LongAdder;
  * Spreads the planning of a huge table over the query nodes. A manifest always goes to the same one, so their caches
  * add up. The asking node's pin keeps the manifest in the store.
  */
-public final class PeerPlanners implements Planners {
+public final class PeerPlanners implements ManifestPlanners {
     private static final long TIMEOUT_MILLIS = 5_000;
 
     /** A read goes on after its asker has given up, so that the next finds the manifest in the cache. */
@@ -76,7 +76,8 @@ public final class PeerPlanners implements Planners {
                     .map(Answer::files);
         } catch (TidewaterException e) {
             unanswered.increment();
-            Trouble.report("Having another node read " + question.manifest().key(), e);
+            FailureTracker.report(
+                    "Having another node read " + question.manifest().key(), e);
             return Optional.empty();
         }
     }

@@ -17,17 +17,20 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A hold on one version. Garbage collection asks every node for these. */
+/**
+ * A pin on one version, which keeps its files from being deleted until it is closed. Garbage collection asks every node
+ * for its pins.
+ */
 public final class PinnedVersion implements TableVersion {
     private static final int MANIFESTS_PER_PLANNER = 3;
     private static final int MAX_MANIFESTS_AT_ONCE = 96;
 
     private final KnownVersion known;
-    private final Planners planners;
+    private final ManifestPlanners planners;
     private final Runnable release;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    PinnedVersion(KnownVersion known, Planners planners, Runnable release) {
+    PinnedVersion(KnownVersion known, ManifestPlanners planners, Runnable release) {
         this.planners = planners;
         this.known = known;
         this.release = release;
@@ -81,7 +84,9 @@ public final class PinnedVersion implements TableVersion {
                 .gather(Gatherers.mapConcurrent(atOnce, ref -> {
                     Optional<List<DataFile>> answer = known.inMemory(ref) != null
                             ? Optional.empty()
-                            : planners.ask(new Planners.Question(root().table(), ref, filters, afterVersion), deadline);
+                            : planners.ask(
+                                    new ManifestPlanners.Question(root().table(), ref, filters, afterVersion),
+                                    deadline);
                     return answer.orElseGet(
                             () -> files(List.of(ref), pruner, deadline).toList());
                 }))

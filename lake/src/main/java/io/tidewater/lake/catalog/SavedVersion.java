@@ -2,8 +2,8 @@ package io.tidewater.lake.catalog;
 
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Root;
+import io.tidewater.spi.task.FailureTracker;
 import io.tidewater.spi.task.Threads;
-import io.tidewater.spi.task.Trouble;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -66,7 +66,7 @@ public final class SavedVersion {
                     numbers.merge(bytes.getLong(0), bytes.getLong(8), Math::max);
                 }
             } catch (IOException e) {
-                Trouble.report("Reading " + noted, e);
+                FailureTracker.report("Reading " + noted, e);
             }
         }
         return numbers;
@@ -94,7 +94,7 @@ public final class SavedVersion {
         dueMillis = Threads.nowMillis() + (spare ? SPARE_INTERVAL_MILLIS : INTERVAL_MILLIS);
         savedVersion = known.version();
         savedFloorCount = floorCount;
-        file.write(new Content(known.root(), known.newsSince(null).entries(null, _ -> null), incarnation));
+        file.write(new Content(known.root(), known.deltaSince(null).entries(null, _ -> null), incarnation));
         return true;
     }
 
@@ -109,7 +109,7 @@ public final class SavedVersion {
             Files.createDirectories(numberFile.getParent());
             Files.write(numberFile, bytes.array(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         } catch (IOException e) {
-            Trouble.report("Saving " + numberFile, e);
+            FailureTracker.report("Saving " + numberFile, e);
         }
     }
 

@@ -6,11 +6,11 @@ import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.lake.format.CommitId;
-import io.tidewater.lake.format.Damage;
+import io.tidewater.lake.format.CorruptObjects;
 import io.tidewater.lake.format.FileEntry;
-import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.ManifestCodec;
 import io.tidewater.lake.format.ManifestRef;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.SideFile;
@@ -66,20 +66,20 @@ public final class TableStore {
     }
 
     public Optional<Head> head(long tableId, Deadline deadline) {
-        return store.get(Keys.pointer(tableId), deadline)
+        return store.get(ObjectKeys.pointer(tableId), deadline)
                 .map(found -> new Head(parse(tableId, found.bytes()), found.etag()));
     }
 
     /** Puts a tombstone in place of whatever is there, even if that cannot be read. */
-    public void bury(long tableId, Deadline deadline) {
+    public void writeTombstone(long tableId, Deadline deadline) {
         byte[] tombstone = Pointer.TOMBSTONE.toBytes();
         while (true) {
-            Optional<ObjectStore.Versioned> found = store.get(Keys.pointer(tableId), deadline);
+            Optional<ObjectStore.Versioned> found = store.get(ObjectKeys.pointer(tableId), deadline);
             if (found.filter(object -> Arrays.equals(object.bytes(), tombstone)).isPresent()) {
                 return;
             }
             String etag = found.map(ObjectStore.Versioned::etag).orElse(null);
-            if (store.putIf(Keys.pointer(tableId), tombstone, etag, deadline.atMostMillis(MAX_PATIENCE_MILLIS))
+            if (store.putIf(ObjectKeys.pointer(tableId), tombstone, etag, deadline.atMostMillis(MAX_PATIENCE_MILLIS))
                     .isPresent()) {
                 return;
             }
@@ -88,7 +88,7 @@ public final class TableStore {
     }
 
     /** A pointer that is missing or damaged proves no drop. */
-    public boolean isBuried(long tableId, Deadline deadline) {
+    public boolean hasTombstone(long tableId, Deadline deadline) {
         return readablePointer(tableId, deadline).filter(Pointer::dropped).isPresent();
     }
 
@@ -108,14 +108,14 @@ public final class TableStore {
         try {
             return Pointer.fromBytes(bytes);
         } catch (UncheckedIOException e) {
-            throw Damage.of(
-                    "The file %s is damaged: %s".formatted(store.locationOf(Keys.pointer(tableId)), e.getMessage()));
+            throw CorruptObjects.of("The file %s is damaged: %s"
+                    .formatted(store.locationOf(ObjectKeys.pointer(tableId)), e.getMessage()));
         }
     }
 
     /** Every table that the controller shows has had a pointer, so one that is absent is a missing file. */
     public Head requireHead(long tableId, Deadline deadline) {
-        return head(tableId, deadline).orElseThrow(() -> missing(Keys.pointer(tableId)));
+        return head(tableId, deadline).orElseThrow(() -> missing(ObjectKeys.pointer(tableId)));
     }
 
     /**
@@ -152,7 +152,7 @@ public final class TableStore {
             approval.run();
             deadline = Deadline.afterMillis(leftMillis);
             Optional<String> etag = store.putIf(
-                    Keys.pointer(tableId),
+                    ObjectKeys.pointer(tableId),
                     bytes,
                     expected == null ? null : expected.etag(),
                     deadline.atMostMillis(patienceMillis));
@@ -161,7 +161,7 @@ public final class TableStore {
             }
             Optional<Head> found = head(tableId, deadline);
             if (found.isEmpty() && expected != null) {
-                throw missing(Keys.pointer(tableId));
+                throw missing(ObjectKeys.pointer(tableId));
             }
             if (found.isPresent() && !found.get().equals(expected)) {
                 return found.get();
@@ -173,14 +173,14 @@ public final class TableStore {
     }
 
     public Root root(long tableId, CommitId commit, Deadline deadline) {
-        String key = Keys.root(tableId, commit);
+        String key = ObjectKeys.root(tableId, commit);
         return Root.fromBytes(key, read(key, deadline));
     }
 
     /** Writes a manifest again for this commit, with its files' locations in this store. */
     public ManifestRef copyManifest(
             TableDefinition table, ManifestRef ref, CommitId commit, int number, Deadline deadline) {
-        String key = Keys.manifest(table.id(), commit, number);
+        String key = ObjectKeys.manifest(table.id(), commit, number);
         List<FileEntry> entries = ManifestCodec.decode(table, ref, read(ref.key(), deadline));
         byte[] bytes = ManifestCodec.encode(table, commit.version(), ref.shelf().byDay(), entries, store::locationOf);
         store.put(key, bytes, deadline);
@@ -298,7 +298,7 @@ public final class TableStore {
 
     /** Whether only an operator can help, and only this table is concerned. */
     public static boolean isMissingOrDamaged(Throwable failure) {
-        return isMissingFile(failure) || Damage.isCauseOf(failure);
+        return isMissingFile(failure) || CorruptObjects.isCauseOf(failure);
     }
 
     public static boolean isMissingFile(Throwable failure) {

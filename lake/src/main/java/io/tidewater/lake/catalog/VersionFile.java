@@ -4,7 +4,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Records;
 import io.tidewater.lake.format.SideFile;
-import io.tidewater.spi.task.Trouble;
+import io.tidewater.spi.task.FailureTracker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -33,7 +33,7 @@ record VersionFile<T>(Path path, Class<T> type) {
             Files.move(next, path, StandardCopyOption.ATOMIC_MOVE);
             force(folder, StandardOpenOption.READ);
         } catch (IOException e) {
-            Trouble.report("Saving " + path, e);
+            FailureTracker.report("Saving " + path, e);
         }
     }
 
@@ -48,10 +48,10 @@ record VersionFile<T>(Path path, Class<T> type) {
         } catch (NoSuchFileException _) {
             return Optional.empty();
         } catch (IOException e) {
-            Trouble.report("Reading " + path, e);
+            FailureTracker.report("Reading " + path, e);
             return Optional.empty();
         } catch (TidewaterException | UncheckedIOException e) {
-            Trouble.report("Reading " + path, e);
+            FailureTracker.report("Reading " + path, e);
             delete();
             return Optional.empty();
         }
@@ -61,7 +61,7 @@ record VersionFile<T>(Path path, Class<T> type) {
         try {
             Files.deleteIfExists(path);
         } catch (IOException e) {
-            Trouble.report("Deleting " + path, e);
+            FailureTracker.report("Deleting " + path, e);
         }
     }
 

@@ -11,15 +11,16 @@ import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.SpareNodes;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Peers;
+import io.tidewater.spi.task.FailureTracker;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
-import io.tidewater.spi.task.Trouble;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,7 @@ public final class VersionTracker implements AutoCloseable {
         }
     }
 
-    record Answer(@Nullable News news, boolean goneBack) {}
+    record Answer(@Nullable VersionDelta news, boolean goneBack) {}
 
     private static final Method<Watch, Answer> WATCH = Method.of(
                     302, "lake.watch", Method.Lane.BULK, Watch.class, Answer.class)
@@ -63,9 +64,15 @@ public final class VersionTracker implements AutoCloseable {
     private final NodeContext node;
     private final NodeCatalog catalog;
     private final SavedVersion saved;
-    private final SeenRecords seen;
-    private final VersionFile<History> history;
+    private final CommitHighWaterMark seen;
+    private final VersionFile<VersionHistory> history;
     private final Task task;
+    private final Threads threads;
+
+    /** The poll that has brought this node up to date since its last pause, or null if none has been made since. */
+    private final AtomicReference<@Nullable CompletableFuture<Boolean>> afterRest =
+            new AtomicReference<>(CompletableFuture.completedFuture(true));
+
     private volatile Sources sources;
     private volatile boolean recalled;
     private long leastToSave;
@@ -78,10 +85,11 @@ public final class VersionTracker implements AutoCloseable {
         this.tableId = tableId;
         this.node = node;
         this.catalog = catalog;
+        this.threads = threads;
         this.saved = new SavedVersion(node.directory(), tableId, state.incarnation());
-        this.seen = new SeenRecords(node.directory(), tableId, state.incarnation());
+        this.seen = new CommitHighWaterMark(node.directory(), tableId, state.incarnation());
         this.history = new VersionFile<>(
-                node.directory().resolve(HISTORY_FOLDER).resolve(Long.toString(tableId)), History.class);
+                node.directory().resolve(HISTORY_FOLDER).resolve(Long.toString(tableId)), VersionHistory.class);
         this.sources = sources(state, tableId, node.nodeId());
         this.task = node.background().task("Following the catalog", tableId, threads, this::step);
         task.wake();
@@ -103,7 +111,7 @@ public final class VersionTracker implements AutoCloseable {
                     }
                     return new Answer(
                             known != null && known.version() > watch.knownVersion()
-                                    ? known.newsSince(watch.known())
+                                    ? known.deltaSince(watch.known())
                                     : null,
                             catalog.hasGoneBack(watch.tableId()));
                 });
@@ -177,10 +185,24 @@ public final class VersionTracker implements AutoCloseable {
         boolean viaParent = knowsOne && !from.parent().equals(from.committer());
         if ((viaParent && ask(from.parent(), from, HOLD_MILLIS + SLACK_MILLIS))
                 || ask(from.committer(), from, HOLD_MILLIS + SLACK_MILLIS)) {
-            return from.isSpare() && !isBeingRead() ? REST_MILLIS : 0;
+            if (!from.isSpare() || isBeingRead()) {
+                return 0;
+            }
+            afterRest.set(null);
+            return REST_MILLIS;
         }
         catalog.refresh(tableId, Deadline.afterMillis(SLACK_MILLIS));
         return 500;
+    }
+
+    /** See {@link io.tidewater.spi.lake.Catalog#whenFollowing}. A poll that names no version is answered at once. */
+    public CompletableFuture<?> whenFollowing() {
+        CompletableFuture<Boolean> asked = new CompletableFuture<>();
+        CompletableFuture<Boolean> earlier = afterRest.compareAndExchange(null, asked);
+        Sources from = sources;
+        return earlier != null
+                ? earlier
+                : asked.completeAsync(() -> ask(from.parent(), from, null, SLACK_MILLIS), threads);
     }
 
     private boolean isBeingRead() {
@@ -194,7 +216,10 @@ public final class VersionTracker implements AutoCloseable {
 
     /** Returns whether the node answered, or need no longer be asked. */
     private boolean ask(String nodeId, Sources from, long timeoutMillis) {
-        KnownVersion known = catalog.newest(tableId);
+        return ask(nodeId, from, catalog.newest(tableId), timeoutMillis);
+    }
+
+    private boolean ask(String nodeId, Sources from, @Nullable KnownVersion known, long timeoutMillis) {
         CompletableFuture<Answer> call = node.peers()
                 .call(
                         nodeId,
@@ -207,19 +232,19 @@ public final class VersionTracker implements AutoCloseable {
                         timeoutMillis);
         try {
             Object first = Deadline.afterMillis(2 * timeoutMillis).await(CompletableFuture.anyOf(call, from.changed()));
-            if (!(first instanceof Answer(News news, boolean goneBack))) {
+            if (!(first instanceof Answer(VersionDelta delta, boolean goneBack))) {
                 return true;
             }
             if (!sources.committer().equals(node.nodeId())) {
                 catalog.setGoneBack(tableId, goneBack);
             }
-            if (news != null) {
-                Root base = known == null || news.baseVersion() == 0 ? null : known.root();
-                catalog.adopt(news.appliedTo(base), news.entries(base, known == null ? _ -> null : known::inMemory));
+            if (delta != null) {
+                Root base = known == null || delta.baseVersion() == 0 ? null : known.root();
+                catalog.adopt(delta.appliedTo(base), delta.entries(base, known == null ? _ -> null : known::inMemory));
             }
             return true;
         } catch (TidewaterException e) {
-            Trouble.report("Asking node %s for news".formatted(nodeId), e);
+            FailureTracker.report("Asking node %s for news".formatted(nodeId), e);
             return false;
         }
     }

@@ -6,14 +6,14 @@ import io.tidewater.core.Floors;
 import io.tidewater.core.Position;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.FileEntry;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.IcebergSnapshot;
 import io.tidewater.lake.format.ManifestCodec;
 import io.tidewater.lake.format.ManifestList;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.MetadataJson;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.SideFile;
-import io.tidewater.lake.format.Snapshot;
 import io.tidewater.lake.format.StateCodec;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.log.LogMark;
@@ -41,7 +41,10 @@ public final class CommitPlan {
      * @param retired the objects that the base needs and this version does not
      */
     public record Prepared(
-            Root root, Map<String, byte[]> objects, Map<String, List<FileEntry>> manifests, List<Retired> retired) {}
+            Root root,
+            Map<String, byte[]> objects,
+            Map<String, List<FileEntry>> manifests,
+            List<RetiredObject> retired) {}
 
     private final Root base;
     private final long version;
@@ -68,7 +71,7 @@ public final class CommitPlan {
         this.base = base;
         this.version = base.version() + 1;
         this.settings = settings;
-        this.layout = new ManifestLayout(base.manifests(), manifests, this::shelf);
+        this.layout = new ManifestLayout(base.manifests(), manifests, this::group);
         this.boundary = base.boundary().clone();
         this.recordNumbers = base.recordNumbers().clone();
         this.lastRows = base.lastRows().clone();
@@ -81,18 +84,18 @@ public final class CommitPlan {
     }
 
     /** Takes a change whole or not at all, and says which. */
-    public boolean offer(Change change) {
+    public boolean offer(TableUpdate change) {
         boolean taken = switch (change) {
-            case Change.Append append -> append(append);
-            case Change.Replace replace -> replace(replace);
-            case Change.Define(TableDefinition next) -> define(next);
-            case Change.ProposeFloor floor -> proposeFloor(floor);
-            case Change.AdoptFloor(long number) -> adoptFloor(number);
-            case Change.Expire(List<FileEntry> files) -> !floors.isEmpty() && layout.remove(files);
-            case Change.Fold fold -> fold(fold);
-            case Change.Condemn(long belowVersion) -> condemn(belowVersion);
-            case Change.RotateSnapshots() -> true;
-            case Change.EndSnapshots() -> {
+            case TableUpdate.Append append -> append(append);
+            case TableUpdate.Replace replace -> replace(replace);
+            case TableUpdate.Define(TableDefinition next) -> define(next);
+            case TableUpdate.ProposeFloor floor -> proposeFloor(floor);
+            case TableUpdate.AdoptFloor(long number) -> adoptFloor(number);
+            case TableUpdate.Expire(List<FileEntry> files) -> !floors.isEmpty() && layout.remove(files);
+            case TableUpdate.Fold fold -> fold(fold);
+            case TableUpdate.Condemn(long belowVersion) -> condemn(belowVersion);
+            case TableUpdate.RotateSnapshots() -> true;
+            case TableUpdate.EndSnapshots() -> {
                 endsSnapshots = true;
                 yield true;
             }
@@ -114,18 +117,18 @@ public final class CommitPlan {
     }
 
     /** The one check that rejects duplicates and gaps: every span starts at its partition's durable end. */
-    private boolean append(Change.Append append) {
+    private boolean append(TableUpdate.Append append) {
         if (append.spans().isEmpty() || append.uploads().stream().anyMatch(this::isCondemned)) {
             return false;
         }
-        for (Change.Span span : append.spans()) {
+        for (TableUpdate.Span span : append.spans()) {
             if (!span.from().equals(new LogMark(recordNumbers[span.partition()], boundary[span.partition()]))
                     || span.to().recordNumber() <= span.from().recordNumber()
                     || span.to().position() < span.from().position()) {
                 return false;
             }
         }
-        for (Change.Span span : append.spans()) {
+        for (TableUpdate.Span span : append.spans()) {
             recordNumbers[span.partition()] = span.to().recordNumber();
             boundary[span.partition()] = span.to().position();
         }
@@ -138,9 +141,9 @@ public final class CommitPlan {
         return true;
     }
 
-    private void noteLastRows(Change.Append append) {
+    private void noteLastRows(TableUpdate.Append append) {
         boolean endsAtStart = false;
-        for (Change.Span span : append.spans()) {
+        for (TableUpdate.Span span : append.spans()) {
             if (Position.isStart(span.to().position())) {
                 endsAtStart = true;
             } else {
@@ -157,7 +160,7 @@ public final class CommitPlan {
         }
     }
 
-    private boolean replace(Change.Replace replace) {
+    private boolean replace(TableUpdate.Replace replace) {
         long lostRows = rows(replace.inputs()) - rows(replace.outputs());
         if (lostRows < 0
                 || (lostRows > 0
@@ -192,7 +195,7 @@ public final class CommitPlan {
     }
 
     /** Once a floor is due, the proposal is the one that the controller may put in force, so no other can take its place. */
-    private boolean proposeFloor(Change.ProposeFloor change) {
+    private boolean proposeFloor(TableUpdate.ProposeFloor change) {
         Floors.Floor floor = new Floors.Floor(change.micros(), change.through());
         if (proposal != null
                 || table.floorIsDue()
@@ -216,7 +219,7 @@ public final class CommitPlan {
         return true;
     }
 
-    private boolean fold(Change.Fold fold) {
+    private boolean fold(TableUpdate.Fold fold) {
         int start = Collections.indexOfSubList(stateFiles, fold.folded());
         if (start < 0 || fold.replacement().stream().anyMatch(file -> isCondemned(file.key()))) {
             return false;
@@ -236,11 +239,11 @@ public final class CommitPlan {
     }
 
     private boolean isCondemned(String key) {
-        return Keys.version(key) < condemnedBelow;
+        return ObjectKeys.version(key) < condemnedBelow;
     }
 
-    private ManifestRef.Shelf shelf(FileEntry entry) {
-        return new ManifestRef.Shelf(entry.day() != FileEntry.UNSPLIT, entry.isSettled(table, settings.settledBytes()));
+    private ManifestRef.Group group(FileEntry entry) {
+        return new ManifestRef.Group(entry.day() != FileEntry.UNSPLIT, entry.isSettled(table, settings.settledBytes()));
     }
 
     private static long rows(List<FileEntry> entries) {
@@ -255,19 +258,19 @@ public final class CommitPlan {
         List<ManifestLayout.Draft> drafts = layout.finish();
         List<ManifestRef> manifests = new ArrayList<>(layout.untouched());
         for (ManifestLayout.Draft draft : drafts) {
-            String key = Keys.manifest(table.id(), commit, written.size());
-            byte[] bytes = ManifestCodec.encode(table, version, draft.shelf().byDay(), draft.entries(), locate);
+            String key = ObjectKeys.manifest(table.id(), commit, written.size());
+            byte[] bytes = ManifestCodec.encode(table, version, draft.group().byDay(), draft.entries(), locate);
             objects.put(key, bytes);
             written.put(key, draft.entries());
-            manifests.add(ManifestRef.of(key, bytes, draft.shelf(), draft.entries()));
+            manifests.add(ManifestRef.of(key, bytes, draft.group(), draft.entries()));
         }
         if (!deltas.isEmpty()) {
-            String key = Keys.delta(table.id(), commit);
+            String key = ObjectKeys.delta(table.id(), commit);
             byte[] bytes = SideFile.STATE.wrap(deltas);
             objects.put(key, bytes);
             stateFiles.add(new Root.StateFile(key, bytes.length));
         }
-        Snapshot snapshot = snapshot(commit, wallClockMillis, manifests);
+        IcebergSnapshot snapshot = snapshot(commit, wallClockMillis, manifests);
         Root root = new Root(
                 table,
                 snapshot,
@@ -279,28 +282,29 @@ public final class CommitPlan {
                 floors,
                 proposal,
                 condemnedBelow,
-                History.keep(endsSnapshots ? List.of() : base.kept(), snapshot, settings.snapshotRetentionMillis()),
-                History.landmarks(base.landmarks(), commit));
-        objects.put(Keys.root(table.id(), commit), root.toBytes());
-        objects.put(Keys.manifestList(table.id(), commit), ManifestList.encode(root, locate));
+                VersionRetention.keep(
+                        endsSnapshots ? List.of() : base.kept(), snapshot, settings.snapshotRetentionMillis()),
+                VersionRetention.landmarks(base.landmarks(), commit));
+        objects.put(ObjectKeys.root(table.id(), commit), root.toBytes());
+        objects.put(ObjectKeys.manifestList(table.id(), commit), ManifestList.encode(root, locate));
         objects.put(
-                Keys.metadata(table.id(), commit),
+                ObjectKeys.metadata(table.id(), commit),
                 MetadataJson.render(root, locate).getBytes(UTF_8));
 
         Set<String> needed = root.metadataKeys();
-        List<Retired> retired = new ArrayList<>();
-        layout.removed().forEach(entry -> retired.add(new Retired(entry.key(), entry.addedVersion())));
+        List<RetiredObject> retired = new ArrayList<>();
+        layout.removed().forEach(entry -> retired.add(new RetiredObject(entry.key(), entry.addedVersion())));
         base.metadataKeys().stream()
                 .filter(key -> !needed.contains(key))
-                .map(Retired::of)
+                .map(RetiredObject::of)
                 .forEach(retired::add);
         return new Prepared(root, objects, written, retired);
     }
 
-    private Snapshot snapshot(CommitId commit, long wallClockMillis, List<ManifestRef> manifests) {
+    private IcebergSnapshot snapshot(CommitId commit, long wallClockMillis, List<ManifestRef> manifests) {
         long rows = manifests.stream().mapToLong(ManifestRef::rows).sum();
         boolean sameRows = !addsRows && rows == base.snapshot().totalRows();
-        return new Snapshot(
+        return new IcebergSnapshot(
                 commit,
                 wallClockMillis,
                 table.schema().version(),

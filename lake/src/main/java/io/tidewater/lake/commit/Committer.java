@@ -5,14 +5,14 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
-import io.tidewater.lake.format.Damage;
+import io.tidewater.lake.format.CorruptObjects;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.node.Latency;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.FailureTracker;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
-import io.tidewater.spi.task.Trouble;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +30,10 @@ public final class Committer implements AutoCloseable {
     private static final long MAX_QUEUED_BYTES = 128 << 20;
     private static final long COMMIT_TIMEOUT_MILLIS = 30_000;
 
-    /** How long a trickle's first file waits for those of other nodes, whose ticks and clocks differ. */
+    /**
+     * When a table gets so few rows that all nodes seal them at one moment, a <em>trickle</em>: how long the first file
+     * waits for the others, whose nodes' ticks and clocks differ.
+     */
     private static final long GATHER_MILLIS = 750;
 
     /** The next commit waits at most this share of the last one's time for the seals that it expects. */
@@ -44,9 +47,12 @@ public final class Committer implements AutoCloseable {
      * @param revision of the definition that it was written under
      * @param trickle whether nobody waits for it, and other nodes may be sealing a few rows at the same moment
      */
-    public record Proposal(long tableId, long incarnation, long revision, Change.Append append, boolean trickle) {}
+    public record Proposal(long tableId, long incarnation, long revision, TableUpdate.Append append, boolean trickle) {}
 
-    /** The sender holds back awaited rows, and will announce them once it hears of the next version. */
+    /**
+     * Tells the committer that the sender has rows which a client waits for, and will announce their seal once it hears
+     * of the next version.
+     */
     public record Intent(long tableId) {}
 
     /** A later definition, which the controller may not have published yet. */
@@ -59,7 +65,7 @@ public final class Committer implements AutoCloseable {
                     300, "lake.append", Method.Lane.BULK, Proposal.class, Verdict.class)
             .withDetours();
 
-    /** The same seal, sent as its upload starts so that the commit's own uploads can overlap that. See {@link Announcements}. */
+    /** The same seal, sent as its upload starts so that the commit's own uploads can overlap that. See {@link AnnouncedSeals}. */
     public static final Method<Proposal, Empty> ANNOUNCE =
             Method.of(307, "lake.announce", Method.Lane.BULK, Proposal.class, Empty.class);
 
@@ -70,18 +76,18 @@ public final class Committer implements AutoCloseable {
                     301, "lake.define", Method.Lane.CONTROL, Definition.class, Verdict.class)
             .withDetours();
 
-    private record Request(Change change, CompletableFuture<Verdict> verdict) {}
+    private record Request(TableUpdate change, CompletableFuture<Verdict> verdict) {}
 
     private final long incarnation;
     private final TableWriter writer;
     private final Consumer<TableWriter.Result> onCommit;
     private final Task task;
-    private final Trouble finding;
+    private final FailureTracker finding;
     private final LongAdder commits;
     private final LongAdder commitMillis;
     private final Latency commitTimes;
     private final long periodMillis;
-    private final Announcements announcements = new Announcements();
+    private final AnnouncedSeals announcedSeals = new AnnouncedSeals();
     private volatile TableDefinition table;
     private volatile long tricklesUntilMillis = Long.MIN_VALUE;
 
@@ -113,17 +119,17 @@ public final class Committer implements AutoCloseable {
         this.commits = node.metrics().counter("lake_commits_total", "Rounds of group commit on this node");
         this.commitMillis = node.metrics().counter("lake_commit_milliseconds_total", "Time spent in those rounds");
         this.commitTimes = node.metrics().latency("lake_commit_seconds", "How long each of those rounds took");
-        this.finding = node.background().trouble("Finding uploads", table.id());
+        this.finding = node.background().failureTracker("Finding uploads", table.id());
         this.task = node.background().task("Committing", table.id(), threads, this::step);
         // The first round reads the pointer, and so learns what the last committer did.
-        this.queue.add(new Request(new Change.Define(table), new CompletableFuture<>()));
+        this.queue.add(new Request(new TableUpdate.Define(table), new CompletableFuture<>()));
         task.wake();
     }
 
     public void update(TableDefinition latest) {
         if (latest.revision() > table.revision()) {
             table = latest;
-            submit(new Change.Define(latest));
+            submit(new TableUpdate.Define(latest));
         }
     }
 
@@ -134,11 +140,11 @@ public final class Committer implements AutoCloseable {
     public synchronized void announce(Proposal proposal, String node) {
         expected.remove(node);
         awaited.remove(node);
-        announcements.add(proposal.append(), offer(proposal));
+        announcedSeals.add(proposal.append(), offer(proposal));
     }
 
     public CompletableFuture<Verdict> propose(Proposal proposal) {
-        CompletableFuture<Verdict> coming = announcements.confirm(proposal.append());
+        CompletableFuture<Verdict> coming = announcedSeals.confirm(proposal.append());
         return coming == null ? offer(proposal) : coming;
     }
 
@@ -161,21 +167,21 @@ public final class Committer implements AutoCloseable {
     }
 
     /** During a trickle, the change waits to share the next commit. */
-    public CompletableFuture<Verdict> submitThriftily(Change change) {
+    public CompletableFuture<Verdict> submitWithNextCommit(TableUpdate change) {
         return enqueue(change, tricklesUntilMillis);
     }
 
-    public CompletableFuture<Verdict> submit(Change change, long senderIncarnation) {
+    public CompletableFuture<Verdict> submit(TableUpdate change, long senderIncarnation) {
         return senderIncarnation == incarnation
                 ? submit(change)
                 : refuse(ErrorCode.UNAVAILABLE, "is not of incarnation " + senderIncarnation);
     }
 
-    public CompletableFuture<Verdict> submit(Change change) {
+    public CompletableFuture<Verdict> submit(TableUpdate change) {
         return enqueue(change, Long.MIN_VALUE);
     }
 
-    private synchronized CompletableFuture<Verdict> enqueue(Change change, long byMillis) {
+    private synchronized CompletableFuture<Verdict> enqueue(TableUpdate change, long byMillis) {
         if (closed) {
             return refuse(ErrorCode.UNAVAILABLE, "has changed");
         }
@@ -185,19 +191,19 @@ public final class Committer implements AutoCloseable {
         Request request = new Request(change, new CompletableFuture<>());
         dueMillis = queue.isEmpty() ? byMillis : Math.min(dueMillis, byMillis);
         queue.add(request);
-        queuedBytes += change instanceof Change.Append append ? append.state().length : 0;
+        queuedBytes += change instanceof TableUpdate.Append append ? append.state().length : 0;
         task.wake();
         return request.verdict();
     }
 
     /** Submits a change and waits for its verdict. */
-    public Verdict commit(Change change) {
+    public Verdict commit(TableUpdate change) {
         return Deadline.afterMillis(2 * COMMIT_TIMEOUT_MILLIS).await(submit(change));
     }
 
     /** Blocks, and fails if the store shows a later incarnation or term. */
-    public void confirmStanding() {
-        writer.confirmStanding(Deadline.afterMillis(COMMIT_TIMEOUT_MILLIS));
+    public void confirmNotFenced() {
+        writer.confirmNotFenced(Deadline.afterMillis(COMMIT_TIMEOUT_MILLIS));
     }
 
     private synchronized long millisUntilDue() {
@@ -222,12 +228,12 @@ public final class Committer implements AutoCloseable {
         }
         long startMillis = Threads.nowMillis();
         try {
-            List<Change> changes = batch.stream().map(Request::change).toList();
-            List<Change> uploaded = new ArrayList<>(changes);
+            List<TableUpdate> changes = batch.stream().map(Request::change).toList();
+            List<TableUpdate> uploaded = new ArrayList<>(changes);
             TableWriter.Result result = writer.commit(
                     table,
                     changes,
-                    () -> uploaded.removeAll(announcements.awaitUploads(changes)),
+                    () -> uploaded.removeAll(announcedSeals.awaitUploads(changes)),
                     Deadline.afterMillis(COMMIT_TIMEOUT_MILLIS));
             commits.increment();
             long tookMillis = Threads.nowMillis() - startMillis;
@@ -253,16 +259,19 @@ public final class Committer implements AutoCloseable {
             return Task.SLEEP;
         } catch (RuntimeException e) {
             batch.forEach(request -> request.verdict().completeExceptionally(e));
-            if (TidewaterException.from(e).code().isTransient() || Damage.isCauseOf(e)) {
+            if (TidewaterException.from(e).code().isTransient() || CorruptObjects.isCauseOf(e)) {
                 // The PUT may have landed, or a file be mended. So the next round reads the pointer, unasked.
-                submit(new Change.Define(table));
+                submit(new TableUpdate.Define(table));
             }
             throw e;
         }
     }
 
-    /** It may be this node that reaches a copy of the store, and it looks into that only while work of its own fails. */
-    private void noteAbsent(TableWriter.Result result, List<Change> uploaded) {
+    /**
+     * This node may be the one that reaches a copy of the store. It checks for that only while some work of its own is
+     * failing.
+     */
+    private void noteAbsent(TableWriter.Result result, List<TableUpdate> uploaded) {
         if (uploaded.stream().flatMap(change -> change.uploads().stream()).anyMatch(result.absent()::contains)) {
             finding.failed(refusal(ErrorCode.UNAVAILABLE, "does not find uploaded files in its store"));
         } else {

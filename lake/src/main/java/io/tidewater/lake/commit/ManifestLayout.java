@@ -15,19 +15,20 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
- * Decides which manifests one commit writes. On each shelf, the new files and the survivors of changed manifests go
- * into one manifest, which swallows those of up to twice its size. So a shelf has only a logarithmic number that are
- * not full, and a file is rewritten a logarithmic number of times. Full manifests are cut in order of day.
+ * Decides which manifests one commit writes. For each {@link ManifestRef.Group}, the new files and those that remain of
+ * changed manifests go into one manifest, which absorbs those of up to twice its size. So each group has only a
+ * logarithmic number of manifests that are not full, and a file's entry is rewritten a logarithmic number of times.
+ * Full manifests are cut in order of day.
  */
 final class ManifestLayout {
     static final int MAX_FILES = 8_192;
     private static final int FULL_FILES = MAX_FILES / 2;
     private static final int ALWAYS_SWALLOWED_FILES = 8;
 
-    record Draft(ManifestRef.Shelf shelf, List<FileEntry> entries) {}
+    record Draft(ManifestRef.Group group, List<FileEntry> entries) {}
 
     private final Function<ManifestRef, List<FileEntry>> reader;
-    private final Function<FileEntry, ManifestRef.Shelf> shelfOf;
+    private final Function<FileEntry, ManifestRef.Group> groupOf;
     private final List<ManifestRef> untouched;
     private final List<FileEntry> removed = new ArrayList<>();
 
@@ -37,8 +38,8 @@ final class ManifestLayout {
     ManifestLayout(
             List<ManifestRef> manifests,
             Function<ManifestRef, List<FileEntry>> reader,
-            Function<FileEntry, ManifestRef.Shelf> shelfOf) {
-        this.shelfOf = shelfOf;
+            Function<FileEntry, ManifestRef.Group> groupOf) {
+        this.groupOf = groupOf;
         this.untouched = new ArrayList<>(manifests);
         this.reader = reader;
     }
@@ -50,11 +51,11 @@ final class ManifestLayout {
     /** Removes all of the files, or none if one is not in the table. */
     boolean remove(List<FileEntry> entries) {
         for (FileEntry entry : entries) {
-            ManifestRef.Shelf shelf = shelfOf.apply(entry);
+            ManifestRef.Group group = groupOf.apply(entry);
             if (!loose.containsKey(entry.key())) {
                 Optional<ManifestRef> holder = untouched.stream()
                         .filter(ref -> ref.mayHold(entry))
-                        .sorted(Comparator.comparing(ref -> !ref.shelf().equals(shelf)))
+                        .sorted(Comparator.comparing(ref -> !ref.shelf().equals(group)))
                         .filter(ref -> reader.apply(ref).stream()
                                 .anyMatch(held -> held.key().equals(entry.key())))
                         .findFirst();
@@ -80,14 +81,14 @@ final class ManifestLayout {
     List<Draft> finish() {
         List<Draft> drafts = new ArrayList<>();
         loose.values().stream()
-                .collect(Collectors.groupingBy(shelfOf, LinkedHashMap::new, Collectors.toCollection(ArrayList::new)))
-                .forEach((shelf, entries) -> {
-                    swallowSmaller(shelf, entries);
+                .collect(Collectors.groupingBy(groupOf, LinkedHashMap::new, Collectors.toCollection(ArrayList::new)))
+                .forEach((group, entries) -> {
+                    swallowSmaller(group, entries);
                     entries.sort(Comparator.comparingInt(FileEntry::day).thenComparingLong(FileEntry::sourceVersion));
                     int size = Math.ceilDiv(entries.size(), Math.ceilDiv(entries.size(), MAX_FILES));
                     entries.stream()
                             .gather(Gatherers.windowFixed(size))
-                            .forEach(part -> drafts.add(new Draft(shelf, part)));
+                            .forEach(part -> drafts.add(new Draft(group, part)));
                 });
         return drafts;
     }
@@ -100,9 +101,9 @@ final class ManifestLayout {
         return untouched;
     }
 
-    private void swallowSmaller(ManifestRef.Shelf shelf, List<FileEntry> entries) {
+    private void swallowSmaller(ManifestRef.Group group, List<FileEntry> entries) {
         List<ManifestRef> candidates = untouched.stream()
-                .filter(ref -> ref.files() < FULL_FILES && ref.shelf().equals(shelf))
+                .filter(ref -> ref.files() < FULL_FILES && ref.shelf().equals(group))
                 .sorted(Comparator.comparingInt(ManifestRef::files))
                 .toList();
         for (ManifestRef ref : candidates) {

@@ -8,7 +8,7 @@ import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.catalog.SavedVersion;
 import io.tidewater.lake.catalog.TableStore;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.cluster.Cluster;
@@ -19,8 +19,8 @@ import io.tidewater.spi.lake.StateReader;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.FailureTracker;
 import io.tidewater.spi.task.Threads;
-import io.tidewater.spi.task.Trouble;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -38,7 +38,7 @@ public final class StoredTables implements DurableTables {
     private final TableStore store;
     private final LakeSettings settings;
     private final Runnable onDrop;
-    private final Map<Long, Trouble> unreadable = new ConcurrentHashMap<>();
+    private final Map<Long, FailureTracker> unreadable = new ConcurrentHashMap<>();
 
     public StoredTables(
             Cluster cluster, NodeContext node, NodeCatalog catalog, LakeSettings settings, Runnable onDrop) {
@@ -52,8 +52,14 @@ public final class StoredTables implements DurableTables {
 
     @Override
     public void create(TableDefinition table, long incarnation, Deadline deadline) {
-        Witnesses witnesses = new Witnesses(table.id(), incarnation, node, cluster);
-        new TableWriter(table.id(), catalog.in(incarnation), settings, incarnation, TableWriter.NO_TERM, witnesses)
+        StoreRollbackDetector rollbackDetector = new StoreRollbackDetector(table.id(), incarnation, node, cluster);
+        new TableWriter(
+                        table.id(),
+                        catalog.in(incarnation),
+                        settings,
+                        incarnation,
+                        TableWriter.NO_TERM,
+                        rollbackDetector)
                 .create(table, deadline);
     }
 
@@ -67,7 +73,7 @@ public final class StoredTables implements DurableTables {
                 throw e;
             }
             // The controller must go on for the other tables. This one's committer enters the definition once it can.
-            Trouble.report("Defining table " + table.name(), e);
+            FailureTracker.report("Defining table " + table.name(), e);
             return 0;
         }
     }
@@ -91,8 +97,8 @@ public final class StoredTables implements DurableTables {
     private int commitDefinition(TableDefinition table, long incarnation, Deadline deadline) {
         NodeCatalog versions = catalog.in(incarnation);
         if (!askCommitter(table, incarnation, deadline)) {
-            Witnesses witnesses = new Witnesses(table.id(), incarnation, node, cluster);
-            new TableWriter(table.id(), versions, settings, incarnation, TableWriter.NO_TERM, witnesses)
+            StoreRollbackDetector rollbackDetector = new StoreRollbackDetector(table.id(), incarnation, node, cluster);
+            new TableWriter(table.id(), versions, settings, incarnation, TableWriter.NO_TERM, rollbackDetector)
                     .commit(table, List.of(), deadline);
         }
         try (PinnedVersion current = versions.pinCurrent(table.id(), deadline)) {
@@ -117,15 +123,15 @@ public final class StoredTables implements DurableTables {
                             timeoutMillis));
             return true;
         } catch (TidewaterException e) {
-            Trouble.report("Asking the committer to alter table " + table.name(), e);
+            FailureTracker.report("Asking the committer to alter table " + table.name(), e);
             return false;
         }
     }
 
     @Override
     public void drop(long tableId, Deadline deadline) {
-        store.bury(tableId, deadline);
-        store.objects().put(Keys.dropped(tableId), new byte[0], deadline);
+        store.writeTombstone(tableId, deadline);
+        store.objects().put(ObjectKeys.dropped(tableId), new byte[0], deadline);
         onDrop.run();
     }
 
@@ -160,7 +166,8 @@ public final class StoredTables implements DurableTables {
         } catch (TidewaterException e) {
             if (TableStore.isMissingOrDamaged(e)) {
                 unreadable
-                        .computeIfAbsent(tableId, _ -> node.background().trouble("Recovering partitions", tableId))
+                        .computeIfAbsent(
+                                tableId, _ -> node.background().failureTracker("Recovering partitions", tableId))
                         .failed(e);
             }
             throw e;
@@ -175,6 +182,6 @@ public final class StoredTables implements DurableTables {
     }
 
     private void forgetTrouble(long tableId) {
-        Optional.ofNullable(unreadable.remove(tableId)).ifPresent(Trouble::close);
+        Optional.ofNullable(unreadable.remove(tableId)).ifPresent(FailureTracker::close);
     }
 }

@@ -6,13 +6,13 @@ import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.ErasureConditions;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.format.CommitId;
-import io.tidewater.lake.format.Damage;
+import io.tidewater.lake.format.CorruptObjects;
 import io.tidewater.lake.format.FileEntry;
-import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.ManifestCodec;
 import io.tidewater.lake.format.ManifestList;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.MetadataJson;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.SideFile;
@@ -38,42 +38,49 @@ public final class TableImages {
     public record Image(long tableId, Pointer pointer) {
         /** Whether {@link #install} may have written this object, other than by copying it. */
         public boolean mayInstall(String key) {
-            return key.equals(Keys.pointer(tableId))
-                    || (key.startsWith(Keys.table(tableId))
-                            && Keys.isVersioned(key)
-                            && Keys.belongsToOneCommit(key)
-                            && Keys.version(key) <= pointer.commit().version());
+            return key.equals(ObjectKeys.pointer(tableId))
+                    || (key.startsWith(ObjectKeys.table(tableId))
+                            && ObjectKeys.isVersioned(key)
+                            && ObjectKeys.belongsToOneCommit(key)
+                            && ObjectKeys.version(key) <= pointer.commit().version());
         }
     }
 
     private final TableStore store;
-    private final Lender lender;
+    private final ReaderLeaseStore leaseStore;
 
     public TableImages(ObjectStore objects, Settings settings) {
         this.store = new TableStore(objects);
-        this.lender = new Lender(objects, LakeSettings.of(settings, 0).snapshotRetentionMillis());
+        this.leaseStore =
+                new ReaderLeaseStore(objects, LakeSettings.of(settings, 0).snapshotRetentionMillis());
     }
 
-    /** The current version, borrowed as by an outside reader. Its files can still go missing, if copying them outlasts the loan. */
-    public Image borrow(long tableId) {
+    /**
+     * The current version, under a lease like an outside reader's. Its files can still go missing, if copying them
+     * outlasts the lease.
+     */
+    public Image lease(long tableId) {
         Pointer pointer = store.requireHead(tableId, soon()).pointer();
         if (pointer.dropped()) {
-            throw store.missing(Keys.pointer(tableId));
+            throw store.missing(ObjectKeys.pointer(tableId));
         }
-        lender.lend(tableId, pointer.commit().version(), soon());
+        leaseStore.lease(tableId, pointer.commit().version(), soon());
         return new Image(tableId, pointer);
     }
 
-    /** Whether the table has had a first version, and so can be borrowed. */
+    /** Whether the table has had a first version, and so can be leased. */
     public boolean exists(long tableId) {
         return store.head(tableId, soon()).isPresent();
     }
 
     public boolean isPurged(long tableId) {
-        return store.isBuried(tableId, soon());
+        return store.hasTombstone(tableId, soon());
     }
 
-    /** One that does is from an old copy of the store, though a restore may since have taken it on to later epochs. */
+    /**
+     * Whether the image lacks records that the earlier version has. If so it is from an old copy of the store, even if
+     * a restore has since taken it on to later epochs.
+     */
     public boolean lacksRecordsOf(Image image, Root earlier) {
         Root root = store.root(image.tableId(), image.pointer().commit(), soon());
         return !store.hasRecordsAt(root, earlier.boundary(), REQUEST_MILLIS);
@@ -101,7 +108,7 @@ public final class TableImages {
             checks.put(file.key(), copy -> SideFile.STATE.unwrap(file.key(), Files.readAllBytes(copy)));
         }
         Stream.concat(root.landmarks().stream(), Stream.of(image.pointer().commit()))
-                .map(commit -> Keys.root(image.tableId(), commit))
+                .map(commit -> ObjectKeys.root(image.tableId(), commit))
                 .forEach(key -> checks.put(key, copy -> SideFile.ROOT.unwrap(key, Files.readAllBytes(copy))));
         return Stream.concat(
                 // The rest is Iceberg's metadata, which install writes anew from the root.
@@ -110,7 +117,7 @@ public final class TableImages {
                         .flatMap(ref -> entries(root, ref).stream())
                         .map(entry -> new Part(entry.key(), copy -> {
                             if (Files.size(copy) != entry.file().sizeBytes()) {
-                                throw Damage.of("It should have %,d bytes"
+                                throw CorruptObjects.of("It should have %,d bytes"
                                         .formatted(entry.file().sizeBytes()));
                             }
                             ofContent.requireIntact(copy);
@@ -143,7 +150,8 @@ public final class TableImages {
                 .mapToObj(number -> relocate(root, number, commit.nonce()))
                 .toList();
         put(root.reissued(commit, manifests));
-        Pointer next = Pointer.to(commit, incarnation, 0, store.objects().locationOf(Keys.metadata(tableId, commit)));
+        Pointer next =
+                Pointer.to(commit, incarnation, 0, store.objects().locationOf(ObjectKeys.metadata(tableId, commit)));
         // An unconditional PUT could land late, after a cluster has moved the pointer on.
         TableStore.Head head = store.head(tableId, soon()).orElse(null);
         while (head == null || !head.pointer().equals(next)) {
@@ -156,17 +164,18 @@ public final class TableImages {
         ObjectStore objects = store.objects();
         long tableId = root.table().id();
         CommitId commit = root.snapshot().commit();
-        objects.put(Keys.root(tableId, commit), root.toBytes(), soon());
-        objects.put(Keys.manifestList(tableId, commit), ManifestList.encode(root, objects::locationOf), soon());
+        objects.put(ObjectKeys.root(tableId, commit), root.toBytes(), soon());
+        objects.put(ObjectKeys.manifestList(tableId, commit), ManifestList.encode(root, objects::locationOf), soon());
         objects.put(
-                Keys.metadata(tableId, commit),
+                ObjectKeys.metadata(tableId, commit),
                 MetadataJson.render(root, objects::locationOf).getBytes(UTF_8),
                 soon());
     }
 
     private ManifestRef relocate(Root root, int number, long nonce) {
         ManifestRef ref = root.manifests().get(number);
-        return store.copyManifest(root.table(), ref, new CommitId(Keys.version(ref.key()), nonce), number, soon());
+        return store.copyManifest(
+                root.table(), ref, new CommitId(ObjectKeys.version(ref.key()), nonce), number, soon());
     }
 
     private List<FileEntry> entries(Root root, ManifestRef ref) {

@@ -4,15 +4,15 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.AbsentObjects;
-import io.tidewater.lake.catalog.Incarnation;
+import io.tidewater.lake.catalog.CatalogIncarnation;
+import io.tidewater.lake.catalog.CommitHighWaterMark;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
-import io.tidewater.lake.catalog.SeenRecords;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.format.CommitId;
-import io.tidewater.lake.format.Damage;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.CorruptObjects;
 import io.tidewater.lake.format.ManifestRef;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.settings.LakeSettings;
@@ -50,16 +50,16 @@ public final class TableWriter {
      * @param retired the objects that this version stopped needing
      * @param absent keys that the store was found to lack. A change that names one is refused
      */
-    public record Result(long version, List<Boolean> taken, List<Retired> retired, Set<String> absent) {
+    public record Result(long version, List<Boolean> taken, List<RetiredObject> retired, Set<String> absent) {
         Result lacking(Set<String> keys) {
             return new Result(version, taken, retired, Set.copyOf(keys));
         }
     }
 
-    /** What is known of a table besides the store's word. */
-    public interface Testimony {
+    /** What the nodes know of a table, against which the store's pointer is checked before a commit. */
+    public interface RollbackDetector {
         /** Blocks until this node may write. */
-        Seen hear(Deadline deadline);
+        Seen highestSeenCommit(Deadline deadline);
 
         /** Starts to ask whether the other nodes' store has an upload. Running the result blocks, and fails if it has not. */
         default Runnable askAbout(String key) {
@@ -68,7 +68,7 @@ public final class TableWriter {
     }
 
     /**
-     * @param records as {@link SeenRecords} counts them, a number that have been committed
+     * @param records as {@link CommitHighWaterMark} counts them, a number that have been committed
      * @param version one that a node has in memory. A second version of that number would mix two histories there
      */
     public record Seen(long records, long version) {
@@ -85,7 +85,7 @@ public final class TableWriter {
     private final LakeSettings settings;
     private final long incarnation;
     private final long term;
-    private final Testimony testimony;
+    private final RollbackDetector rollbackDetector;
 
     /** As this writer last left it, or null if it must be read. */
     private TableStore.@Nullable Head lastHead;
@@ -100,8 +100,8 @@ public final class TableWriter {
             LakeSettings settings,
             long incarnation,
             long term,
-            Testimony testimony) {
-        this.testimony = testimony;
+            RollbackDetector rollbackDetector) {
+        this.rollbackDetector = rollbackDetector;
         this.tableId = tableId;
         this.catalog = catalog;
         this.store = catalog.store();
@@ -115,11 +115,11 @@ public final class TableWriter {
         untilSettled(deadline, _ -> {
             if (store.head(tableId, deadline).isEmpty()) {
                 CommitPlan plan = new CommitPlan(Root.beforeFirst(table), _ -> List.of(), settings);
-                plan.offer(new Change.Define(table));
+                plan.offer(new TableUpdate.Define(table));
                 write(plan, null, List.of(), () -> {}, deadline);
             }
             // An earlier attempt may have left its pointer in a copy.
-            testimony.askAbout(Keys.pointer(tableId)).run();
+            rollbackDetector.askAbout(ObjectKeys.pointer(tableId)).run();
             return table;
         });
     }
@@ -128,12 +128,12 @@ public final class TableWriter {
      * Takes the definition too, if it is newer, and refuses a change whose uploads the store lacks. If this fails, the changes may be
      * committed all the same, now or later.
      */
-    public Result commit(TableDefinition table, List<Change> changes, Deadline deadline) {
+    public Result commit(TableDefinition table, List<TableUpdate> changes, Deadline deadline) {
         return commit(table, changes, () -> {}, deadline);
     }
 
     /** @param beforeLook runs between each attempt's uploads and its look for them, and may wait for those of the changes */
-    Result commit(TableDefinition table, List<Change> changes, Runnable beforeLook, Deadline deadline) {
+    Result commit(TableDefinition table, List<TableUpdate> changes, Runnable beforeLook, Deadline deadline) {
         return untilSettled(deadline, absent -> {
             Result result = attempt(table, changes, absent, beforeLook, deadline);
             return result == null ? null : result.lacking(absent);
@@ -159,10 +159,14 @@ public final class TableWriter {
 
     /** Null if the table turned out to have moved on. */
     private @Nullable Result attempt(
-            TableDefinition table, List<Change> changes, Set<String> absent, Runnable beforeLook, Deadline deadline) {
+            TableDefinition table,
+            List<TableUpdate> changes,
+            Set<String> absent,
+            Runnable beforeLook,
+            Deadline deadline) {
         boolean justRead = lastHead == null;
         // Both are taken before the pointer is read, so that no commit in between makes it look old.
-        Seen seen = testimony.hear(deadline);
+        Seen seen = rollbackDetector.highestSeenCommit(deadline);
         KnownVersion known = catalog.newest(tableId);
         TableStore.Head head = lastHead == null ? readHead(deadline) : lastHead;
         lastHead = null;
@@ -170,10 +174,10 @@ public final class TableWriter {
             // Other nodes need not read the pointer, and the controller goes on without a record that is not its own.
             announce(true);
         }
-        requireStanding(head.pointer());
+        requireNotFenced(head.pointer());
         KnownVersion base = catalog.follow(tableId, head.pointer(), deadline);
         boolean lacksSeen = base != null
-                && (SeenRecords.countIn(base.root()) < seen.records()
+                && (CommitHighWaterMark.countIn(base.root()) < seen.records()
                         || head.pointer().commit().version() < seen.version());
         if (justRead && base != null && (lacksSeen || isBehind(head.pointer(), known))) {
             announce(true);
@@ -193,7 +197,7 @@ public final class TableWriter {
             return null;
         }
         CommitPlan plan = new CommitPlan(base.root(), ref -> base.entries(ref, deadline), settings);
-        plan.offer(new Change.Define(table));
+        plan.offer(new TableUpdate.Define(table));
         List<Boolean> taken = changes.stream()
                 .map(change -> change.uploads().stream().noneMatch(absent::contains) && plan.offer(change))
                 .toList();
@@ -212,7 +216,7 @@ public final class TableWriter {
     private TableStore.Head readHead(Deadline deadline) {
         return store.head(tableId, deadline).orElseThrow(() -> {
             announce(true);
-            return store.missing(Keys.pointer(tableId));
+            return store.missing(ObjectKeys.pointer(tableId));
         });
     }
 
@@ -225,10 +229,10 @@ public final class TableWriter {
     }
 
     private TidewaterException oldCopy() {
-        return Damage.ofOldCopy(store.objects().address());
+        return CorruptObjects.ofOldCopy(store.objects().address());
     }
 
-    /** Only the committer speaks for the table, since it looks again until the store is right. */
+    /** Only the committer may report a rollback, since only it keeps checking until the store is right again. */
     private void announce(boolean hasGoneBack) {
         if (term != NO_TERM) {
             catalog.setGoneBack(tableId, hasGoneBack);
@@ -282,8 +286,8 @@ public final class TableWriter {
         Pointer pointer = pointerTo(next.root().snapshot().commit(), head);
         List<String> newKeys = Stream.concat(uploads.stream(), next.objects().keySet().stream())
                 .toList();
-        String root = Keys.root(tableId, pointer.commit());
-        Runnable approval = testimony.askAbout(root);
+        String root = ObjectKeys.root(tableId, pointer.commit());
+        Runnable approval = rollbackDetector.askAbout(root);
         TableStore.Head after = store.swap(tableId, head, pointer, newKeys, approval, deadline);
         // The PUT alone may have gone to a copy with the same pointer. That lacks the root, so nobody can follow it.
         if (!after.pointer().equals(pointer)
@@ -303,23 +307,23 @@ public final class TableWriter {
                 commit,
                 incarnation,
                 Math.max(term, lastTerm),
-                store.objects().locationOf(Keys.metadata(tableId, commit)));
+                store.objects().locationOf(ObjectKeys.metadata(tableId, commit)));
     }
 
     /**
      * Blocks, and fails if the store shows that this writer has been replaced, or has gone back. Unlike the rest, any thread may call it.
      */
-    public void confirmStanding(Deadline deadline) {
+    public void confirmNotFenced(Deadline deadline) {
         KnownVersion known = catalog.newest(tableId);
         Pointer pointer = store.requireHead(tableId, deadline).pointer();
-        requireStanding(pointer);
+        requireNotFenced(pointer);
         if (isBehind(pointer, known)) {
             throw oldCopy();
         }
     }
 
-    private void requireStanding(Pointer pointer) {
-        new Incarnation(() -> incarnation, catalog.incarnation().onReplaced()).require(tableId, pointer);
+    private void requireNotFenced(Pointer pointer) {
+        new CatalogIncarnation(() -> incarnation, catalog.incarnation().onReplaced()).require(tableId, pointer);
         if (term != NO_TERM && pointer.incarnation() == incarnation && pointer.term() > term) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "Table %d has a newer committer".formatted(tableId));
         }

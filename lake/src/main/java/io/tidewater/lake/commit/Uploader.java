@@ -3,12 +3,12 @@ package io.tidewater.lake.commit;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
-import io.tidewater.spi.task.Trouble;
+import io.tidewater.spi.task.FailureTracker;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -48,7 +48,7 @@ public final class Uploader {
         try {
             Files.deleteIfExists(path);
         } catch (IOException e) {
-            Trouble.report("Deleting " + path, e);
+            FailureTracker.report("Deleting " + path, e);
         }
     }
 
@@ -90,16 +90,16 @@ public final class Uploader {
             ParquetFiles.Written written,
             ObjectStore.Priority priority,
             Consumer<DataFile> onStart) {
-        String key =
-                Keys.dataFile(tableId, basis, ThreadLocalRandom.current().nextLong(), level, written.isFull(), nodeId);
-        DataFile file = Keys.describe(key, written.sizeBytes(), written.rowCount(), written.bounds());
+        String key = ObjectKeys.dataFile(
+                tableId, basis, ThreadLocalRandom.current().nextLong(), level, written.isFull(), nodeId);
+        DataFile file = ObjectKeys.describe(key, written.sizeBytes(), written.rowCount(), written.bounds());
         onStart.accept(file);
         store.at(priority).putFile(key, written.file(), Deadline.afterMillis(timeoutMillis(written.sizeBytes())));
         try {
             cache.adopt(key, written.file());
         } catch (RuntimeException e) {
             // The store has the file, so a full cache costs only a later download.
-            Trouble.report("Caching " + key, e);
+            FailureTracker.report("Caching " + key, e);
         }
         return file;
     }

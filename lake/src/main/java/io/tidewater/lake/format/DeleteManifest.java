@@ -58,6 +58,6 @@ public record DeleteManifest(ManifestRef ref, byte[] bytes) {
             throw new UncheckedIOException(e);
         }
         byte[] bytes = out.toByteArray();
-        return new DeleteManifest(ManifestRef.of(key, bytes, new ManifestRef.Shelf(byDay, false), entries), bytes);
+        return new DeleteManifest(ManifestRef.of(key, bytes, new ManifestRef.Group(byDay, false), entries), bytes);
     }
 }

@@ -27,7 +27,7 @@ public record FileEntry(DataFile file, int day, long sourceVersion, long addedVe
     }
 
     public boolean isLarge(long settledBytes) {
-        return file.sizeBytes() >= settledBytes || Keys.isFull(file);
+        return file.sizeBytes() >= settledBytes || ObjectKeys.isFull(file);
     }
 
     /** Whether compaction has finished with this file. A merged one that is still spread over too many days stays so. */
@@ -36,7 +36,7 @@ public record FileEntry(DataFile file, int day, long sourceVersion, long addedVe
                 && isLarge(settledBytes)
                 && (day != UNSPLIT
                         || table.timeColumn()
-                                .map(time -> Bounds.times(file, time).dayCount() > ParquetFiles.MAX_DAYS)
+                                .map(time -> FileBounds.times(file, time).dayCount() > ParquetFiles.MAX_DAYS)
                                 .orElse(true));
     }
 }

@@ -65,16 +65,16 @@ public final class ManifestCodec {
 
     public static List<FileEntry> decode(TableDefinition table, ManifestRef ref, byte[] bytes) {
         if (ref.checksum() != null && ref.checksum() != Checksums.crc32c(bytes)) {
-            throw Damage.of("Manifest %s is damaged: its checksum does not match".formatted(ref.key()));
+            throw CorruptObjects.of("Manifest %s is damaged: its checksum does not match".formatted(ref.key()));
         }
         List<FileEntry> entries = new ArrayList<>(ref.files());
         try (var reader = new DataFileStream<>(new ByteArrayInputStream(bytes), new ManifestReader(table, ref))) {
             reader.forEach(entries::add);
         } catch (IOException | AvroRuntimeException e) {
-            throw Damage.of("Manifest %s is damaged: %s".formatted(ref.key(), e));
+            throw CorruptObjects.of("Manifest %s is damaged: %s".formatted(ref.key(), e));
         }
         if (entries.size() != ref.files()) {
-            throw Damage.of("Manifest %s is damaged: it lists %d files of %d"
+            throw CorruptObjects.of("Manifest %s is damaged: it lists %d files of %d"
                     .formatted(ref.key(), entries.size(), ref.files()));
         }
         return entries;

@@ -70,7 +70,7 @@ public final class ManifestList {
     }
 
     private static GenericRecord record(ManifestRef ref, ManifestContent content, String location) {
-        long version = Keys.version(ref.key());
+        long version = ObjectKeys.version(ref.key());
         Object[] values = {
             location,
             ref.sizeBytes(),

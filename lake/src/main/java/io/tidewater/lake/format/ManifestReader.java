@@ -36,8 +36,8 @@ final class ManifestReader implements DatumReader<FileEntry> {
     private int[] places = new int[0];
 
     ManifestReader(TableDefinition table, ManifestRef ref) {
-        this.keyPrefix = Keys.table(table.id());
-        this.isKept = Bounds.keptOf(table);
+        this.keyPrefix = ObjectKeys.table(table.id());
+        this.isKept = FileBounds.keptOf(table);
         this.ref = ref;
     }
 
@@ -49,7 +49,7 @@ final class ManifestReader implements DatumReader<FileEntry> {
     @Override
     public FileEntry read(@Nullable FileEntry reuse, Decoder in) throws IOException {
         // Iceberg leaves out a sequence number that is the manifest's own.
-        sourceVersion = Keys.version(ref.key());
+        sourceVersion = ObjectKeys.version(ref.key());
         addedVersion = sourceVersion;
         day = ref.shelf().byDay() ? FileEntry.NULL_DAY : FileEntry.UNSPLIT;
         bounds.clear();
@@ -57,7 +57,7 @@ final class ManifestReader implements DatumReader<FileEntry> {
         bounds.removeIf(column -> !isKept.test(column.fieldId()));
         String key = location.substring(location.lastIndexOf(keyPrefix));
         return new FileEntry(
-                Keys.describe(key, sizeBytes, rowCount, List.copyOf(bounds)), day, sourceVersion, addedVersion);
+                ObjectKeys.describe(key, sizeBytes, rowCount, List.copyOf(bounds)), day, sourceVersion, addedVersion);
     }
 
     private void readFields(List<Schema.Field> record, Decoder in) throws IOException {

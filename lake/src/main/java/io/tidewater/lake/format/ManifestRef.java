@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record ManifestRef(
         String key,
         long sizeBytes,
-        Shelf shelf,
+        Group shelf,
         int files,
         long rows,
         long dataBytes,
@@ -27,13 +27,13 @@ public record ManifestRef(
         long lastSourceVersion,
         @Nullable Integer checksum) {
     /**
-     * The kind of files in a manifest. Iceberg needs a manifest for each partition spec, and keeping settled files
-     * apart means that compaction never rewrites the large manifests of history.
+     * The kind of files in a manifest, stored as {@code shelf}. Iceberg needs a manifest for each partition spec, and
+     * keeping settled files apart means that compaction never rewrites the large manifests of history.
      */
-    public record Shelf(boolean byDay, boolean settled) {}
+    public record Group(boolean byDay, boolean settled) {}
 
-    public static ManifestRef of(String key, byte[] bytes, Shelf shelf, List<FileEntry> entries) {
-        long version = Keys.version(key);
+    public static ManifestRef of(String key, byte[] bytes, Group shelf, List<FileEntry> entries) {
+        long version = ObjectKeys.version(key);
         var added = entries.stream()
                 .filter(entry -> entry.addedVersion() == version)
                 .mapToLong(entry -> entry.file().rowCount())

@@ -34,8 +34,8 @@ public final class MetadataJson {
         return render(root, root.kept().getLast(), locate).toString();
     }
 
-    /** For a reader to whom the version has been lent. */
-    public static String renderLent(Root root, UnaryOperator<String> locate) {
+    /** For a reader to whom the version has been leased. */
+    public static String renderLeased(Root root, UnaryOperator<String> locate) {
         return render(root, root.snapshot(), locate).toString();
     }
 
@@ -56,15 +56,15 @@ public final class MetadataJson {
         return json.toString();
     }
 
-    private static ObjectNode render(Root root, Snapshot stable, UnaryOperator<String> locate) {
+    private static ObjectNode render(Root root, IcebergSnapshot stable, UnaryOperator<String> locate) {
         TableDefinition table = root.table();
-        String folder = locate.apply(Keys.table(table.id()));
+        String folder = locate.apply(ObjectKeys.table(table.id()));
         ObjectNode json = JsonNodeFactory.instance
                 .objectNode()
                 .put("format-version", 2)
                 .put(
                         "table-uuid",
-                        UUID.nameUUIDFromBytes(Keys.table(table.id()).getBytes(UTF_8))
+                        UUID.nameUUIDFromBytes(ObjectKeys.table(table.id()).getBytes(UTF_8))
                                 .toString())
                 .put("location", folder.substring(0, folder.length() - 1))
                 .put("last-sequence-number", root.version())
@@ -78,18 +78,18 @@ public final class MetadataJson {
                 .put(TableProperties.PARQUET_VECTORIZATION_ENABLED, "false")
                 .put(
                         "tidewater.root",
-                        locate.apply(Keys.root(table.id(), root.snapshot().commit())));
+                        locate.apply(ObjectKeys.root(table.id(), root.snapshot().commit())));
         return json;
     }
 
-    private static void addLayout(ObjectNode json, TableDefinition table, List<Snapshot> kept) {
+    private static void addLayout(ObjectNode json, TableDefinition table, List<IcebergSnapshot> kept) {
         json.put("last-column-id", Math.max(table.schema().lastFieldId(), Column.POSITION.fieldId()))
                 .put("current-schema-id", IcebergTable.schemaId(table.schema().version()));
         ArrayNode schemas = json.putArray("schemas");
         // A long-lived snapshot can have a version that an ERASE made, and that the table lists no more.
         IntStream.concat(
                         table.schemas().stream().mapToInt(Schema::version),
-                        kept.stream().mapToInt(Snapshot::schemaVersion).filter(table.erasures()::made))
+                        kept.stream().mapToInt(IcebergSnapshot::schemaVersion).filter(table.erasures()::made))
                 .sorted()
                 .distinct()
                 .forEach(version ->
@@ -108,7 +108,7 @@ public final class MetadataJson {
         json.putArray("sort-orders").addObject().put("order-id", 0).putArray("fields");
     }
 
-    private static void addSnapshots(ObjectNode json, Root root, Snapshot stable, UnaryOperator<String> locate) {
+    private static void addSnapshots(ObjectNode json, Root root, IcebergSnapshot stable, UnaryOperator<String> locate) {
         ObjectNode refs = json.putObject("refs");
         refs.putObject("main").put("snapshot-id", root.version()).put("type", "branch");
         refs.putObject(STABLE_TAG).put("snapshot-id", stable.version()).put("type", "tag");
@@ -123,7 +123,8 @@ public final class MetadataJson {
                         .put("schema-id", IcebergTable.schemaId(snapshot.schemaVersion()))
                         .put(
                                 "manifest-list",
-                                locate.apply(Keys.manifestList(root.table().id(), snapshot.commit())))
+                                locate.apply(
+                                        ObjectKeys.manifestList(root.table().id(), snapshot.commit())))
                         .putObject("summary")
                         .put("operation", snapshot.operation())
                         .put("total-data-files", Long.toString(snapshot.totalFiles()))

@@ -12,7 +12,7 @@ public final class PublishedKeys {
     private PublishedKeys() {}
 
     public static String folder(long tableId) {
-        return Keys.table(tableId) + "published/";
+        return ObjectKeys.table(tableId) + "published/";
     }
 
     public static String current(long tableId) {

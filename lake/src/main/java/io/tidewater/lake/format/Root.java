@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Root(
         TableDefinition table,
-        Snapshot snapshot,
+        IcebergSnapshot snapshot,
         long[] boundary,
         long[] recordNumbers,
         long[] lastRows,
@@ -43,7 +43,7 @@ public record Root(
 
         @Nullable Proposal proposal,
         long condemnedBelow,
-        List<Snapshot> kept,
+        List<IcebergSnapshot> kept,
         List<CommitId> landmarks) {
     public record StateFile(String key, long sizeBytes) {}
 
@@ -85,7 +85,7 @@ public record Root(
     public static Root beforeFirst(TableDefinition table) {
         return new Root(
                 table,
-                new Snapshot(new CommitId(0, 0), 0, table.schema().version(), "append", 0, 0, 0, 0),
+                new IcebergSnapshot(new CommitId(0, 0), 0, table.schema().version(), "append", 0, 0, 0, 0),
                 new long[table.partitionCount()],
                 new long[table.partitionCount()],
                 new long[table.partitionCount()],
@@ -170,7 +170,7 @@ public record Root(
 
     /** The same version under another name, with copies of its manifests, and without the earlier long-lived snapshots. */
     public Root reissued(CommitId commit, List<ManifestRef> copies) {
-        Snapshot renamed = snapshot.withCommit(commit);
+        IcebergSnapshot renamed = snapshot.withCommit(commit);
         return new Root(
                 table,
                 renamed,
@@ -190,13 +190,13 @@ public record Root(
     public Set<String> metadataKeys() {
         Set<String> keys = HashSet.newHashSet(manifests.size() + stateFiles.size() + landmarks.size() + 3);
         if (version() > 0) {
-            keys.add(Keys.root(table.id(), snapshot.commit()));
-            keys.add(Keys.metadata(table.id(), snapshot.commit()));
-            keys.add(Keys.manifestList(table.id(), snapshot.commit()));
+            keys.add(ObjectKeys.root(table.id(), snapshot.commit()));
+            keys.add(ObjectKeys.metadata(table.id(), snapshot.commit()));
+            keys.add(ObjectKeys.manifestList(table.id(), snapshot.commit()));
         }
         manifests.forEach(manifest -> keys.add(manifest.key()));
         stateFiles.forEach(file -> keys.add(file.key()));
-        landmarks.forEach(commit -> keys.add(Keys.root(table.id(), commit)));
+        landmarks.forEach(commit -> keys.add(ObjectKeys.root(table.id(), commit)));
         return keys;
     }
 }

@@ -47,7 +47,7 @@ public enum SideFile {
         ByteBuffer in = ByteBuffer.wrap(bytes);
         int end = bytes.length - Integer.BYTES;
         if (end < HEADER_BYTES || in.getInt(0) != magic || in.getInt(end) != checksum(bytes, end)) {
-            throw Damage.of("Object %s is damaged".formatted(key));
+            throw CorruptObjects.of("Object %s is damaged".formatted(key));
         }
         if (in.get(4) < 1 || in.get(4) > format) {
             throw new TidewaterException(

@@ -25,7 +25,7 @@ public record PublishCalls(Peers peers, Cluster cluster, NodeCatalog catalog) {
     /** Iceberg's Java client gives up after three minutes. */
     private static final long LOAD_MILLIS = 150_000;
 
-    /** @param borrows whether an outside reader will get the publication, so that its version must be lent */
+    /** @param borrows whether an outside reader will get the publication, so that its version must be leased */
     record Request(long tableId, long leastVersion, boolean borrows) {}
 
     /**
@@ -56,8 +56,8 @@ public record PublishCalls(Peers peers, Cluster cluster, NodeCatalog catalog) {
         return stored.deletions().size() < known.deletions().size() ? "its catalog lacks a DELETE" : "";
     }
 
-    /** The key of the metadata of a publication of this version or a later one, which is lent. */
-    public String borrow(Root root) {
+    /** The key of the metadata of a publication of this version or a later one, which is leased. */
+    public String lease(Root root) {
         return ask(root, true, Deadline.afterMillis(LOAD_MILLIS), () -> false);
     }
 

@@ -1,7 +1,7 @@
 package io.tidewater.lake.publish;
 
 import io.tidewater.lake.catalog.PinnedVersion;
-import io.tidewater.lake.commit.Lender;
+import io.tidewater.lake.commit.ReaderLeaseStore;
 import io.tidewater.lake.format.Publication;
 import io.tidewater.lake.publish.PublishCalls.Answer;
 import io.tidewater.lake.publish.PublishCalls.Request;
@@ -70,8 +70,8 @@ final class Publisher implements AutoCloseable {
                     .filter(waiter -> waiter.getKey().leastVersion() <= current.version())
                     .toList();
             if (served.stream().anyMatch(waiter -> waiter.getKey().borrows())) {
-                new Lender(shared.store(), shared.settings().snapshotRetentionMillis())
-                        .lend(tableId, current.version(), Publishers.soon());
+                new ReaderLeaseStore(shared.store(), shared.settings().snapshotRetentionMillis())
+                        .lease(tableId, current.version(), Publishers.soon());
             }
             served.forEach(waiter -> waiter.getValue().complete(published.metadataKey()));
         }

@@ -2,7 +2,7 @@ package io.tidewater.lake.publish;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.lake.format.Damage;
+import io.tidewater.lake.format.CorruptObjects;
 import io.tidewater.lake.format.Publication;
 import io.tidewater.lake.format.PublishedKeys;
 import io.tidewater.spi.objects.ObjectStore;
@@ -25,7 +25,7 @@ record StoredPublication(
         try {
             return new StoredPublication(Publication.fromBytes(key, found.bytes()), found.etag());
         } catch (TidewaterException e) {
-            if (!Damage.isCauseOf(e)) {
+            if (!CorruptObjects.isCauseOf(e)) {
                 throw e;
             }
             return new StoredPublication(null, found.etag());

@@ -17,21 +17,21 @@ final class RunningUploads {
     /** If such a file is late, the store's latency is the likelier cause, and turns would only add to it. */
     private static final long TINY_BYTES = 256 << 10;
 
-    private record OfTable(UploadTurns turns, AtomicInteger uploads) {}
+    private record OfTable(UploadLimiter turns, AtomicInteger uploads) {}
 
     private final LongSupplier clockMillis;
-    private final UploadTurns large;
+    private final UploadLimiter large;
 
     /** Of the tables that have uploads. Guarded by this. */
     private final Map<Long, OfTable> tables = new HashMap<>();
 
     RunningUploads(LongSupplier clockMillis) {
         this.clockMillis = clockMillis;
-        this.large = new UploadTurns(clockMillis);
+        this.large = new UploadLimiter(clockMillis);
     }
 
     <T> T run(long tableId, long sizeBytes, Supplier<T> upload) {
-        UploadTurns turns = enter(tableId);
+        UploadLimiter turns = enter(tableId);
         try {
             return sizeBytes <= TINY_BYTES
                     ? upload.get()
@@ -45,9 +45,9 @@ final class RunningUploads {
         return tables.values().stream().anyMatch(table -> table.turns().isNarrow());
     }
 
-    private synchronized UploadTurns enter(long tableId) {
+    private synchronized UploadLimiter enter(long tableId) {
         OfTable table =
-                tables.computeIfAbsent(tableId, _ -> new OfTable(new UploadTurns(clockMillis), new AtomicInteger()));
+                tables.computeIfAbsent(tableId, _ -> new OfTable(new UploadLimiter(clockMillis), new AtomicInteger()));
         table.uploads().incrementAndGet();
         return table.turns();
     }

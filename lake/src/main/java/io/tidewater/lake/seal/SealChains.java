@@ -1,6 +1,6 @@
 package io.tidewater.lake.seal;
 
-import io.tidewater.lake.commit.Change;
+import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.settings.LakeSettings;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -117,7 +117,7 @@ public final class SealChains {
     }
 
     /** Records what a queue took from the log, which may be nothing, and returns the seal's ID. */
-    public long taken(SealQueue queue, List<Change.Span> spans, long bytes, boolean isCutShort, long nowMillis) {
+    public long taken(SealQueue queue, List<TableUpdate.Span> spans, long bytes, boolean isCutShort, long nowMillis) {
         long sealId = queue.taken(spans, bytes, isCutShort, nowMillis);
         if (queue.equals(hurried) && !isCutShort) {
             owed.and(blocked);

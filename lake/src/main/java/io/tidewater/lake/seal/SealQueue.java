@@ -1,6 +1,6 @@
 package io.tidewater.lake.seal;
 
-import io.tidewater.lake.commit.Change;
+import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.log.LogMark;
@@ -40,6 +40,9 @@ public final class SealQueue {
     /** After a small upload that took longer, none is announced until one has been quicker, since it would hold up other nodes' rows. */
     private static final long SLOW_UPLOAD_MILLIS = 400;
 
+    /** While the log surges, half a full seal is taken after this long. The fastest tables still fill theirs. */
+    private static final long SURGE_WAIT_MILLIS = 1_500;
+
     private static final long REMINDER_MILLIS = 5_000;
     private static final long MIN_TAKE_BYTES = 64 << 10;
     private static final long RETRY_MILLIS = 100;
@@ -48,26 +51,32 @@ public final class SealQueue {
     /**
      * The node's backlog: of this queue's partitions, of all tables (which matters only under pressure), and as a share of its
      * budget.
+     *
+     * @param isSurging see {@link io.tidewater.spi.log.SealSource#isSurging}
      */
-    public record Load(long tableBytes, long nodeBytes, double pressure) {}
+    public record Load(long tableBytes, long nodeBytes, double pressure, boolean isSurging) {
+        public Load(long tableBytes, long nodeBytes, double pressure) {
+            this(tableBytes, nodeBytes, pressure, false);
+        }
+    }
 
     /** One sending of a seal. An answer to an earlier {@code round} is ignored. */
-    public record Attempt(long sealId, long round, Change.Append append, boolean trickle) {}
+    public record Attempt(long sealId, long round, TableUpdate.Append append, boolean trickle) {}
 
     private static final class Seal {
         final long id;
-        final List<Change.Span> spans;
+        final List<TableUpdate.Span> spans;
         final BitSet partitions = new BitSet();
         final long bytes;
         final boolean trickle;
-        Change.@Nullable Append uploaded;
+        TableUpdate.@Nullable Append uploaded;
         boolean announced;
         long uploadMillis = NEVER;
         boolean sent;
         long answeredVersion = NEVER;
         long remindAtMillis;
 
-        Seal(long id, List<Change.Span> spans, long bytes, boolean trickle, long takenMillis) {
+        Seal(long id, List<TableUpdate.Span> spans, long bytes, boolean trickle, long takenMillis) {
             this.remindAtMillis = takenMillis + OVERDUE_MILLIS;
             this.trickle = trickle;
             this.id = id;
@@ -185,7 +194,9 @@ public final class SealQueue {
             return true;
         }
         if (waitingBytes >= settings.trickleBytes()) {
-            dueMillis = rowsSinceMillis + settings.sealIntervalMillis();
+            boolean holdsUpLog = load.isSurging() && waitingBytes >= settings.sealMaxBytes() / 2;
+            dueMillis =
+                    rowsSinceMillis + Math.min(settings.sealIntervalMillis(), holdsUpLog ? SURGE_WAIT_MILLIS : NEVER);
             return nowMillis >= dueMillis;
         }
         // The first rows of a fast stream look like a trickle too, so they get a moment to be joined by more.
@@ -227,7 +238,7 @@ public final class SealQueue {
     }
 
     /** Records what was taken from the log, which may be nothing, and returns the seal's ID. */
-    long taken(List<Change.Span> spans, long bytes, boolean isCutShort, long nowMillis) {
+    long taken(List<TableUpdate.Span> spans, long bytes, boolean isCutShort, long nowMillis) {
         lastTakeMillis = nowMillis;
         // What is left may never reach the size at which it would be due, or may have waited its time already.
         hasRest = isCutShort
@@ -265,7 +276,7 @@ public final class SealQueue {
                 .ifPresent(seal -> uploadsSlowly = seal.isSlowAt(nowMillis));
     }
 
-    public void uploaded(long sealId, Change.Append append) {
+    public void uploaded(long sealId, TableUpdate.Append append) {
         find(sealId).ifPresent(seal -> seal.uploaded = append);
         takeBytes = Math.min(settings.sealMaxBytes(), 2 * takeBytes);
     }
@@ -355,8 +366,8 @@ public final class SealQueue {
      * A span of a refused seal that starts beyond the catalog's end. The log starts none above its durable mark, so that mark
      * came from a version which this catalog lacks. Sealing again cannot help, and so is put off. Call it before {@link #settle}.
      */
-    public Optional<Change.Span> gapAt(Root root, long nowMillis) {
-        Optional<Change.Span> gap = seals.stream()
+    public Optional<TableUpdate.Span> gapAt(Root root, long nowMillis) {
+        Optional<TableUpdate.Span> gap = seals.stream()
                 .filter(seal -> !covers(root, seal))
                 .findFirst()
                 .filter(seal -> seal.answeredVersion <= root.version())
@@ -367,7 +378,7 @@ public final class SealQueue {
         return gap;
     }
 
-    static boolean startsBeyond(Root root, Change.Span span) {
+    static boolean startsBeyond(Root root, TableUpdate.Span span) {
         return span.from().recordNumber() > root.recordNumbers()[span.partition()];
     }
 

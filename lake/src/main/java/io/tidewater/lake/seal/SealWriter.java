@@ -12,8 +12,8 @@ import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.FailureTracker;
 import io.tidewater.spi.task.Threads;
-import io.tidewater.spi.task.Trouble;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -40,24 +40,24 @@ public final class SealWriter implements AutoCloseable {
     /** Bounds a seal's time and its footer, when narrow rows share it with wide ones. */
     private static final long MAX_CELLS = 256 << 20;
 
-    /** Leave to pin one seal's records. Any thread may close it, more than once. */
-    static final class Place implements AutoCloseable {
+    /** A permit to pin one seal's records. Any thread may close it, more than once. */
+    static final class Permit implements AutoCloseable {
         private final Lane lane;
         private final AtomicBoolean closed = new AtomicBoolean();
 
-        private Place(Lane lane) {
+        private Permit(Lane lane) {
             this.lane = lane;
         }
 
         @Override
         public void close() {
             if (!closed.getAndSet(true)) {
-                lane.places().release();
+                lane.permits().release();
             }
         }
     }
 
-    private record Lane(Threads encoders, Semaphore places) {
+    private record Lane(Threads encoders, Semaphore permits) {
         Lane(String name, int encoderCount) {
             this(Threads.platform(name, encoderCount), new Semaphore(encoderCount + 1, true));
         }
@@ -94,28 +94,31 @@ public final class SealWriter implements AutoCloseable {
     }
 
     /** Waits in turn with the node's other tables, whose backlogs stay in the log meanwhile and take no heap. */
-    Place awaitPlace(boolean isHurried) {
+    Permit awaitPermit(boolean isHurried) {
         Lane lane = isHurried ? hurried : bulk;
         try {
-            lane.places().acquire();
-            return new Place(lane);
+            lane.permits().acquire();
+            return new Permit(lane);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "The node is stopping", e);
         }
     }
 
-    /** Writes the rows to local files, if there are any: to one if it is to be quick. Then it closes them and the place, whatever the outcome. */
+    /**
+     * Writes the rows to local files, if there are any: to one if it is to be quick. Then it closes them and the
+     * permit, whatever the outcome.
+     */
     CompletableFuture<List<ParquetFiles.Written>> encode(
-            TableDefinition table, HotRows hot, boolean isQuick, @Nullable Place place) {
+            TableDefinition table, HotRows hot, boolean isQuick, @Nullable Permit permit) {
         long rowCount = hot.batches().stream().mapToLong(HotBatch::rowCount).sum();
         Supplier<List<ParquetFiles.Written>> seal =
                 () -> isQuick ? List.of(parquet.seal(table, hot)) : parquet.sealTodayApart(table, hot);
         CompletableFuture<List<ParquetFiles.Written>> encoded = rowCount == 0
                 ? CompletableFuture.completedFuture(List.of())
-                : Objects.requireNonNull(place).lane.encoders().supply(() -> counted(withRoom(seal), rowCount));
+                : Objects.requireNonNull(permit).lane.encoders().supply(() -> counted(withRoom(seal), rowCount));
         return encoded.whenComplete((_, _) -> {
-            try (place) {
+            try (permit) {
                 hot.close();
             }
         });
@@ -146,7 +149,7 @@ public final class SealWriter implements AutoCloseable {
     /**
      * Blocks until the file is in the store, however long an outage lasts, or until it is no longer wanted.
      *
-     * @param trouble hears of each failed upload that is tried again
+     * @param failureTracker hears of each failed upload that is tried again
      * @param onStart hears of each attempt's file before it is in the store
      */
     DataFile store(
@@ -154,10 +157,10 @@ public final class SealWriter implements AutoCloseable {
             ParquetFiles.Written written,
             LongSupplier basis,
             BooleanSupplier wanted,
-            Trouble trouble,
+            FailureTracker failureTracker,
             Consumer<DataFile> onStart) {
         try {
-            DataFile file = upload(tableId, written, basis, wanted, trouble, onStart);
+            DataFile file = upload(tableId, written, basis, wanted, failureTracker, onStart);
             files.increment();
             rows.add(file.rowCount());
             bytes.add(file.sizeBytes());
@@ -177,7 +180,7 @@ public final class SealWriter implements AutoCloseable {
             ParquetFiles.Written written,
             LongSupplier basis,
             BooleanSupplier wanted,
-            Trouble trouble,
+            FailureTracker failureTracker,
             Consumer<DataFile> onStart) {
         ObjectStore.Priority priority =
                 written.sizeBytes() <= URGENT_QUICK_BYTES ? ObjectStore.Priority.URGENT : ObjectStore.Priority.BACKLOG;
@@ -189,7 +192,7 @@ public final class SealWriter implements AutoCloseable {
                 if (!e.code().isTransient() || !wanted.getAsBoolean()) {
                     throw e;
                 }
-                trouble.failed(e);
+                failureTracker.failed(e);
                 Threads.backOff(RETRY_MILLIS);
             }
         }

@@ -6,8 +6,8 @@ import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
-import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.Committer;
+import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.commit.Uploader;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Root;
@@ -23,13 +23,13 @@ import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.log.SealSource;
-import io.tidewater.spi.log.Unsealed;
+import io.tidewater.spi.log.UnsealedRecords;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Background;
+import io.tidewater.spi.task.FailureTracker;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
-import io.tidewater.spi.task.Trouble;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -59,8 +59,6 @@ public final class TableSealer implements AutoCloseable {
     private static final long MAX_REST_MILLIS = 5_000;
 
     private static final long PROPOSAL_TIMEOUT_MILLIS = 10_000;
-    /** By then a new leader has taken over its partition, and can seal the rows that it found there. */
-    private static final long TAKEOVER_MILLIS = 1_500;
 
     /** What all of a node's sealers share. */
     public record Services(
@@ -81,12 +79,12 @@ public final class TableSealer implements AutoCloseable {
         final NavigableMap<Long, Long> bases = new ConcurrentSkipListMap<>();
 
         /** Given, and not yet seen by the task. */
-        final AtomicReference<SealWriter.@Nullable Place> granted = new AtomicReference<>();
+        final AtomicReference<SealWriter.@Nullable Permit> granted = new AtomicReference<>();
 
-        boolean awaitsPlace;
+        boolean awaitsPermit;
 
         /** Held only during a step, unless a seal takes it over. */
-        SealWriter.@Nullable Place place;
+        SealWriter.@Nullable Permit permit;
 
         long seenBytes;
 
@@ -100,10 +98,10 @@ public final class TableSealer implements AutoCloseable {
     private final long tableId;
     private final long incarnation;
     private final Task task;
-    private final Trouble uploading;
-    private final Trouble committing;
-    private final Trouble straying;
-    private final Trouble matching;
+    private final FailureTracker uploading;
+    private final FailureTracker committing;
+    private final FailureTracker straying;
+    private final FailureTracker matching;
     private final LongAdder lostSeals;
 
     /** Outcomes from other threads: at most a few for each seal in flight. */
@@ -117,15 +115,15 @@ public final class TableSealer implements AutoCloseable {
     private volatile boolean closed;
 
     /** Only the task writes it. */
-    private volatile Change.@Nullable Span gap;
+    private volatile TableUpdate.@Nullable Span gap;
 
     private final List<Chain> both;
 
     // Owned by the task.
     private final SealChains chains;
+    private final HandoverSeals handovers;
     private @Nullable TablePlacement placement;
     private long markedVersion;
-    private long hurryAtMillis = Long.MAX_VALUE;
 
     /** The newest revision that a file was written under. */
     private long revision;
@@ -135,15 +133,16 @@ public final class TableSealer implements AutoCloseable {
         this.tableId = tableId;
         this.incarnation = incarnation;
         this.chains = new SealChains(services.settings(), Threads.nowMillis());
+        this.handovers = new HandoverSeals(services.settings().sealIntervalMillis());
         this.both = List.of(
                 new Chain(chains.queues().getFirst(), true),
                 new Chain(chains.queues().getLast(), false));
         this.lostSeals = services.node().metrics().counter("lake_lost_seals_total", "Seals that the committer refused");
         Background background = services.node().background();
-        this.uploading = background.trouble("Uploading sealed rows", tableId);
-        this.committing = background.trouble("Committing sealed rows", tableId);
-        this.straying = background.trouble("Reaching the committer's store", tableId);
-        this.matching = background.trouble("Matching the log to the catalog", tableId);
+        this.uploading = background.failureTracker("Uploading sealed rows", tableId);
+        this.committing = background.failureTracker("Committing sealed rows", tableId);
+        this.straying = background.failureTracker("Reaching the committer's store", tableId);
+        this.matching = background.failureTracker("Matching the log to the catalog", tableId);
         this.task = background.task("Sealing", tableId, services.threads(), this::step);
         task.wake();
     }
@@ -190,15 +189,15 @@ public final class TableSealer implements AutoCloseable {
 
     private long step() {
         for (Chain chain : both) {
-            chain.place = chain.granted.getAndSet(null);
-            chain.awaitsPlace &= chain.place == null;
+            chain.permit = chain.granted.getAndSet(null);
+            chain.awaitsPermit &= chain.permit == null;
         }
         try {
             return advance();
         } finally {
             for (Chain chain : both) {
-                if (chain.place != null) {
-                    chain.place.close();
+                if (chain.permit != null) {
+                    chain.permit.close();
                 }
             }
         }
@@ -215,8 +214,7 @@ public final class TableSealer implements AutoCloseable {
             return Task.SLEEP;
         }
         catchUp(latest, known.root());
-        if (Threads.nowMillis() >= hurryAtMillis) {
-            hurryAtMillis = Long.MAX_VALUE;
+        if (handovers.takeIfDue(Threads.nowMillis())) {
             allAwaited.set(true);
         }
         if (allAwaited.getAndSet(false)) {
@@ -263,8 +261,8 @@ public final class TableSealer implements AutoCloseable {
         }
         boolean hasGrown = load.tableBytes() != chain.seenBytes;
         chain.seenBytes = load.tableBytes();
-        if (asksLog && load.tableBytes() > 0 && chain.place == null) {
-            askForPlace(chain);
+        if (asksLog && load.tableBytes() > 0 && chain.permit == null) {
+            askForPermit(chain);
             return BUSY_TICK_MILLIS;
         }
         if (asksLog
@@ -273,7 +271,7 @@ public final class TableSealer implements AutoCloseable {
             return 0;
         }
         if (load.tableBytes() == 0 && queue.isEmpty()) {
-            return chain.isHurried || (asksLog && hurryAtMillis == Long.MAX_VALUE)
+            return chain.isHurried || (asksLog && handovers.dueMillis() == HandoverSeals.NEVER)
                     ? Task.SLEEP
                     : SealQueue.PROBE_MILLIS / 2;
         }
@@ -281,7 +279,7 @@ public final class TableSealer implements AutoCloseable {
         boolean resting = queue.isEmpty() && !hasGrown && load.pressure() < SealQueue.PRESSURE;
         boolean pressed = load.pressure() >= SealQueue.PRESSURE / 4;
         if (resting) {
-            long leftMillis = Math.min(queue.dueMillis(), hurryAtMillis) - Threads.nowMillis();
+            long leftMillis = Math.min(queue.dueMillis(), handovers.dueMillis()) - Threads.nowMillis();
             return queue.millisToWait(
                     Threads.nowMillis(),
                     pressed || leftMillis <= 0 ? RESTING_TICK_MILLIS : Math.min(leftMillis, MAX_REST_MILLIS));
@@ -296,9 +294,7 @@ public final class TableSealer implements AutoCloseable {
             chains.queues().forEach(SealQueue::sendAgain);
         }
         if (latest != placement && hasLeaderMoved(latest)) {
-            // Rows that have waited under the old leader must not wait a whole interval again.
-            allAwaited.set(true);
-            hurryAtMillis = Threads.nowMillis() + TAKEOVER_MILLIS;
+            handovers.leaderMoved(Threads.nowMillis());
         }
         int lost = 0;
         for (Chain chain : both) {
@@ -338,7 +334,7 @@ public final class TableSealer implements AutoCloseable {
                                     span.partition(),
                                     Position.describe(span.from().position()))));
         });
-        Change.Span known = gap;
+        TableUpdate.Span known = gap;
         if (known != null && !SealQueue.startsBeyond(root, known)) {
             gap = null;
             matching.succeeded();
@@ -367,7 +363,7 @@ public final class TableSealer implements AutoCloseable {
                 : state.tables().keySet().stream()
                         .mapToLong(source::backlogBytes)
                         .sum();
-        return new SealQueue.Load(tableBytes, nodeBytes, pressure);
+        return new SealQueue.Load(tableBytes, nodeBytes, pressure, source.isSurging());
     }
 
     /** An idle table's log knows the durable ends, and is spared a mark for each partition. */
@@ -376,11 +372,11 @@ public final class TableSealer implements AutoCloseable {
     }
 
     /** The task goes on committing earlier seals meanwhile. */
-    private void askForPlace(Chain chain) {
-        if (!chain.awaitsPlace) {
-            chain.awaitsPlace = true;
+    private void askForPermit(Chain chain) {
+        if (!chain.awaitsPermit) {
+            chain.awaitsPermit = true;
             services.threads()
-                    .supply(() -> services.writer().awaitPlace(chain.isHurried))
+                    .supply(() -> services.writer().awaitPermit(chain.isHurried))
                     .thenAccept(given -> {
                         chain.granted.set(given);
                         if (closed) {
@@ -395,17 +391,17 @@ public final class TableSealer implements AutoCloseable {
     private boolean take(Chain chain, TableDefinition table, Map<Integer, LogMark> marks, boolean isQuick) {
         SealQueue queue = chain.queue;
         SealSource.Limit limit = services.writer().limitOf(table, queue.takeBytes(), chains.partitionsOf(queue));
-        Unsealed unsealed =
+        UnsealedRecords unsealed =
                 Deadline.afterMillis(Integer.MAX_VALUE).await(services.source().unsealed(tableId, marks, limit));
-        if (chain.place == null && !unsealed.rows().batches().isEmpty()) {
-            // They came after the backlog was read as empty, and must wait for a place like any others.
+        if (chain.permit == null && !unsealed.rows().batches().isEmpty()) {
+            // They came after the backlog was read as empty, and must wait for a permit like any others.
             unsealed.close();
             return true;
         }
         // Read after the take, so that the schema is no older than any batch's.
         ClusterState state = services.cluster().state();
         TablePlacement latest = state.tables().get(tableId);
-        List<Change.Span> spans = Change.Span.of(unsealed.deltas());
+        List<TableUpdate.Span> spans = TableUpdate.Span.of(unsealed.deltas());
         if (spans.isEmpty() || latest == null) {
             unsealed.close();
             chains.taken(queue, List.of(), 0, false, Threads.nowMillis());
@@ -428,21 +424,21 @@ public final class TableSealer implements AutoCloseable {
     }
 
     /** Only the deltas' bytes outlast the encoding, since the upload may wait out an outage. */
-    private void write(Chain chain, long sealId, TableDefinition table, Unsealed unsealed, boolean isQuick) {
+    private void write(Chain chain, long sealId, TableDefinition table, UnsealedRecords unsealed, boolean isQuick) {
         SealQueue queue = chain.queue;
         CompletableFuture<List<ParquetFiles.Written>> encoded =
-                services.writer().encode(table, unsealed.rows(), isQuick, chain.place);
-        chain.place = null;
+                services.writer().encode(table, unsealed.rows(), isQuick, chain.permit);
+        chain.permit = null;
         List<PartitionState> deltas = unsealed.deltas();
-        List<Change.Span> spans = Change.Span.of(deltas);
+        List<TableUpdate.Span> spans = TableUpdate.Span.of(deltas);
         encoded.thenCombineAsync(
                         services.threads().supply(() -> StateCodec.encode(deltas)),
                         (written, state) -> {
                             Consumer<FileEntry> onStart = chain.isHurried && written.size() == 1
-                                    ? file -> post(() ->
-                                            announce(queue, sealId, new Change.Append(spans, state, List.of(file))))
+                                    ? file -> post(() -> announce(
+                                            queue, sealId, new TableUpdate.Append(spans, state, List.of(file))))
                                     : _ -> {};
-                            return new Change.Append(spans, state, store(written, onStart));
+                            return new TableUpdate.Append(spans, state, store(written, onStart));
                         },
                         services.threads())
                 .whenComplete((append, failure) -> {
@@ -478,7 +474,7 @@ public final class TableSealer implements AutoCloseable {
                 0);
     }
 
-    private void announce(SealQueue queue, long sealId, Change.Append append) {
+    private void announce(SealQueue queue, long sealId, TableUpdate.Append append) {
         if (queue.uploading(sealId, Threads.nowMillis()) && placement != null) {
             Committer.Proposal proposal = new Committer.Proposal(tableId, incarnation, revision, append, false);
             services.node().peers().send(placement.committer(), Committer.ANNOUNCE, proposal);
@@ -523,7 +519,7 @@ public final class TableSealer implements AutoCloseable {
         closed = true;
         task.close();
         for (Chain chain : both) {
-            SealWriter.Place unused = chain.granted.getAndSet(null);
+            SealWriter.Permit unused = chain.granted.getAndSet(null);
             if (unused != null) {
                 unused.close();
             }

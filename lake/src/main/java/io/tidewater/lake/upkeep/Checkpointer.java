@@ -3,13 +3,13 @@ package io.tidewater.lake.upkeep;
 import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.TableStore;
-import io.tidewater.lake.commit.Change;
-import io.tidewater.lake.commit.History;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.commit.TableUpdate;
+import io.tidewater.lake.commit.VersionRetention;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.SideFile;
 import io.tidewater.lake.format.StateCodec;
-import io.tidewater.lake.format.StateFolder;
+import io.tidewater.lake.format.StateMerger;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.task.Task;
 import java.util.ArrayList;
@@ -45,9 +45,9 @@ final class Checkpointer implements AutoCloseable {
             duty.committer().commit(fold(root));
             return 0;
         }
-        if (History.isRotationDue(
+        if (VersionRetention.isRotationDue(
                 root, System.currentTimeMillis(), duty.settings().snapshotRetentionMillis())) {
-            duty.committer().commit(new Change.RotateSnapshots());
+            duty.committer().commit(new TableUpdate.RotateSnapshots());
         }
         return Math.max(1_000, duty.settings().snapshotRetentionMillis() / CHECKS_PER_RETENTION);
     }
@@ -60,38 +60,39 @@ final class Checkpointer implements AutoCloseable {
     }
 
     private static int countSlices(List<Root.StateFile> chain) {
-        return (int)
-                chain.stream().takeWhile(file -> Keys.isCheckpoint(file.key())).count();
+        return (int) chain.stream()
+                .takeWhile(file -> ObjectKeys.isCheckpoint(file.key()))
+                .count();
     }
 
     /** A checkpoint of many slices is rewritten only when enough has changed. Until then the deltas become one. */
-    private Change.Fold fold(Root root) {
+    private TableUpdate.Fold fold(Root root) {
         TableStore store = new TableStore(duty.backgroundStore());
         List<Root.StateFile> chain = root.stateFiles();
         int slices = countSlices(chain);
         int end = slices;
-        StateFolder folder = new StateFolder();
+        StateMerger folder = new StateMerger();
         Iterator<List<PartitionState>> deltas =
                 store.states(chain.subList(slices, chain.size()), CommitterTerm.STORE_TIMEOUT_MILLIS);
         for (; folder.heapBytes() < MAX_FOLDED_HEAP_BYTES && deltas.hasNext(); end++) {
             folder.add(deltas.next());
         }
         if (slices > 1 && folder.heapBytes() < SLICE_HEAP_BYTES / 2) {
-            String key = Keys.foldedDeltas(
+            String key = ObjectKeys.foldedDeltas(
                     duty.tableId(), root.version(), ThreadLocalRandom.current().nextLong());
-            return new Change.Fold(chain.subList(slices, end), List.of(put(key, folder.deltas())));
+            return new TableUpdate.Fold(chain.subList(slices, end), List.of(put(key, folder.deltas())));
         }
         List<Root.StateFile> written = new ArrayList<>();
         folder.mergeInto(
                 store.states(chain.subList(0, slices), CommitterTerm.STORE_TIMEOUT_MILLIS),
                 SLICE_HEAP_BYTES,
                 slice -> written.add(put(
-                        Keys.checkpoint(
+                        ObjectKeys.checkpoint(
                                 duty.tableId(),
                                 root.version(),
                                 ThreadLocalRandom.current().nextLong()),
                         slice)));
-        return new Change.Fold(chain.subList(0, end), written);
+        return new TableUpdate.Fold(chain.subList(0, end), written);
     }
 
     private Root.StateFile put(String key, List<PartitionState> states) {

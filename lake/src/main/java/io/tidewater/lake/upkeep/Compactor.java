@@ -6,7 +6,7 @@ import io.tidewater.core.Rendezvous;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.lake.catalog.KnownVersion;
-import io.tidewater.lake.commit.Change;
+import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.commit.Uploader;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.ManifestRef;
@@ -14,9 +14,9 @@ import io.tidewater.lake.format.Root;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.task.FailureTracker;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
-import io.tidewater.spi.task.Trouble;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -56,28 +56,28 @@ final class Compactor implements AutoCloseable {
 
     /** @param timeLimit of the call */
     private record Running(
-            MergePolicy.Job job,
-            Setbacks.Worker worker,
+            FileMergePolicy.Job job,
+            MergeBackoff.Worker worker,
             long basis,
             Deadline timeLimit,
             CompletableFuture<MergeWorker.Merged> call,
             CompletableFuture<?> done) {}
 
     private final CommitterTerm duty;
-    private final MergePolicy policy;
+    private final FileMergePolicy policy;
     private final Expirer expirer;
     private final ErasedFiles erased;
     private final Task task;
-    private final Trouble expiring;
-    private final Trouble erasing;
-    private final Trouble merging;
-    private final Trouble parking;
+    private final FailureTracker expiring;
+    private final FailureTracker erasing;
+    private final FailureTracker merging;
+    private final FailureTracker parking;
     private volatile long debtBytes;
     private volatile long oldestBasis = Long.MAX_VALUE;
 
     // Owned by the task.
     private final OutdatedFiles outdated = new OutdatedFiles();
-    private final Setbacks setbacks = new Setbacks();
+    private final MergeBackoff backoff = new MergeBackoff();
     private final List<Running> running = new ArrayList<>();
     private boolean anySucceeded;
     private long seenVersion;
@@ -91,11 +91,12 @@ final class Compactor implements AutoCloseable {
         this.duty = duty;
         this.expirer = new Expirer(duty);
         this.erased = new ErasedFiles(duty.catalog().erasureConditions());
-        this.erasing = duty.node().background().trouble("Finding files with erased rows", duty.tableId());
-        this.policy = new MergePolicy(duty.settings());
-        this.expiring = duty.node().background().trouble("Applying retention", duty.tableId());
-        this.merging = duty.node().background().trouble("Merging files", duty.tableId());
-        this.parking = duty.node().background().trouble("Merging files whose workers keep dying", duty.tableId());
+        this.erasing = duty.node().background().failureTracker("Finding files with erased rows", duty.tableId());
+        this.policy = new FileMergePolicy(duty.settings());
+        this.expiring = duty.node().background().failureTracker("Applying retention", duty.tableId());
+        this.merging = duty.node().background().failureTracker("Merging files", duty.tableId());
+        this.parking =
+                duty.node().background().failureTracker("Merging files whose workers keep dying", duty.tableId());
         Task.Step round = duty.pinned(this::round);
         this.task = duty.task("Planning merges", () -> {
                     // Before the version is chosen, so that it holds the results of the jobs that are forgotten here.
@@ -141,7 +142,7 @@ final class Compactor implements AutoCloseable {
                 if (job.done().isCompletedExceptionally()) {
                     noteFailure(job, TidewaterException.from(job.done().exceptionNow()));
                 } else {
-                    setbacks.succeeded(job.job());
+                    backoff.succeeded(job.job());
                     anySucceeded = true;
                 }
             }
@@ -155,17 +156,17 @@ final class Compactor implements AutoCloseable {
         ErrorCode code = failure.code();
         if (answered && (code == ErrorCode.TOO_LARGE || code == ErrorCode.OVERLOADED)) {
             // The worker's heap or its cache has no room for all the inputs.
-            setbacks.tooLarge(job.job(), nowMillis);
+            backoff.tooLarge(job.job(), nowMillis);
             if (job.job().inputs().size() > 2) {
                 return;
             }
         } else if (!answered && job.timeLimit().hasPassed()) {
-            setbacks.timedOut(job.job(), nowMillis);
+            backoff.timedOut(job.job(), nowMillis);
         } else if (!answered && code != ErrorCode.OVERLOADED) {
-            setbacks.lost(job.job(), job.worker(), nowMillis);
+            backoff.lost(job.job(), job.worker(), nowMillis);
         }
         if (answered) {
-            setbacks.failed(job.job(), nowMillis);
+            backoff.failed(job.job(), nowMillis);
         }
         String worker = job.worker().nodeId();
         if (answered || code != ErrorCode.OVERLOADED) {
@@ -177,7 +178,7 @@ final class Compactor implements AutoCloseable {
     }
 
     /** Cuts the merges that were too large, leaves out the files that are parked, and names those. */
-    private List<MergePolicy.Job> afterSetbacks(Root root, List<MergePolicy.Job> due, Set<String> parked) {
+    private List<FileMergePolicy.Job> applyBackoff(Root root, List<FileMergePolicy.Job> due, Set<String> parked) {
         if (parked.isEmpty()) {
             parking.succeeded();
         } else {
@@ -188,7 +189,7 @@ final class Compactor implements AutoCloseable {
         }
         return due.stream()
                 .filter(job -> job.inputs().stream().noneMatch(input -> parked.contains(input.key())))
-                .flatMap(job -> setbacks.parts(job).stream()
+                .flatMap(job -> backoff.parts(job).stream()
                         .map(part -> part.size() == job.inputs().size() ? job : policy.job(root, part)))
                 .toList();
     }
@@ -197,7 +198,7 @@ final class Compactor implements AutoCloseable {
         Root root = version.root();
         Set<String> busy = new HashSet<>();
         running.forEach(job -> job.job().inputs().forEach(input -> busy.add(input.key())));
-        List<MergePolicy.Job> due = new ArrayList<>();
+        List<FileMergePolicy.Job> due = new ArrayList<>();
         for (FileEntry entry : expire(version, busy)) {
             busy.add(entry.key());
             due.add(policy.job(root, List.of(entry)));
@@ -207,7 +208,7 @@ final class Compactor implements AutoCloseable {
                 .forEach(entry -> due.add(policy.job(root, List.of(entry))));
         long today = TimeUnit.MILLISECONDS.toDays(System.currentTimeMillis());
         int nodes = duty.cluster().state().members().size();
-        Set<String> parked = setbacks.parked(Threads.nowMillis());
+        Set<String> parked = backoff.parked(Threads.nowMillis());
         if (duty.settings().compactionEnabled()) {
             List<FileEntry> free = unsettledFiles(version)
                     .filter(entry -> !busy.contains(entry.key()) && !parked.contains(entry.key()))
@@ -215,25 +216,25 @@ final class Compactor implements AutoCloseable {
             policy.setTrickling(duty.committer().isTrickling());
             due.addAll(0, policy.plan(root, free, nodes, today, Threads.nowMillis()));
         }
-        List<MergePolicy.Job> onlyErasing = erase(version, busy, due, JOBS_PER_LANE * nodes);
+        List<FileMergePolicy.Job> onlyErasing = erase(version, busy, due, JOBS_PER_LANE * nodes);
         due.addAll(onlyErasing);
-        List<MergePolicy.Job> jobs = afterSetbacks(root, due, parked);
+        List<FileMergePolicy.Job> jobs = applyBackoff(root, due, parked);
         // A merge that works says nothing about another that does not.
         boolean anyFailing =
-                Stream.concat(jobs.stream(), running.stream().map(Running::job)).anyMatch(setbacks::hasFailed);
+                Stream.concat(jobs.stream(), running.stream().map(Running::job)).anyMatch(backoff::hasFailed);
         if ((anySucceeded && !anyFailing) || (jobs.isEmpty() && running.isEmpty())) {
             merging.succeeded();
         }
         anySucceeded = false;
         debtBytes = Stream.concat(jobs.stream(), running.stream().map(Running::job))
-                .mapToLong(MergePolicy.Job::bytes)
+                .mapToLong(FileMergePolicy.Job::bytes)
                 .sum();
         if (!duty.catalog().store().objects().isKnownDown()) {
-            for (MergePolicy.Job job : jobs) {
-                List<MergePolicy.Job> started =
+            for (FileMergePolicy.Job job : jobs) {
+                List<FileMergePolicy.Job> started =
                         running.stream().map(Running::job).toList();
-                if (!MergePolicy.waitsItsTurn(job, jobs.size(), started, nodes, today)
-                        && !setbacks.isPaused(job, Threads.nowMillis())) {
+                if (!FileMergePolicy.waitsItsTurn(job, jobs.size(), started, nodes, today)
+                        && !backoff.isPaused(job, Threads.nowMillis())) {
                     chooseWorker(job)
                             .ifPresent(worker -> start(
                                     root,
@@ -273,7 +274,8 @@ final class Compactor implements AutoCloseable {
     }
 
     /** Jobs for some of the files that may have erased rows, and that no other merge will rewrite. */
-    private List<MergePolicy.Job> erase(KnownVersion version, Set<String> busy, List<MergePolicy.Job> due, int count) {
+    private List<FileMergePolicy.Job> erase(
+            KnownVersion version, Set<String> busy, List<FileMergePolicy.Job> due, int count) {
         due.forEach(job -> job.inputs().forEach(input -> busy.add(input.key())));
         try {
             List<FileEntry> suspects = erased.next(version, busy, count);
@@ -318,7 +320,7 @@ final class Compactor implements AutoCloseable {
      * The least busy query node. Among those, one that no write or short read waits for, and that is likely to have the most of the
      * input cached. A large cluster gives its small merges to the same few nodes, so that reads of recent files ask few.
      */
-    private Optional<String> chooseWorker(MergePolicy.Job job) {
+    private Optional<String> chooseWorker(FileMergePolicy.Job job) {
         Map<String, Long> load = running.stream()
                 .filter(other -> MergeWorker.isLarge(other.job()) == MergeWorker.isLarge(job))
                 .collect(Collectors.groupingBy(other -> other.worker().nodeId(), Collectors.counting()));
@@ -332,8 +334,9 @@ final class Compactor implements AutoCloseable {
                 .toList();
         boolean anyQueryNode =
                 members.stream().anyMatch(member -> member.roles().contains(Member.Role.QUERY));
-        // What this node remembers of a merge that may be deadly would die with it.
-        boolean sparesSelf = setbacks.hasLostWorker(job);
+        // A merge that may have crashed its worker is kept off this node, whose record of the failures would be lost in
+        // such a crash.
+        boolean sparesSelf = backoff.hasLostWorker(job);
         return members.stream()
                 .filter(member -> !anyQueryNode || member.roles().contains(Member.Role.QUERY))
                 .map(Member::id)
@@ -357,9 +360,9 @@ final class Compactor implements AutoCloseable {
     }
 
     /** A merge that is {@code alone} holds up no other while its result waits for a commit. */
-    private void start(Root root, MergePolicy.Job job, String worker, boolean alone, boolean onlyErases) {
+    private void start(Root root, FileMergePolicy.Job job, String worker, boolean alone, boolean onlyErases) {
         Member member = duty.cluster().state().members().get(worker);
-        long timeoutMillis = setbacks.timeoutMillis(job, 2 * Uploader.timeoutMillis(job.bytes()));
+        long timeoutMillis = backoff.timeoutMillis(job, 2 * Uploader.timeoutMillis(job.bytes()));
         Deadline timeLimit = Deadline.afterMillis(timeoutMillis);
         CompletableFuture<MergeWorker.Merged> call = duty.node()
                 .peers()
@@ -372,7 +375,7 @@ final class Compactor implements AutoCloseable {
                     if (merged.failure() != null) {
                         throw merged.failure().toException();
                     }
-                    return new Change.Replace(job.inputs(), merged.outputs());
+                    return new TableUpdate.Replace(job.inputs(), merged.outputs());
                 })
                 .thenCompose(replace -> {
                     if (onlyErases
@@ -382,11 +385,11 @@ final class Compactor implements AutoCloseable {
                         return CompletableFuture.completedFuture(null);
                     }
                     return (alone
-                                    ? duty.committer().submitThriftily(replace)
+                                    ? duty.committer().submitWithNextCommit(replace)
                                     : duty.committer().submit(replace))
                             .thenAccept(_ -> {});
                 });
-        Setbacks.Worker run = new Setbacks.Worker(worker, member == null ? 0 : member.runId());
+        MergeBackoff.Worker run = new MergeBackoff.Worker(worker, member == null ? 0 : member.runId());
         running.add(new Running(job, run, root.version(), timeLimit, call, done));
         done.thenRun(task::wake);
         watch(worker, call);

@@ -5,8 +5,8 @@ import io.tidewater.lake.catalog.ErasureConditions;
 import io.tidewater.lake.catalog.FilePruner;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.format.FileEntry;
-import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.ManifestRef;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ final class ErasedFiles {
         }
 
         boolean suspects(FileEntry entry) {
-            return Keys.version(entry.key()) < firstVersion
+            return ObjectKeys.version(entry.key()) < firstVersion
                     && !clean.contains(entry.key())
                     && pruners.stream().anyMatch(pruner -> pruner.mayMatch(entry));
         }

@@ -4,7 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.schema.Column;
 import io.tidewater.lake.catalog.KnownVersion;
-import io.tidewater.lake.commit.Change;
+import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.Root;
@@ -23,7 +23,7 @@ final class Expirer {
     private record Question(Floors floors, long targetMicros) {}
 
     private final CommitterTerm duty;
-    private final FloorPace pace = new FloorPace();
+    private final FloorBackoff pace = new FloorBackoff();
     private Question question = new Question(Floors.NONE, Floors.NO_TIME);
 
     /** The manifests that need nothing. After a backfill, years of them may lie before an old floor. */
@@ -50,7 +50,7 @@ final class Expirer {
                 .collect(Collectors.groupingBy(byOwnClock::needOf));
         List<FileEntry> expired = needs.getOrDefault(Need.REMOVAL, List.of());
         if (!expired.isEmpty()) {
-            duty.committer().commit(new Change.Expire(expired));
+            duty.committer().commit(new TableUpdate.Expire(expired));
             expired.forEach(entry -> busy.add(entry.key()));
         }
         List<FileEntry> old = needs.getOrDefault(Need.FLOOR, List.of());
@@ -63,7 +63,8 @@ final class Expirer {
 
     /** The clocks are read after the version was chosen, so a floor covers no row that was written after a wrong reading. */
     private boolean proposeFloor(Root root, Column time, List<FileEntry> old) {
-        Retention agreed = retention(root, time, Clocks.agreedMillis(duty.node().peers(), duty.cluster()));
+        Retention agreed =
+                retention(root, time, ClusterClock.agreedMillis(duty.node().peers(), duty.cluster()));
         if (old.stream().noneMatch(entry -> agreed.needOf(entry) == Need.FLOOR)) {
             return false;
         }

@@ -2,7 +2,7 @@ package io.tidewater.lake.upkeep;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.KnownVersion;
-import io.tidewater.lake.commit.Change;
+import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.format.Root;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.task.Task;
@@ -39,7 +39,7 @@ final class FloorKeeper implements AutoCloseable {
             }
             case WAIT -> {}
             case ADOPT ->
-                duty.committer().commit(new Change.AdoptFloor(root.table().floorCount()));
+                duty.committer().commit(new TableUpdate.AdoptFloor(root.table().floorCount()));
             case ANNOUNCE, ENFORCE, WITHDRAW ->
                 deadline.await(duty.cluster().alterTable(step.appliedTo(placement.definition()), deadline));
         }

@@ -1,7 +1,7 @@
 package io.tidewater.lake.upkeep;
 
-import io.tidewater.lake.commit.Retired;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.commit.RetiredObject;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -54,14 +54,14 @@ public final class Garbage {
 
     /** Whether an object that this committed version does not name can ever be named by a later one. */
     public static boolean isCondemned(String key, Root root) {
-        return Keys.belongsToOneCommit(key)
-                ? Keys.version(key) <= root.version()
-                : Keys.version(key) < root.condemnedBelow();
+        return ObjectKeys.belongsToOneCommit(key)
+                ? ObjectKeys.version(key) <= root.version()
+                : ObjectKeys.version(key) < root.condemnedBelow();
     }
 
     /** Adds objects that no version from this one on names. */
-    public synchronized void add(Collection<Retired> retired, long version) {
-        for (Retired object : retired) {
+    public synchronized void add(Collection<RetiredObject> retired, long version) {
+        for (RetiredObject object : retired) {
             if (objects.size() < MAX_OBJECTS) {
                 objects.merge(object.key(), new Versions(object.firstVersion(), version - 1), Versions::intersect);
             }
@@ -71,7 +71,9 @@ public final class Garbage {
     /** Adds a condemned object that was found in the store, and that this version does not name. */
     public void addFound(String key, Root root) {
         // Versions since the last change of files lack it too. Otherwise a quiet table's stable snapshot would keep it.
-        add(List.of(Retired.of(key)), Keys.isDataFile(key) ? root.snapshot().filesVersion() : root.version());
+        add(
+                List.of(RetiredObject.of(key)),
+                ObjectKeys.isDataFile(key) ? root.snapshot().filesVersion() : root.version());
     }
 
     public synchronized boolean contains(String key) {

@@ -16,8 +16,9 @@ import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.BulkPacer;
+import io.tidewater.spi.task.FailureTracker;
 import io.tidewater.spi.task.Threads;
-import io.tidewater.spi.task.Trouble;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,7 +47,7 @@ public final class MergeWorker implements AutoCloseable {
      * @param basis the version at which the job was planned
      * @param onlyErases if so, and the inputs have no erased row, they are themselves the outputs
      */
-    record Order(TableDefinition table, long basis, MergePolicy.Job job, boolean onlyErases) {}
+    record Order(TableDefinition table, long basis, FileMergePolicy.Job job, boolean onlyErases) {}
 
     /** A merge that fails is answered too, so that a call which fails means a worker that is lost. */
     record Merged(List<FileEntry> outputs, @Nullable Problem failure) {}
@@ -68,6 +69,7 @@ public final class MergeWorker implements AutoCloseable {
     private final ErasingMerge merge;
     private final Queue<CompletableFuture<?>> running = new ConcurrentLinkedQueue<>();
     private final Uploader uploader;
+    private final BulkPacer pacer;
     private final long targetFileBytes;
     private final Threads threads;
     private final BooleanSupplier sealsBehind;
@@ -89,6 +91,7 @@ public final class MergeWorker implements AutoCloseable {
         this.cache = cache.at(ObjectStore.Priority.BACKGROUND);
         this.merge = merge;
         this.uploader = uploader;
+        this.pacer = node.background().pacer();
         this.targetFileBytes = settings.targetFileBytes();
         this.threads = threads;
         int count = Math.clamp(node.cores() / 8, 1, 2);
@@ -101,7 +104,7 @@ public final class MergeWorker implements AutoCloseable {
         node.peers().serve(PROBE, (_, _) -> CompletableFuture.completedFuture(Empty.VALUE));
     }
 
-    static boolean isLarge(MergePolicy.Job job) {
+    static boolean isLarge(FileMergePolicy.Job job) {
         return job.rows() >= LARGE_ROWS || job.bytes() >= LARGE_BYTES;
     }
 
@@ -124,14 +127,15 @@ public final class MergeWorker implements AutoCloseable {
                     lane.room().release();
                 })
                 .exceptionally(failure -> {
-                    Trouble.report("Merging files of table " + order.table().name(), failure);
+                    FailureTracker.report(
+                            "Merging files of table " + order.table().name(), failure);
                     return new Merged(
                             List.of(), TidewaterException.from(failure).problem());
                 });
     }
 
     private Merged run(Order order, Lane lane) {
-        MergePolicy.Job job = order.job();
+        FileMergePolicy.Job job = order.job();
         int level = 1
                 + job.inputs().stream()
                         .mapToInt(input -> input.file().level())
@@ -166,7 +170,10 @@ public final class MergeWorker implements AutoCloseable {
     }
 
     private FileEntry upload(Order order, int level, ParquetFiles.Written file) {
-        MergePolicy.Job job = order.job();
+        FileMergePolicy.Job job = order.job();
+        if (isLarge(job)) {
+            pacer.giveWay(0);
+        }
         int day = job.splitByDay() ? Objects.requireNonNullElse(file.day(), FileEntry.NULL_DAY) : job.day();
         DataFile uploaded =
                 uploader.upload(order.table().id(), order.basis(), level, file, ObjectStore.Priority.BACKGROUND);
@@ -192,9 +199,10 @@ public final class MergeWorker implements AutoCloseable {
 
     /** Null if the inputs can stay as they are. */
     private @Nullable List<ParquetFiles.Written> write(Order order, Lane lane) {
-        MergePolicy.Job job = order.job();
+        FileMergePolicy.Job job = order.job();
         Deadline deadline = Deadline.afterMillis(Uploader.timeoutMillis(job.bytes()));
         Queue<FileCache.Lease> leases = new ConcurrentLinkedQueue<>();
+        Queue<FileEntry> unread = new ConcurrentLinkedQueue<>();
         try {
             List<Path> paths = Threads.inParallel(job.inputs(), input -> {
                 // Such a file was written when the cache was larger, and must still be rewritten for retention.
@@ -202,14 +210,20 @@ public final class MergeWorker implements AutoCloseable {
                         ? uploader.download(input.file(), deadline)
                         : cache.open(input.key(), input.file().sizeBytes(), deadline);
                 leases.add(lease);
+                if (lease.fetchedBytes() == input.file().sizeBytes()) {
+                    unread.add(input);
+                }
                 return lease.path();
             });
             ErasedRowFinder.Found erased = merge.find(order.table(), paths);
             if (order.onlyErases() && erased.rows().isEmpty()) {
                 return null;
             }
-            return Deadline.afterMillis(Integer.MAX_VALUE)
+            List<ParquetFiles.Written> written = Deadline.afterMillis(Integer.MAX_VALUE)
                     .await(lane.threads().supply(() -> merge(order, paths, erased)));
+            // No query had read these on this node. The sooner they go, the fewer reach the disk.
+            unread.forEach(input -> cache.forget(input.key(), input.file().sizeBytes()));
+            return written;
         } finally {
             leases.forEach(FileCache.Lease::close);
         }

@@ -4,10 +4,10 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.lake.catalog.KnownVersion;
-import io.tidewater.lake.format.Bounds;
+import io.tidewater.lake.format.FileBounds;
 import io.tidewater.lake.format.FileEntry;
-import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.ManifestRef;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.table.TableDefinition;
@@ -46,13 +46,13 @@ public final class OutdatedFiles {
     }
 
     public static boolean isOutdated(TableDefinition table, FileEntry entry) {
-        return uuidsOf(table).anyMatch(uuid -> Bounds.of(entry.file(), uuid.fieldId()) != null)
-                || (!Keys.escapesDots(entry.file()) && hasHadDots(table))
+        return uuidsOf(table).anyMatch(uuid -> FileBounds.of(entry.file(), uuid.fieldId()) != null)
+                || (!ObjectKeys.escapesDots(entry.file()) && hasHadDots(table))
                 || wideDecimalsOf(table).anyMatch(decimal -> lacksBounds(entry.file(), decimal));
     }
 
     private static boolean lacksBounds(DataFile file, Column column) {
-        ColumnBounds bounds = Bounds.of(file, column.fieldId());
+        ColumnBounds bounds = FileBounds.of(file, column.fieldId());
         return bounds != null && bounds.lower() == null && bounds.nullCount() != file.rowCount();
     }
 

@@ -2,11 +2,11 @@ package io.tidewater.lake.upkeep;
 
 import io.tidewater.core.Floors;
 import io.tidewater.core.schema.Column;
-import io.tidewater.lake.commit.Change;
-import io.tidewater.lake.format.Bounds;
+import io.tidewater.lake.commit.TableUpdate;
+import io.tidewater.lake.format.FileBounds;
 import io.tidewater.lake.format.FileEntry;
-import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.ManifestRef;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.spi.lake.ColumnBounds;
 import java.util.Comparator;
@@ -40,7 +40,7 @@ record Retention(Root root, Column time, long targetMicros) {
             return Floors.NO_TIME;
         }
         long retentionMicros = TimeUnit.MILLISECONDS.toMicros(root.table().retentionMillis());
-        long step = Math.clamp(retentionMicros / 4, MIN_STEP_MICROS, Bounds.MICROS_PER_DAY);
+        long step = Math.clamp(retentionMicros / 4, MIN_STEP_MICROS, FileBounds.MICROS_PER_DAY);
         long target = Math.floorDiv(TimeUnit.MILLISECONDS.toMicros(wallClockMillis) - retentionMicros, step) * step;
         // A full list waits until time has passed its lowest floor. Joining two would remove rows early or bring some
         // back.
@@ -54,24 +54,24 @@ record Retention(Root root, Column time, long targetMicros) {
         return answers.stream().sorted(Comparator.reverseOrder()).toList().get(asked / 2);
     }
 
-    Change.ProposeFloor newFloor() {
-        return new Change.ProposeFloor(
+    TableUpdate.ProposeFloor newFloor() {
+        return new TableUpdate.ProposeFloor(
                 targetMicros, root.boundary(), root.version(), root.table().retentionMillis());
     }
 
     boolean mayConcern(ManifestRef ref) {
         long highest = root.floors().stream().mapToLong(Root.Floor::micros).reduce(targetMicros, Math::max);
         return highest != Floors.NO_TIME
-                && (!ref.shelf().byDay() || ref.firstDay() <= Math.floorDiv(highest - 1, Bounds.MICROS_PER_DAY));
+                && (!ref.shelf().byDay() || ref.firstDay() <= Math.floorDiv(highest - 1, FileBounds.MICROS_PER_DAY));
     }
 
     Need needOf(FileEntry entry) {
-        ColumnBounds bounds = Bounds.of(entry.file(), time.fieldId());
+        ColumnBounds bounds = FileBounds.of(entry.file(), time.fieldId());
         if (bounds != null && bounds.nullCount() == entry.file().rowCount()) {
             // Rows without a time never expire.
             return Need.NOTHING;
         }
-        Bounds.Times times = Bounds.times(entry.file(), time);
+        FileBounds.Times times = FileBounds.times(entry.file(), time);
         boolean lacksFloor = times.lower() < targetMicros;
         boolean straddles = false;
         for (Root.Floor floor : root.floors()) {
@@ -82,7 +82,8 @@ record Retention(Root root, Column time, long targetMicros) {
             lacksFloor &= !isWithin || floor.micros() < targetMicros;
             // A merge that was planned under the floor has left its rows out, though the bounds may be too loose to
             // show it.
-            boolean mayHoldRows = entry.file().level() == 0 ? isWithin : Keys.version(entry.key()) < floor.version();
+            boolean mayHoldRows =
+                    entry.file().level() == 0 ? isWithin : ObjectKeys.version(entry.key()) < floor.version();
             straddles |= mayHoldRows && times.lower() < floor.micros();
         }
         if (straddles) {

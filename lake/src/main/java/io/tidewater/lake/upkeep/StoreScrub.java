@@ -5,9 +5,9 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.catalog.TableStore;
-import io.tidewater.lake.commit.Change;
-import io.tidewater.lake.commit.Retired;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.commit.RetiredObject;
+import io.tidewater.lake.commit.TableUpdate;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.seal.PendingSeals;
 import java.util.HashSet;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sees every object of a table deleted that was written before it began, unless the table still needs it. It does not wait for the
- * {@link Sweeper}, nor for long-lived snapshots to run out. One thread at a time calls it, and calls block.
+ * {@link OrphanFileSweeper}, nor for long-lived snapshots to run out. One thread at a time calls it, and calls block.
  */
 final class StoreScrub implements Supplier<String> {
     private final CommitterTerm duty;
@@ -43,7 +43,7 @@ final class StoreScrub implements Supplier<String> {
     @Override
     public String get() {
         if (firstCleanVersion == 0) {
-            duty.committer().commit(new Change.EndSnapshots());
+            duty.committer().commit(new TableUpdate.EndSnapshots());
             try (PinnedVersion current = pinCurrent()) {
                 firstCleanVersion = current.root().version();
             }
@@ -57,10 +57,10 @@ final class StoreScrub implements Supplier<String> {
                     < firstCleanVersion) {
                 return "earlier seals and merges to end";
             }
-            duty.committer().commit(new Change.Condemn(firstCleanVersion));
+            duty.committer().commit(new TableUpdate.Condemn(firstCleanVersion));
             Set<String> unnamed = listCondemned();
             // A snapshot from before the listing would keep the files that have been merged since, for an hour.
-            duty.committer().commit(new Change.EndSnapshots());
+            duty.committer().commit(new TableUpdate.EndSnapshots());
             left = unnamed;
         }
         if (left.stream().noneMatch(garbage::contains)) {
@@ -69,10 +69,10 @@ final class StoreScrub implements Supplier<String> {
             Set<String> wanted = left;
             new TableStore(duty.backgroundStore())
                     .forEachPage(
-                            Keys.table(duty.tableId()),
+                            ObjectKeys.table(duty.tableId()),
                             CommitterTerm.STORE_TIMEOUT_MILLIS,
                             keys -> keys.stream().filter(wanted::contains).forEach(stored::add));
-            garbage.add(stored.stream().map(Retired::of).toList(), listedVersion);
+            garbage.add(stored.stream().map(RetiredObject::of).toList(), listedVersion);
             left = stored;
         }
         return left.isEmpty()
@@ -89,13 +89,13 @@ final class StoreScrub implements Supplier<String> {
                         ErrorCode.UNAVAILABLE, "The table's earlier objects are not condemned yet");
             }
             Set<String> found = new HashSet<>();
-            Sweeper.forEachUnnamed(duty, current.known(), key -> {
+            OrphanFileSweeper.forEachUnnamed(duty, current.known(), key -> {
                 if (Garbage.isCondemned(key, root)) {
                     found.add(key);
                 }
             });
             listedVersion = root.version();
-            garbage.add(found.stream().map(Retired::of).toList(), listedVersion);
+            garbage.add(found.stream().map(RetiredObject::of).toList(), listedVersion);
             return found;
         }
     }

@@ -2,8 +2,8 @@ package io.tidewater.lake.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.ManifestRef;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.LoneTable;
@@ -30,7 +30,7 @@ class ManifestHeapTest {
                 .mapToObj(id -> Tables.bounds(id, 0, 1))
                 .toList();
         DataFile file = Tables.file(1, 0, 100, 0, 1);
-        table.append(Keys.describe(file.key(), file.sizeBytes(), file.rowCount(), all));
+        table.append(ObjectKeys.describe(file.key(), file.sizeBytes(), file.rowCount(), all));
 
         KnownVersion known = knownWithRoom(1 << 20);
 

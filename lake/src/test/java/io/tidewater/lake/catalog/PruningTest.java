@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.LoneTable;
@@ -34,7 +34,7 @@ class PruningTest {
     }
 
     private String add(ColumnBounds bounds) {
-        return table.append(Keys.describe(Tables.file(1, 0, 1, 0, 0).key(), 100, 10, List.of(bounds)))
+        return table.append(ObjectKeys.describe(Tables.file(1, 0, 1, 0, 0).key(), 100, 10, List.of(bounds)))
                 .key();
     }
 

@@ -2,7 +2,7 @@ package io.tidewater.lake.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.lake.commit.Change;
+import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.Root;
@@ -92,7 +92,7 @@ class SavedVersionTest {
     void theNumberOfAVersionOutlivesACrashBeforeTheVersionIsSaved() {
         SavedVersion saved = new SavedVersion(directory, Tables.ID, 1);
         for (int commit = 0; commit < 3; commit++) {
-            table.commit(new Change.RotateSnapshots());
+            table.commit(new TableUpdate.RotateSnapshots());
             try (PinnedVersion version = table.pin()) {
                 saved.save(version.known(), false);
             }

@@ -2,18 +2,22 @@ package io.tidewater.lake.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.ReadPlacement;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.lake.Catalog;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class VersionTrackerTest {
     private static final List<String> IDS =
@@ -31,6 +35,25 @@ class VersionTrackerTest {
         assertThat(IDS)
                 .noneMatch(id -> VersionTracker.sources(stateWith(ReadPlacement.NONE), 1, id)
                         .isSpare());
+    }
+
+    @Test
+    void aSpareNodeThatRestsHasTheLatestVersionOnceItFollows(@TempDir Path directory) {
+        try (LakeCluster cluster = new LakeCluster(directory, 2, Tables.readings(1))) {
+            cluster.reads = new ReadPlacement(List.of("n0"), List.of(), List.of());
+            cluster.publish();
+            Catalog committer = cluster.node(0).lake().catalog();
+            Catalog spare = cluster.node(1).lake().catalog();
+            cluster.writeDurably(0, 1);
+
+            cluster.write(0, 2);
+            committer.sealNow(Tables.ID);
+            long end = cluster.log.ends().getFirst().position();
+            LakeCluster.await("the commit", () -> committer.knownBoundary(Tables.ID)[0] == end);
+            spare.whenFollowing(Tables.ID).join();
+
+            assertThat(spare.knownBoundary(Tables.ID)).containsExactly(end);
+        }
     }
 
     private static ClusterState stateWith(ReadPlacement reads) {

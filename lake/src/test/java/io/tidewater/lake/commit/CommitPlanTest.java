@@ -10,11 +10,11 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.wire.Records;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.FileEntry;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.IcebergSnapshot;
 import io.tidewater.lake.format.ManifestCodec;
 import io.tidewater.lake.format.ManifestRef;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
-import io.tidewater.lake.format.Snapshot;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.OutsideReader;
@@ -46,7 +46,7 @@ class CommitPlanTest {
         return new PartitionState(partition, new LogMark(from, from), new LogMark(to, to), new long[0], List.of());
     }
 
-    private static Change.Append append(PartitionState... deltas) {
+    private static TableUpdate.Append append(PartitionState... deltas) {
         return Tables.append(List.of(deltas), Tables.file(1, 0, 1, 0, 0));
     }
 
@@ -82,7 +82,7 @@ class CommitPlanTest {
 
     @Test
     void aCondemnedFileIsRefusedAndALaterOneIsNot() {
-        table.commit(new Change.Condemn(Long.MAX_VALUE));
+        table.commit(new TableUpdate.Condemn(Long.MAX_VALUE));
         assertThat(table.commit(append(records(0, 0, 5))).taken()).containsExactly(false);
         table.append(Tables.file(table.root().version(), 0, 1, 0, 0));
     }
@@ -101,22 +101,22 @@ class CommitPlanTest {
         assertThat(table.root().snapshot().totalRows()).isEqualTo(8);
         assertThat(result.retired())
                 .contains(
-                        new Retired(inputs.getFirst().key(), 2),
-                        new Retired(inputs.getLast().key(), 3));
+                        new RetiredObject(inputs.getFirst().key(), 2),
+                        new RetiredObject(inputs.getLast().key(), 3));
     }
 
-    private static Change.Replace merge(List<FileEntry> inputs, long rows) {
-        return new Change.Replace(inputs, List.of(new FileEntry(Tables.file(3, 1, rows, 0, 0), 0, 0, 0)));
+    private static TableUpdate.Replace merge(List<FileEntry> inputs, long rows) {
+        return new TableUpdate.Replace(inputs, List.of(new FileEntry(Tables.file(3, 1, rows, 0, 0), 0, 0, 0)));
     }
 
     @Test
     void wideningAColumnWidensItsBoundsForOutsideReaders() throws IOException {
         TableDefinition narrow = Tables.withColumns(
                 Tables.readings(2), List.of(Tables.TIME, new Column(5, "n", ColumnType.INTEGER, true)));
-        table.commit(new Change.Define(narrow));
+        table.commit(new TableUpdate.Define(narrow));
         ColumnBounds bounds = new ColumnBounds(5, 0, new byte[] {-2, -1, -1, -1}, null);
-        table.append(Keys.describe(Tables.file(1, 0, 1, 0, 0).key(), 1, 1, List.of(bounds)));
-        table.commit(new Change.Define(
+        table.append(ObjectKeys.describe(Tables.file(1, 0, 1, 0, 0).key(), 1, 1, List.of(bounds)));
+        table.commit(new TableUpdate.Define(
                 Tables.withColumns(narrow, List.of(Tables.TIME, new Column(5, "n", ColumnType.BIGINT, true)))));
         try (var tasks = new OutsideReader(table.store)
                 .current()
@@ -170,7 +170,7 @@ class CommitPlanTest {
         try (LoneTable lone = new LoneTable(Tables.readings(1), new FaultyStore())) {
             FileEntry entry = lone.append(Tables.file(1, 0, 100, 0, 1));
             ManifestRef ref = lone.root().manifests().getFirst();
-            DataFile moved = Keys.describe(entry.key(), 800, 100, List.of(Tables.bounds(4, 2, 3)));
+            DataFile moved = ObjectKeys.describe(entry.key(), 800, 100, List.of(Tables.bounds(4, 2, 3)));
             byte[] other = ManifestCodec.encode(
                     lone.root().table(),
                     entry.addedVersion(),
@@ -187,13 +187,14 @@ class CommitPlanTest {
 
     @Test
     void aStableSnapshotStaysForItsRetentionAfterTheTagHasMovedOn() {
-        List<Snapshot> kept = List.of();
+        List<IcebergSnapshot> kept = List.of();
         Map<Long, Long> lastTaggedMinute = new HashMap<>();
         for (long minute = 1; minute < 500; minute++) {
-            kept = History.keep(kept, new Snapshot(new CommitId(minute, 0), minute, 1, "append", minute, 0, 0, 0), 60);
+            kept = VersionRetention.keep(
+                    kept, new IcebergSnapshot(new CommitId(minute, 0), minute, 1, "append", minute, 0, 0, 0), 60);
             lastTaggedMinute.put(kept.getLast().version(), minute);
             long now = minute;
-            assertThat(kept.stream().map(Snapshot::version))
+            assertThat(kept.stream().map(IcebergSnapshot::version))
                     .hasSizeLessThanOrEqualTo(5)
                     .containsAll(lastTaggedMinute.keySet().stream()
                             .filter(tag -> now - lastTaggedMinute.get(tag) <= 60)

@@ -2,8 +2,8 @@ package io.tidewater.lake.seal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.CommitPlan;
+import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.log.LogMark;
@@ -34,7 +34,7 @@ class SealChainsTest {
 
     @Test
     void aWaitBehindABulkSealGoesOnWhenThatIsCommitted() {
-        List<Change.Span> inFlight = take(bulk, 0);
+        List<TableUpdate.Span> inFlight = take(bulk, 0);
         chains.hurry(1, 0);
         chains.hurry(2, 500);
         assertThat(take(hurried, 500)).isEmpty();
@@ -49,7 +49,7 @@ class SealChainsTest {
 
     @Test
     void oneWaitForAWholeTableDoesNotKeepItHurried() {
-        List<Change.Span> inFlight = take(bulk, 0);
+        List<TableUpdate.Span> inFlight = take(bulk, 0);
         IntStream.range(0, PARTITIONS).forEach(partition -> chains.hurry(partition, partition));
         commit(inFlight);
         commit(take(hurried, 3_000));
@@ -65,7 +65,7 @@ class SealChainsTest {
         commit(take(hurried, SealChains.FIRST_HURRIED_MILLIS));
         assertThat(partitionsOf(hurried)).containsExactly(1);
 
-        List<Change.Span> last = take(hurried, 1_000 + SealChains.HURRIED_MILLIS);
+        List<TableUpdate.Span> last = take(hurried, 1_000 + SealChains.HURRIED_MILLIS);
         assertThat(partitionsOf(bulk)).containsExactly(0, 2);
         commit(last);
         assertThat(partitionsOf(bulk)).containsExactly(0, 1, 2);
@@ -85,7 +85,7 @@ class SealChainsTest {
     @Test
     void aHurriedSealThatFailsBehindAnotherIsMadeAgainAtOnce() {
         chains.hurry(1, 0);
-        List<Change.Span> earlier = take(hurried, SealChains.FIRST_HURRIED_MILLIS);
+        List<TableUpdate.Span> earlier = take(hurried, SealChains.FIRST_HURRIED_MILLIS);
         chains.hurryAll(PARTITIONS);
         take(hurried, 3_000);
 
@@ -118,9 +118,9 @@ class SealChainsTest {
     }
 
     /** A record of each partition that it may take. */
-    private List<Change.Span> take(SealQueue queue, long nowMillis) {
-        List<Change.Span> spans = partitionsOf(queue).stream()
-                .map(partition -> new Change.Span(
+    private List<TableUpdate.Span> take(SealQueue queue, long nowMillis) {
+        List<TableUpdate.Span> spans = partitionsOf(queue).stream()
+                .map(partition -> new TableUpdate.Span(
                         partition,
                         root.end(partition),
                         new LogMark(root.end(partition).recordNumber() + 1, 0)))
@@ -129,9 +129,10 @@ class SealChainsTest {
         return spans;
     }
 
-    private void commit(List<Change.Span> spans) {
+    private void commit(List<TableUpdate.Span> spans) {
         CommitPlan plan = new CommitPlan(root, _ -> List.of(), Tables.settings());
-        assertThat(plan.offer(new Change.Append(spans, new byte[0], List.of()))).isTrue();
+        assertThat(plan.offer(new TableUpdate.Append(spans, new byte[0], List.of())))
+                .isTrue();
         root = plan.prepare(0, 0, key -> key).root();
         chains.queues().forEach(queue -> queue.settle(root));
     }

@@ -2,8 +2,8 @@ package io.tidewater.lake.seal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.CommitPlan;
+import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.log.LogMark;
@@ -17,9 +17,9 @@ class SealQueueTest {
 
     private final SealQueue queue = new SealQueue(Tables.settings("seal.min_gap", "250ms"), 0);
 
-    private Change.Append take(long from, long to, long nowMillis) {
-        List<Change.Span> spans = List.of(new Change.Span(0, new LogMark(from, from), new LogMark(to, to)));
-        Change.Append append = new Change.Append(spans, new byte[0], List.of());
+    private TableUpdate.Append take(long from, long to, long nowMillis) {
+        List<TableUpdate.Span> spans = List.of(new TableUpdate.Span(0, new LogMark(from, from), new LogMark(to, to)));
+        TableUpdate.Append append = new TableUpdate.Append(spans, new byte[0], List.of());
         queue.uploaded(queue.taken(spans, 10, false, nowMillis), append);
         return append;
     }
@@ -30,6 +30,19 @@ class SealQueueTest {
         plan.offer(Tables.append(
                 List.of(new PartitionState(0, LogMark.START, new LogMark(end, end), new long[0], List.of())), null));
         return plan.prepare(0, 0, key -> key).root();
+    }
+
+    @Test
+    void aSurgingLogHasHalfASealTakenEarly() {
+        long half = Tables.settings().sealMaxBytes() / 2;
+        SealQueue bulk = new SealQueue(Tables.settings("seal.interval", "15s"), 0);
+        assertThat(bulk.shouldTake(new SealQueue.Load(half, half, 0, true), 0)).isFalse();
+        assertThat(bulk.shouldTake(new SealQueue.Load(half, half, 0, false), 1_500))
+                .isFalse();
+        assertThat(bulk.shouldTake(new SealQueue.Load(half - 1, half, 0, true), 1_500))
+                .isFalse();
+        assertThat(bulk.shouldTake(new SealQueue.Load(half, half, 0, true), 1_500))
+                .isTrue();
     }
 
     @Test
@@ -124,8 +137,8 @@ class SealQueueTest {
 
     @Test
     void aRefusalBehindAnUnansweredSealLosesNothing() {
-        Change.Append first = take(0, 5, 0);
-        Change.Append second = take(5, 9, 0);
+        TableUpdate.Append first = take(0, 5, 0);
+        TableUpdate.Append second = take(5, 9, 0);
         List<SealQueue.Attempt> sent = queue.toSend(0);
         queue.unanswered(sent.getFirst(), 0);
         queue.answered(sent.getLast(), 1);

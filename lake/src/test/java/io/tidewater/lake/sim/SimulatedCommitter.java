@@ -1,15 +1,15 @@
 package io.tidewater.lake.sim;
 
-import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.CommitPlan;
+import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.format.FileEntry;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.SideFile;
 import io.tidewater.lake.format.StateCodec;
 import io.tidewater.lake.testing.Tables;
+import io.tidewater.lake.upkeep.FileMergePolicy;
 import io.tidewater.lake.upkeep.Garbage;
-import io.tidewater.lake.upkeep.MergePolicy;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,32 +18,32 @@ import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
 /** One term as committer, with its upkeep. Every conditional PUT and deletion is an event that may wait any time. */
-public final class SimulatedCommitter implements Office {
+public final class SimulatedCommitter implements CommitterRole {
     private final SimulatedTable table;
-    private final SimulatedTable.Surroundings world;
-    private final Map<Change, LongConsumer> waiting = new LinkedHashMap<>();
+    private final SimulatedTable.Dependencies world;
+    private final Map<TableUpdate, LongConsumer> waiting = new LinkedHashMap<>();
     private final Garbage garbage;
-    private final MergePolicy policy;
+    private final FileMergePolicy policy;
     private Root base;
 
     public SimulatedCommitter(SimulatedTable table) {
         this.table = table;
         this.world = table.world;
         this.garbage = new Garbage(table.settings.graceMillis());
-        this.policy = new MergePolicy(table.settings);
+        this.policy = new FileMergePolicy(table.settings);
         this.base = table.head();
     }
 
     /** A repeated change must not push out its twin's reply. */
     @Override
-    public void enqueue(Change change, LongConsumer reply) {
+    public void enqueue(TableUpdate change, LongConsumer reply) {
         waiting.merge(change, reply, LongConsumer::andThen);
     }
 
     public void commit() {
         base = world.fails() ? base : table.head();
         Root from = base;
-        Map<Change, LongConsumer> batch = new LinkedHashMap<>(waiting);
+        Map<TableUpdate, LongConsumer> batch = new LinkedHashMap<>(waiting);
         waiting.clear();
         CommitPlan plan = new CommitPlan(from, ref -> table.manifests.get(ref.key()), table.settings);
         batch.keySet().forEach(plan::offer);
@@ -84,7 +84,7 @@ public final class SimulatedCommitter implements Office {
         List<FileEntry> free = table.entries(root)
                 .filter(entry -> !entry.isSettled(root.table(), table.settings.settledBytes()))
                 .toList();
-        for (MergePolicy.Job job : policy.plan(root, free, 3, 0, world.nowMillis())) {
+        for (FileMergePolicy.Job job : policy.plan(root, free, 3, 0, world.nowMillis())) {
             if (job.inputs().stream().allMatch(input -> table.store.containsKey(input.key()))) {
                 List<FileEntry> outputs = table.rows(job.inputs().stream()).stream()
                         .collect(Collectors.groupingBy(
@@ -93,19 +93,19 @@ public final class SimulatedCommitter implements Office {
                         .stream()
                         .map(day -> new FileEntry(table.upload(root, 1, "n", day.getValue()), day.getKey(), 0, 0))
                         .toList();
-                submit(new Change.Replace(job.inputs(), outputs));
+                submit(new TableUpdate.Replace(job.inputs(), outputs));
             }
         }
     }
 
     public void checkpoint() {
         Root root = table.head();
-        String key = Keys.checkpoint(Tables.ID, root.version(), table.random.nextLong());
+        String key = ObjectKeys.checkpoint(Tables.ID, root.version(), table.random.nextLong());
         table.store.put(key, SideFile.STATE.wrap(List.of(StateCodec.encode(table.state(root)))));
-        submit(new Change.Fold(root.stateFiles(), List.of(new Root.StateFile(key, 1))));
+        submit(new TableUpdate.Fold(root.stateFiles(), List.of(new Root.StateFile(key, 1))));
     }
 
-    private void submit(Change change) {
+    private void submit(TableUpdate change) {
         world.later(() -> enqueue(change, _ -> {}));
     }
 
@@ -118,7 +118,7 @@ public final class SimulatedCommitter implements Office {
             if (Garbage.isCondemned(key, base) || table.bug == Bug.DELETE_WITHOUT_CONDEMNING) {
                 garbage.addFound(key, base);
             } else if (table.random.nextInt(8) == 0) {
-                submit(new Change.Condemn(Keys.version(key) + 1));
+                submit(new TableUpdate.Condemn(ObjectKeys.version(key) + 1));
             }
         }
     }

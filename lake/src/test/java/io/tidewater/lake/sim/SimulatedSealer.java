@@ -1,6 +1,6 @@
 package io.tidewater.lake.sim;
 
-import io.tidewater.lake.commit.Change;
+import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.seal.SealChains;
 import io.tidewater.lake.seal.SealQueue;
@@ -10,7 +10,7 @@ import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.log.SealSource;
-import io.tidewater.spi.log.Unsealed;
+import io.tidewater.spi.log.UnsealedRecords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 /** Drives one node's {@link SealChains}. Every upload and message is an event that may wait any time or be lost. */
 public final class SimulatedSealer {
     private final SimulatedTable table;
-    private final SimulatedTable.Surroundings world;
+    private final SimulatedTable.Dependencies world;
     private final SealSource source;
     private final String nodeId;
     private final SealChains chains;
@@ -49,7 +49,7 @@ public final class SimulatedSealer {
         }
     }
 
-    public void tick(Root known, Supplier<Office> committer) {
+    public void tick(Root known, Supplier<CommitterRole> committer) {
         if (chains.queues().stream().mapToInt(queue -> queue.settle(known)).sum() > 0
                 || known.version() != markedVersion) {
             source.markDurable(Tables.ID, known.ends());
@@ -65,7 +65,7 @@ public final class SimulatedSealer {
             if (queue.shouldTake(load, world.nowMillis())) {
                 var limit = new SealSource.Limit(
                         table.settings.sealMaxBytes(), Long.MAX_VALUE, Long.MAX_VALUE, chains.partitionsOf(queue));
-                try (Unsealed taken =
+                try (UnsealedRecords taken =
                         source.unsealed(Tables.ID, queue.marks(known), limit).join()) {
                     seal(queue, known, taken);
                 }
@@ -73,24 +73,26 @@ public final class SimulatedSealer {
         }
     }
 
-    private void send(SealQueue queue, SealQueue.Attempt attempt, Office office) {
+    private void send(SealQueue queue, SealQueue.Attempt attempt, CommitterRole committerRole) {
         LongConsumer reply = version -> world.later(() -> {
-            if (version == Office.NO_ANSWER || world.fails()) {
+            if (version == CommitterRole.NO_ANSWER || world.fails()) {
                 queue.unanswered(attempt, world.nowMillis());
             } else {
                 queue.answered(attempt, version);
             }
         });
         world.later(
-                world.fails() ? () -> reply.accept(Office.NO_ANSWER) : () -> office.enqueue(attempt.append(), reply));
+                world.fails()
+                        ? () -> reply.accept(CommitterRole.NO_ANSWER)
+                        : () -> committerRole.enqueue(attempt.append(), reply));
     }
 
-    private void seal(SealQueue queue, Root known, Unsealed taken) {
+    private void seal(SealQueue queue, Root known, UnsealedRecords taken) {
         long bytes = taken.rows().batches().stream()
                 .mapToLong(batch -> batch.batch().sizeBytes())
                 .sum();
         List<PartitionState> deltas = taken.deltas();
-        long sealId = chains.taken(queue, Change.Span.of(deltas), bytes, taken.isCutShort(), world.nowMillis());
+        long sealId = chains.taken(queue, TableUpdate.Span.of(deltas), bytes, taken.isCutShort(), world.nowMillis());
         if (deltas.isEmpty()) {
             return;
         }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.lake.commit.CommitPlan;
 import io.tidewater.lake.format.FileEntry;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.SideFile;
 import io.tidewater.lake.format.StateCodec;
@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  */
 public final class SimulatedTable {
     /** The clock, the faults, the readers and the log. */
-    public interface Surroundings {
+    public interface Dependencies {
         long nowMillis();
 
         /** Whether the upload, message or PUT at hand is lost. */
@@ -50,7 +50,7 @@ public final class SimulatedTable {
     final LakeSettings settings;
     final Bug bug;
     final RandomGenerator random;
-    final Surroundings world;
+    final Dependencies world;
     final Map<String, byte[]> store = new TreeMap<>();
     final Map<String, List<FileEntry>> manifests = new HashMap<>();
 
@@ -61,7 +61,7 @@ public final class SimulatedTable {
     private Root head;
     private int checkedSize;
 
-    public SimulatedTable(int partitions, LakeSettings settings, Bug bug, RandomGenerator random, Surroundings world) {
+    public SimulatedTable(int partitions, LakeSettings settings, Bug bug, RandomGenerator random, Dependencies world) {
         this.settings = settings;
         this.bug = bug;
         this.random = random;
@@ -114,9 +114,9 @@ public final class SimulatedTable {
     }
 
     DataFile upload(Root basis, int level, String writer, List<Row> rows) {
-        String key = Keys.dataFile(Tables.ID, basis.version(), random.nextLong(), level, writer);
+        String key = ObjectKeys.dataFile(Tables.ID, basis.version(), random.nextLong(), level, writer);
         store.put(key, Row.toBytes(rows));
-        return Keys.describe(key, store.get(key).length, rows.size(), FakeFiles.boundsOf(rows));
+        return ObjectKeys.describe(key, store.get(key).length, rows.size(), FakeFiles.boundsOf(rows));
     }
 
     void publish(Root root) {

@@ -5,7 +5,7 @@ import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.SealSource;
-import io.tidewater.spi.log.Unsealed;
+import io.tidewater.spi.log.UnsealedRecords;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,17 +40,17 @@ public final class FakeLeader implements SealSource, HotTier {
     }
 
     @Override
-    public CompletableFuture<Unsealed> unsealed(long tableId, Map<Integer, LogMark> after, Limit limit) {
+    public CompletableFuture<UnsealedRecords> unsealed(long tableId, Map<Integer, LogMark> after, Limit limit) {
         Map<Integer, LogMark> marks = new HashMap<>();
         led.stream()
                 .filter(limit.partitions()::test)
                 .forEach(partition -> marks.put(
                         partition, later(durableEnd(partition), after.getOrDefault(partition, LogMark.START))));
         openTakes.incrementAndGet();
-        Unsealed taken = log.take(marks, limit.bytes(), openTakes::decrementAndGet);
+        UnsealedRecords taken = log.take(marks, limit.bytes(), openTakes::decrementAndGet);
         boolean isCutShort =
                 taken.deltas().stream().anyMatch(delta -> log.bytesAfter(delta.partition(), delta.to()) > 0);
-        return CompletableFuture.completedFuture(new Unsealed(taken.deltas(), taken.rows(), isCutShort));
+        return CompletableFuture.completedFuture(new UnsealedRecords(taken.deltas(), taken.rows(), isCutShort));
     }
 
     @Override

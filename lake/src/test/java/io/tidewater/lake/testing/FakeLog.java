@@ -10,7 +10,7 @@ import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.log.ProducerState;
-import io.tidewater.spi.log.Unsealed;
+import io.tidewater.spi.log.UnsealedRecords;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -105,7 +105,7 @@ public final class FakeLog {
     }
 
     /** The records after these marks, by partition. {@code onClose} runs when they are closed. */
-    public synchronized Unsealed take(Map<Integer, LogMark> marks, long maxBytes, Runnable onClose) {
+    public synchronized UnsealedRecords take(Map<Integer, LogMark> marks, long maxBytes, Runnable onClose) {
         List<PartitionState> deltas = new ArrayList<>();
         List<HotBatch> batches = new ArrayList<>();
         PositionRanges.Builder ranges = new PositionRanges.Builder();
@@ -127,7 +127,7 @@ public final class FakeLog {
                 ranges.add(partition, mark.position(), delta.to().position());
             }
         });
-        return new Unsealed(deltas, new Taken(ranges.build(), batches, onClose));
+        return new UnsealedRecords(deltas, new Taken(ranges.build(), batches, onClose));
     }
 
     private record Taken(PositionRanges covered, List<HotBatch> batches, Runnable onClose) implements HotRows {

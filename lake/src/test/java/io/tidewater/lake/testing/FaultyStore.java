@@ -5,7 +5,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.spi.objects.CheckedFile;
-import io.tidewater.spi.objects.Undeleted;
+import io.tidewater.spi.objects.FailedDeletes;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -118,9 +118,9 @@ public class FaultyStore extends MemoryObjectStore {
     }
 
     @Override
-    public Undeleted delete(Collection<String> keys, Deadline deadline) {
+    public FailedDeletes delete(Collection<String> keys, Deadline deadline) {
         refuseIf(refusesDeletions);
-        Undeleted held = new Undeleted(
+        FailedDeletes held = new FailedDeletes(
                 keys.stream().filter(isHeld).collect(Collectors.toMap(key -> key, _ -> "under a legal hold")));
         return super.delete(held.removedOf(keys), deadline).plus(held);
     }

@@ -7,13 +7,14 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.LakePart;
 import io.tidewater.lake.catalog.PinnedVersion;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.StateCodec;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.ReadPlacement;
 import io.tidewater.spi.cluster.StorePoll;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.DataFile;
@@ -60,6 +61,7 @@ public final class LakeCluster implements AutoCloseable {
     public final OutsideReader outside = new OutsideReader(store);
     public final FakeLog log;
     public volatile List<Assignment> assignments = List.of();
+    public volatile ReadPlacement reads = ReadPlacement.NONE;
     public volatile boolean hasQuorum = true;
 
     /** For a node and the name of a method of the store, where that call goes. */
@@ -176,7 +178,12 @@ public final class LakeCluster implements AutoCloseable {
     public ClusterState state() {
         TablePlacement placement = new TablePlacement(table, assignments, "n" + committer, term);
         return new ClusterState(
-                term, incarnation, Map.copyOf(members), dropped ? Map.of() : Map.of(Tables.ID, placement));
+                term,
+                incarnation,
+                Map.copyOf(members),
+                dropped ? Map.of() : Map.of(Tables.ID, placement),
+                ClusterState.UNKNOWN.history(),
+                reads);
     }
 
     public void publish() {
@@ -293,7 +300,7 @@ public final class LakeCluster implements AutoCloseable {
     }
 
     public String metadataLocation(TableVersion version) {
-        return store.locationOf(Keys.metadata(
+        return store.locationOf(ObjectKeys.metadata(
                 Tables.ID, ((PinnedVersion) version).root().snapshot().commit()));
     }
 
@@ -313,13 +320,14 @@ public final class LakeCluster implements AutoCloseable {
             Root root = ((PinnedVersion) version).root();
             Set<String> needed = new HashSet<>(root.metadataKeys());
             files(version).forEach(file -> needed.add(file.key()));
-            needed.add(Keys.pointer(Tables.ID));
-            needed.add(Keys.loans(Tables.ID));
+            needed.add(ObjectKeys.pointer(Tables.ID));
+            needed.add(ObjectKeys.loans(Tables.ID));
             // The stable snapshot has the same data files, and metadata of its own.
             long stable = root.kept().getLast().version();
-            return store.keys(Keys.table(Tables.ID)).stream()
+            return store.keys(ObjectKeys.table(Tables.ID)).stream()
                     .filter(key -> !needed.contains(key))
-                    .filter(key -> stable == root.version() || key.contains("/data/") || Keys.version(key) > stable)
+                    .filter(key ->
+                            stable == root.version() || key.contains("/data/") || ObjectKeys.version(key) > stable)
                     .toList();
         }
     }

@@ -3,12 +3,12 @@ package io.tidewater.lake.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.lake.catalog.Incarnation;
+import io.tidewater.lake.catalog.CatalogIncarnation;
+import io.tidewater.lake.catalog.ManifestPlanners;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PinnedVersion;
-import io.tidewater.lake.catalog.Planners;
 import io.tidewater.lake.catalog.TableStore;
-import io.tidewater.lake.commit.Change;
+import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.commit.TableWriter;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Root;
@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 
 /** One table in one catalog, with commits made by hand and nothing in the background. */
 public final class LoneTable implements AutoCloseable {
-    private static final Planners NO_PLANNERS = new Planners() {
+    private static final ManifestPlanners NO_PLANNERS = new ManifestPlanners() {
         @Override
         public int count() {
             return 0;
@@ -58,10 +58,10 @@ public final class LoneTable implements AutoCloseable {
 
     /** The catalog of a node that has nothing cached. */
     public NodeCatalog newCatalog() {
-        return newCatalog(store, threads, Incarnation.fixed(1));
+        return newCatalog(store, threads, CatalogIncarnation.fixed(1));
     }
 
-    public static NodeCatalog newCatalog(ObjectStore store, Threads threads, Incarnation incarnation) {
+    public static NodeCatalog newCatalog(ObjectStore store, Threads threads, CatalogIncarnation incarnation) {
         return new NodeCatalog(
                 new TableStore(store),
                 new FakeFiles(Path.of(""), store),
@@ -72,7 +72,7 @@ public final class LoneTable implements AutoCloseable {
     }
 
     /** Files that exist only by name are given an empty object. */
-    public TableWriter.Result commit(Change... changes) {
+    public TableWriter.Result commit(TableUpdate... changes) {
         List<String> keys =
                 Stream.of(changes).flatMap(change -> change.uploads().stream()).toList();
         store.absent(keys, 60_000).forEach(key -> store.put(key, new byte[0], LakeCluster.deadline()));
@@ -103,7 +103,8 @@ public final class LoneTable implements AutoCloseable {
                 .mapToObj(_ -> Tables.file(root().version(), 2, rows, start, start + Tables.DAY - 1))
                 .map(file -> new FileEntry(decorate.apply(file), day, 0, 0))
                 .toList();
-        assertThat(commit(new Change.Replace(List.of(sealed), outputs)).taken()).containsExactly(true);
+        assertThat(commit(new TableUpdate.Replace(List.of(sealed), outputs)).taken())
+                .containsExactly(true);
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.tidewater.lake.testing;
 
 import io.tidewater.lake.LakePart;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Pointer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,7 +28,8 @@ public final class OutsideReader implements FileIO {
     }
 
     public Table current() {
-        return open(Pointer.fromBytes(store.bytes(Keys.pointer(Tables.ID))).metadataLocation());
+        return open(
+                Pointer.fromBytes(store.bytes(ObjectKeys.pointer(Tables.ID))).metadataLocation());
     }
 
     public Table open(String metadataLocation) {
@@ -36,9 +37,9 @@ public final class OutsideReader implements FileIO {
     }
 
     /** From the catalog's answer, as its clients do. */
-    public Table open(LakePart.Metadata lent) {
+    public Table open(LakePart.Metadata leased) {
         return new BaseTable(
-                new StaticTableOperations(TableMetadataParser.fromJson(lent.location(), lent.json()), this),
+                new StaticTableOperations(TableMetadataParser.fromJson(leased.location(), leased.json()), this),
                 "readings");
     }
 

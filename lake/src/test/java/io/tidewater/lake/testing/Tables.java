@@ -3,10 +3,10 @@ package io.tidewater.lake.testing;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
-import io.tidewater.lake.commit.Change;
-import io.tidewater.lake.format.Bounds;
+import io.tidewater.lake.commit.TableUpdate;
+import io.tidewater.lake.format.FileBounds;
 import io.tidewater.lake.format.FileEntry;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.StateCodec;
 import io.tidewater.lake.settings.LakeSettings;
@@ -30,7 +30,7 @@ public final class Tables {
     public static final long ID = 0x7ab1e;
     public static final Column KEY = new Column(3, "meter_id", ColumnType.BIGINT, false);
     public static final Column TIME = new Column(4, "ts", ColumnType.TIMESTAMP, true);
-    public static final long DAY = Bounds.MICROS_PER_DAY;
+    public static final long DAY = FileBounds.MICROS_PER_DAY;
 
     private Tables() {}
 
@@ -82,20 +82,20 @@ public final class Tables {
 
     /** A file of 8 bytes a row that exists only by name. */
     public static DataFile file(long basis, int level, long rows, long firstMicros, long lastMicros) {
-        String key = Keys.dataFile(ID, basis, ThreadLocalRandom.current().nextLong(), level, "n1");
-        return Keys.describe(key, 8 * rows, rows, List.of(bounds(TIME.fieldId(), firstMicros, lastMicros)));
+        String key = ObjectKeys.dataFile(ID, basis, ThreadLocalRandom.current().nextLong(), level, "n1");
+        return ObjectKeys.describe(key, 8 * rows, rows, List.of(bounds(TIME.fieldId(), firstMicros, lastMicros)));
     }
 
     /** One record that follows a version's end in partition 0. */
-    public static Change.Append append(Root root, DataFile file) {
+    public static TableUpdate.Append append(Root root, DataFile file) {
         LogMark from = root.end(0);
         LogMark to = new LogMark(from.recordNumber() + 1, from.position() + file.rowCount());
         return append(List.of(new PartitionState(0, from, to, new long[0], List.of())), file);
     }
 
-    public static Change.Append append(List<PartitionState> deltas, @Nullable DataFile file) {
-        return new Change.Append(
-                Change.Span.of(deltas),
+    public static TableUpdate.Append append(List<PartitionState> deltas, @Nullable DataFile file) {
+        return new TableUpdate.Append(
+                TableUpdate.Span.of(deltas),
                 StateCodec.encode(deltas),
                 file == null ? List.of() : List.of(new FileEntry(file, FileEntry.UNSPLIT, 0, 0)));
     }

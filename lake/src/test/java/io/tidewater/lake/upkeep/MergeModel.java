@@ -1,8 +1,8 @@
 package io.tidewater.lake.upkeep;
 
-import io.tidewater.lake.format.Bounds;
+import io.tidewater.lake.format.FileBounds;
 import io.tidewater.lake.format.FileEntry;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.lake.testing.Tables;
@@ -20,7 +20,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * The real {@link MergePolicy} on made-up files and a made-up clock. A merge takes a fixed time for the store, plus a
+ * The real {@link FileMergePolicy} on made-up files and a made-up clock. A merge takes a fixed time for the store, plus a
  * time for each row.
  */
 final class MergeModel {
@@ -29,11 +29,11 @@ final class MergeModel {
     private static final long MERGE_OVERHEAD_MILLIS = 500;
     private static final long MERGED_ROWS_PER_MILLI = 3_000;
 
-    private record Running(MergePolicy.Job job, long endMillis) {}
+    private record Running(FileMergePolicy.Job job, long endMillis) {}
 
     private final int bytesPerRow;
     private final LakeSettings settings;
-    private final MergePolicy policy;
+    private final FileMergePolicy policy;
     private final Root root = Root.beforeFirst(Tables.readings(1));
     private final Map<String, FileEntry> files = new LinkedHashMap<>();
     private final Map<String, Map<Integer, Long>> rowsByDay = new HashMap<>();
@@ -51,7 +51,7 @@ final class MergeModel {
     MergeModel(int bytesPerRow, String... settings) {
         this.bytesPerRow = bytesPerRow;
         this.settings = Tables.settings(settings);
-        this.policy = new MergePolicy(this.settings);
+        this.policy = new FileMergePolicy(this.settings);
     }
 
     MergeModel onNodes(int count) {
@@ -131,7 +131,7 @@ final class MergeModel {
         }
     }
 
-    private void finish(MergePolicy.Job job) {
+    private void finish(FileMergePolicy.Job job) {
         Map<Integer, Long> days = new TreeMap<>();
         for (FileEntry input : job.inputs()) {
             files.remove(input.key());
@@ -152,7 +152,7 @@ final class MergeModel {
     private long add(Map<Integer, Long> days, int day, int level, long source, long upperMicros) {
         long rows = days.values().stream().mapToLong(Long::longValue).sum();
         DataFile named = Tables.file(0, level, rows, Collections.min(days.keySet()) * Tables.DAY, upperMicros);
-        DataFile file = Keys.describe(named.key(), bytesPerRow * rows, rows, named.bounds());
+        DataFile file = ObjectKeys.describe(named.key(), bytesPerRow * rows, rows, named.bounds());
         files.put(file.key(), new FileEntry(file, day, source, source));
         rowsByDay.put(file.key(), days);
         return rows;
@@ -163,6 +163,6 @@ final class MergeModel {
     }
 
     private static long upper(FileEntry entry) {
-        return Bounds.times(entry.file(), Tables.TIME).upper();
+        return FileBounds.times(entry.file(), Tables.TIME).upper();
     }
 }

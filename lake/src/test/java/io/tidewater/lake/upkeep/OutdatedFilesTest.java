@@ -6,7 +6,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.format.FileEntry;
-import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.Tables;
@@ -23,10 +23,11 @@ class OutdatedFilesTest {
     void anEarlierReleasesFileIsOutdatedIfItMayHaveADotInAName(String first, String renamed, boolean isOutdated) {
         try (LoneTable table = new LoneTable(with(with(Tables.readings(1), first), renamed), new FaultyStore())) {
             table.append(Tables.file(table.root().version(), 0, 1, 0, 0));
-            String key = Keys.table(Tables.ID)
+            String key = ObjectKeys.table(Tables.ID)
                     + "data/07/%012x-0000000000000007-0-n_1.parquet"
                             .formatted(table.root().version());
-            DataFile old = table.append(Keys.describe(key, 8, 1, List.of())).file();
+            DataFile old =
+                    table.append(ObjectKeys.describe(key, 8, 1, List.of())).file();
 
             try (PinnedVersion version = table.pin()) {
                 assertThat(new OutdatedFiles().next(version.known()))
@@ -44,8 +45,8 @@ class OutdatedFilesTest {
                 List.of(Tables.KEY, Tables.TIME, new Column(5, "price", ColumnType.decimal(precision, 2), true)));
         byte[] bound = value == null ? null : new byte[] {value};
         try (LoneTable lone = new LoneTable(table, new FaultyStore())) {
-            String key = Keys.dataFile(Tables.ID, lone.root().version(), 7, 0, "n1");
-            lone.append(Keys.describe(key, 8, 1, List.of(new ColumnBounds(5, nulls, bound, bound))));
+            String key = ObjectKeys.dataFile(Tables.ID, lone.root().version(), 7, 0, "n1");
+            lone.append(ObjectKeys.describe(key, 8, 1, List.of(new ColumnBounds(5, nulls, bound, bound))));
 
             try (PinnedVersion version = lone.pin()) {
                 assertThat(new OutdatedFiles().next(version.known())).hasSize(isOutdated ? 1 : 0);

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
-import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.CommitPlan;
+import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.settings.LakeSettings;
@@ -59,7 +59,7 @@ final class RetentionSimulation {
     private final Bug bug;
     private final Map<String, List<FileEntry>> manifests = new HashMap<>();
     private final Map<String, List<Row>> contents = new HashMap<>();
-    private final List<Change> underWay = new ArrayList<>();
+    private final List<TableUpdate> underWay = new ArrayList<>();
     private final List<Row> written = new ArrayList<>();
     private final List<Read> reads = new ArrayList<>();
     private final long[] aheadMillis = new long[3];
@@ -103,7 +103,7 @@ final class RetentionSimulation {
             for (int event = 0; event < 3; event++) {
                 switch (random.nextInt(6)) {
                     case 0 -> published = root.table();
-                    case 1 -> hear(readers.get(random.nextInt(readers.size())));
+                    case 1 -> highestSeenCommit(readers.get(random.nextInt(readers.size())));
                     case 2 -> earlierRoot = root;
                     default -> stepFloor(random.nextInt(4) == 0 ? earlierRoot : root);
                 }
@@ -140,7 +140,7 @@ final class RetentionSimulation {
         commit(Tables.append(List.of(new PartitionState(partition, from, to, new long[0], List.of())), file(rows, 0)));
     }
 
-    private void hear(Reader reader) {
+    private void highestSeenCommit(Reader reader) {
         if (random.nextBoolean()) {
             reader.catalog = root;
         } else {
@@ -152,14 +152,14 @@ final class RetentionSimulation {
     private void stepFloor(Root known) {
         FloorStep step = FloorStep.next(known, published);
         if (step == FloorStep.ADOPT) {
-            underWay.add(new Change.AdoptFloor(known.table().floorCount()));
+            underWay.add(new TableUpdate.AdoptFloor(known.table().floorCount()));
         } else if (step != FloorStep.NONE
                 && step != FloorStep.WAIT
                 && root.table().equals(published)) {
             if (step == FloorStep.ENFORCE && bug != Bug.ANNOUNCEMENT_NOT_SETTLED) {
                 readers.forEach(reader -> reader.hasLease &= reader.table.equals(published));
             }
-            commit(new Change.Define(step.appliedTo(published)));
+            commit(new TableUpdate.Define(step.appliedTo(published)));
         }
     }
 
@@ -167,7 +167,7 @@ final class RetentionSimulation {
     private void setRetention(int days) {
         TableDefinition old = root.table();
         published = old;
-        commit(new Change.Define(new TableDefinition(
+        commit(new TableUpdate.Define(new TableDefinition(
                 old.id(),
                 old.name(),
                 old.revision() + 1,
@@ -198,7 +198,7 @@ final class RetentionSimulation {
                     switch (need) {
                         case NOTHING -> {}
                         case FLOOR -> underWay.add(retention.newFloor());
-                        case REMOVAL -> underWay.add(new Change.Expire(files));
+                        case REMOVAL -> underWay.add(new TableUpdate.Expire(files));
                         case REWRITE -> files.forEach(file -> merge(List.of(file)));
                     }
                 });
@@ -211,7 +211,7 @@ final class RetentionSimulation {
                 .filter(row -> !floors.removes(row.partition(), row.position(), row.timeMicros()))
                 .toList();
         if (!inputs.isEmpty()) {
-            underWay.add(new Change.Replace(
+            underWay.add(new TableUpdate.Replace(
                     inputs,
                     kept.isEmpty() ? List.of() : List.of(new FileEntry(file(kept, 1), FileEntry.UNSPLIT, 0, 0))));
         }
@@ -228,9 +228,9 @@ final class RetentionSimulation {
         if (underWay.isEmpty()) {
             return;
         }
-        Change change = underWay.remove(random.nextInt(underWay.size()));
-        if (change instanceof Change.ProposeFloor(long micros, long[] through, long basis, long retentionMillis)) {
-            change = new Change.ProposeFloor(
+        TableUpdate change = underWay.remove(random.nextInt(underWay.size()));
+        if (change instanceof TableUpdate.ProposeFloor(long micros, long[] through, long basis, long retentionMillis)) {
+            change = new TableUpdate.ProposeFloor(
                     micros,
                     bug == Bug.FLOOR_WITHOUT_END ? new long[] {Long.MAX_VALUE, Long.MAX_VALUE} : through,
                     basis,
@@ -239,7 +239,7 @@ final class RetentionSimulation {
         commit(change);
     }
 
-    private void commit(Change change) {
+    private void commit(TableUpdate change) {
         CommitPlan plan = new CommitPlan(root, ref -> manifests.get(ref.key()), SETTINGS);
         if (plan.offer(change)) {
             CommitPlan.Prepared prepared = plan.prepare(random.nextLong(), nowMillis, key -> key);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidewater.core.Floors;
-import io.tidewater.lake.commit.Change;
+import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.Tables;
@@ -48,7 +48,7 @@ class RetentionTest {
                 table.append(Tables.file(1, 0, 1, 0, 0));
                 setFloor(
                         table,
-                        new Change.ProposeFloor(
+                        new TableUpdate.ProposeFloor(
                                 Tables.DAY - count,
                                 table.root().boundary(),
                                 table.root().version(),
@@ -63,18 +63,18 @@ class RetentionTest {
         }
     }
 
-    private static void setFloor(LoneTable table, Change.ProposeFloor floor) {
+    private static void setFloor(LoneTable table, TableUpdate.ProposeFloor floor) {
         table.commit(floor);
         if (table.root().proposal() != null) {
-            table.commit(
-                    new Change.Define(FloorStep.ENFORCE.appliedTo(table.root().table())));
-            table.commit(new Change.AdoptFloor(table.root().table().floorCount()));
+            table.commit(new TableUpdate.Define(
+                    FloorStep.ENFORCE.appliedTo(table.root().table())));
+            table.commit(new TableUpdate.AdoptFloor(table.root().table().floorCount()));
         }
     }
 
     @Test
     void aSourceOfOldRowsCausesFewFloorsInADay() {
-        FloorPace pace = new FloorPace();
+        FloorBackoff pace = new FloorBackoff();
         int floors = 0;
         for (long nowMillis = 0; nowMillis < 86_400_000; nowMillis += 250) {
             if (pace.allows(7, nowMillis)) {

@@ -3,7 +3,10 @@ package io.tidewater.log.protocol;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** When a leader appended the records that it has not committed yet. */
+/**
+ * When a leader appended the records that it has not committed yet. Followers {@linkplain FollowerVouching vouch} only
+ * for records of some age, so these times tell when they may have.
+ */
 final class AppendTimes {
     /** The records through this number, since the run before, were appended at this time or later. */
     private static final class Run {
@@ -33,14 +36,14 @@ final class AppendTimes {
 
     /** Before this time the followers cannot have vouched for any of them. */
     long unvouchedUntilMillis() {
-        return runs.isEmpty() ? Long.MAX_VALUE : runs.getFirst().millis + Timing.UNVOUCHED_MILLIS;
+        return runs.isEmpty() ? Long.MAX_VALUE : runs.getFirst().millis + LogTiming.UNVOUCHED_MILLIS;
     }
 
     /** Runs that may have been vouched for need not be told apart, which bounds their number. */
     private void mergeOld(long nowMillis) {
         Run oldest = runs.pollFirst();
         if (oldest != null) {
-            while (!runs.isEmpty() && runs.getFirst().millis + Timing.UNVOUCHED_MILLIS <= nowMillis) {
+            while (!runs.isEmpty() && runs.getFirst().millis + LogTiming.UNVOUCHED_MILLIS <= nowMillis) {
                 oldest.through = runs.removeFirst().through;
             }
             runs.addFirst(oldest);

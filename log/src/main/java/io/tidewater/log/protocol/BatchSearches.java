@@ -24,21 +24,21 @@ final class BatchSearches {
     /** If the batch has left the log, the position is the log's base, and neither it nor the generation is below the batch's. */
     record Found(long position, int generation, boolean isExact) {}
 
-    private final Local local;
+    private final LogContext context;
     private final Deque<Search> waiting = new ArrayDeque<>();
     private int recordsLeft = RECORDS_PER_TICK;
     private long bytesLeft = BYTES_PER_TICK;
 
-    BatchSearches(Local local) {
-        this.local = local;
+    BatchSearches(LogContext context) {
+        this.context = context;
     }
 
     /** Unless {@code found} hears of the batch, the call is refused. */
-    void find(Leadership leadership, String producer, long sequence, Call<?> call, Consumer<Found> found) {
+    void find(Leadership leadership, String producer, long sequence, PendingCall<?> call, Consumer<Found> found) {
         if (waiting.size() >= MAX_WAITING) {
             call.refuse(Problem.of(ErrorCode.OVERLOADED, "Too many status calls for old batches are waiting")
                     .withOutcome(Outcome.NOT_WRITTEN)
-                    .withRetryAfterMillis(Timing.SILENCE_MILLIS));
+                    .withRetryAfterMillis(LogTiming.SILENCE_MILLIS));
             return;
         }
         waiting.addLast(new Search(leadership, producer, sequence, call, found));
@@ -56,7 +56,7 @@ final class BatchSearches {
         return waiting.isEmpty();
     }
 
-    /** For when no partition is led any more. */
+    /** Gives up every search. Call it when no partition is led any more. */
     void abandon() {
         waiting.removeIf(Search::giveUpIfMoot);
     }
@@ -78,11 +78,11 @@ final class BatchSearches {
         private final Leadership leadership;
         private final String producer;
         private final long sequence;
-        private final Call<?> call;
+        private final PendingCall<?> call;
         private final Consumer<Found> found;
         private long number;
 
-        Search(Leadership leadership, String producer, long sequence, Call<?> call, Consumer<Found> found) {
+        Search(Leadership leadership, String producer, long sequence, PendingCall<?> call, Consumer<Found> found) {
             this.leadership = leadership;
             this.producer = producer;
             this.sequence = sequence;
@@ -93,8 +93,8 @@ final class BatchSearches {
         boolean giveUpIfMoot() {
             if (!leadership.isServing()) {
                 call.refuse(LogNode.notLeader(
-                        local.nodeId(), leadership.partition.id().partition()));
-            } else if (local.now() >= call.deadlineMillis()) {
+                        context.nodeId(), leadership.partition.id().partition()));
+            } else if (context.now() >= call.deadlineMillis()) {
                 call.refuse(Problem.of(ErrorCode.TIMEOUT, "The batch is written, but was not found in time"));
             }
             return call.answer().isDone();

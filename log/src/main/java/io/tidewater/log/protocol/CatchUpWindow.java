@@ -40,7 +40,7 @@ final class CatchUpWindow {
         while (!open.isEmpty() && open.getFirst().through() <= through) {
             Sent sent = open.removeFirst();
             long tookMillis = nowMillis - sent.millis();
-            // What is left of the delay at the smallest window is a slow disk or a long way.
+            // Any delay that remains at the smallest window is not queueing, but a slow disk or network latency.
             unloadedMillis =
                     openBytes <= minBytes && limitBytes == minBytes ? tookMillis : Math.min(unloadedMillis, tookMillis);
             if (tookMillis - unloadedMillis > TOLERATED_MILLIS + unloadedMillis) {

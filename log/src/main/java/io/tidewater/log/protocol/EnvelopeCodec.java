@@ -3,18 +3,6 @@ package io.tidewater.log.protocol;
 import io.netty.buffer.ByteBuf;
 import io.tidewater.core.PartitionId;
 import io.tidewater.core.wire.Codec;
-import io.tidewater.log.protocol.Item.Append;
-import io.tidewater.log.protocol.Item.Durable;
-import io.tidewater.log.protocol.Item.Fence;
-import io.tidewater.log.protocol.Item.Fenced;
-import io.tidewater.log.protocol.Item.Fetch;
-import io.tidewater.log.protocol.Item.Fetched;
-import io.tidewater.log.protocol.Item.Holds;
-import io.tidewater.log.protocol.Item.Install;
-import io.tidewater.log.protocol.Item.Probe;
-import io.tidewater.log.protocol.Item.Refused;
-import io.tidewater.log.protocol.Item.Resume;
-import io.tidewater.log.protocol.Item.Synced;
 import io.tidewater.log.protocol.Message.Ack;
 import io.tidewater.log.protocol.Message.Ask;
 import io.tidewater.log.protocol.Message.Ping;
@@ -22,10 +10,22 @@ import io.tidewater.log.protocol.Message.Pong;
 import io.tidewater.log.protocol.Message.Push;
 import io.tidewater.log.protocol.Message.SessionEnded;
 import io.tidewater.log.protocol.Message.Tell;
+import io.tidewater.log.protocol.PartitionMessage.Append;
+import io.tidewater.log.protocol.PartitionMessage.Durable;
+import io.tidewater.log.protocol.PartitionMessage.Fence;
+import io.tidewater.log.protocol.PartitionMessage.Fenced;
+import io.tidewater.log.protocol.PartitionMessage.Fetch;
+import io.tidewater.log.protocol.PartitionMessage.Fetched;
+import io.tidewater.log.protocol.PartitionMessage.Holds;
+import io.tidewater.log.protocol.PartitionMessage.Install;
+import io.tidewater.log.protocol.PartitionMessage.Probe;
+import io.tidewater.log.protocol.PartitionMessage.Refused;
+import io.tidewater.log.protocol.PartitionMessage.Resume;
+import io.tidewater.log.protocol.PartitionMessage.Synced;
 import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.LogSummary;
-import io.tidewater.log.replica.ShelfCopy;
-import io.tidewater.log.wal.Block;
+import io.tidewater.log.replica.ProducerPageCopy;
+import io.tidewater.log.wal.WalBlock;
 import io.tidewater.spi.log.LogMark;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -38,14 +38,14 @@ public final class EnvelopeCodec implements Codec<Envelope> {
     public void encode(Envelope envelope, ByteBuf out) {
         out.writeLong(envelope.incarnation()).writeLong(envelope.runId()).writeLong(envelope.stateVersion());
         switch (envelope.message()) {
-            case Ping(long sentMillis, long session, boolean behind, Demand demand) ->
+            case Ping(long sentMillis, long session, boolean behind, BacklogDemand demand) ->
                 writeDemand(
                         demand,
                         out.writeByte(1)
                                 .writeLong(sentMillis)
                                 .writeLong(session)
                                 .writeBoolean(behind));
-            case Pong(long askerRunId, long sentMillis, long session, float fill, Demand demand) -> {
+            case Pong(long askerRunId, long sentMillis, long session, float fill, BacklogDemand demand) -> {
                 out.writeByte(2).writeLong(askerRunId).writeLong(sentMillis);
                 writeDemand(demand, out.writeLong(session).writeFloat(fill));
             }
@@ -55,27 +55,27 @@ public final class EnvelopeCodec implements Codec<Envelope> {
                     long from,
                     long through,
                     boolean opensSession,
-                    List<Block> blocks,
-                    List<Item> items) -> {
+                    List<WalBlock> blocks,
+                    List<PartitionMessage> items) -> {
                 out.ensureWritable((int) (through - from) + 8 * blocks.size() + 64);
                 out.writeByte(4).writeLong(session).writeLong(from).writeLong(through);
                 out.writeBoolean(opensSession).writeInt(blocks.size());
                 blocks.forEach(block -> writeBytes(block.entries(), out.writeInt(block.mask())));
                 writeItems(items, out);
             }
-            case Ack(long session, long from, long through, float fill, List<Item> items) -> {
+            case Ack(long session, long from, long through, float fill, List<PartitionMessage> items) -> {
                 out.writeByte(5).writeLong(session).writeLong(from).writeLong(through);
                 writeItems(items, out.writeFloat(fill));
             }
-            case Ask(List<Item> items) -> writeItems(items, out.writeByte(6));
-            case Tell(List<Item> items) -> writeItems(items, out.writeByte(7));
-            case Message.Compare(long ticket, List<Item> items) ->
+            case Ask(List<PartitionMessage> items) -> writeItems(items, out.writeByte(6));
+            case Tell(List<PartitionMessage> items) -> writeItems(items, out.writeByte(7));
+            case Message.Compare(long ticket, List<PartitionMessage> items) ->
                 writeItems(items, out.writeByte(8).writeLong(ticket));
-            case Message.Compared(long ticket, List<Item> items) ->
+            case Message.Compared(long ticket, List<PartitionMessage> items) ->
                 writeItems(items, out.writeByte(9).writeLong(ticket));
-            case Message.Inquiry(long ticket, List<Item> items) ->
+            case Message.Inquiry(long ticket, List<PartitionMessage> items) ->
                 writeItems(items, out.writeByte(10).writeLong(ticket));
-            case Message.Vouched(long ticket, List<Item> items) ->
+            case Message.Vouched(long ticket, List<PartitionMessage> items) ->
                 writeItems(items, out.writeByte(11).writeLong(ticket));
         }
     }
@@ -99,7 +99,7 @@ public final class EnvelopeCodec implements Codec<Envelope> {
                         in.readLong(),
                         in.readLong(),
                         in.readBoolean(),
-                        readList(in, () -> new Block(in.readInt(), readBytes(in, view))),
+                        readList(in, () -> new WalBlock(in.readInt(), readBytes(in, view))),
                         readItems(in, view));
             case 5 -> new Ack(in.readLong(), in.readLong(), in.readLong(), in.readFloat(), readItems(in, view));
             case 6 -> new Ask(readItems(in, view));
@@ -113,17 +113,19 @@ public final class EnvelopeCodec implements Codec<Envelope> {
         return new Envelope(incarnation, runId, stateVersion, message);
     }
 
-    private static void writeItems(List<Item> items, ByteBuf out) {
+    private static void writeItems(List<PartitionMessage> items, ByteBuf out) {
         out.writeInt(items.size());
-        for (Item item : items) {
+        for (PartitionMessage item : items) {
             out.writeLong(item.partition().tableId()).writeInt(item.partition().partition());
             writeBody(item.body(), out.writeInt(item.epoch()));
         }
     }
 
-    private static List<Item> readItems(ByteBuf in, MemorySegment view) {
+    private static List<PartitionMessage> readItems(ByteBuf in, MemorySegment view) {
         return readList(
-                in, () -> new Item(new PartitionId(in.readLong(), in.readInt()), in.readInt(), readBody(in, view)));
+                in,
+                () -> new PartitionMessage(
+                        new PartitionId(in.readLong(), in.readInt()), in.readInt(), readBody(in, view)));
     }
 
     private static <T> List<T> readList(ByteBuf in, Supplier<T> readOne) {
@@ -134,7 +136,7 @@ public final class EnvelopeCodec implements Codec<Envelope> {
         return list;
     }
 
-    private static void writeBody(Item.Body body, ByteBuf out) {
+    private static void writeBody(PartitionMessage.Body body, ByteBuf out) {
         switch (body) {
             case Append(LogRecord record) -> writeBytes(record.bytes(), out.writeByte(1));
             case Synced(long number) -> out.writeByte(2).writeLong(number);
@@ -144,33 +146,34 @@ public final class EnvelopeCodec implements Codec<Envelope> {
             case Resume(long shared, long target) ->
                 out.writeByte(6).writeLong(shared).writeLong(target);
             case Install(MemorySegment snapshot) -> writeBytes(snapshot, out.writeByte(7));
-            case Item.Discard() -> out.writeByte(13);
-            case Item.Shelve(ShelfCopy(long location, long low, long high, MemorySegment producers)) ->
+            case PartitionMessage.Discard() -> out.writeByte(13);
+            case PartitionMessage.StoredProducers(
+                    ProducerPageCopy(long location, long low, long high, MemorySegment producers)) ->
                 writeBytes(
                         producers,
                         out.writeByte(14).writeLong(location).writeLong(low).writeLong(high));
             case Refused(int fence) -> out.writeByte(8).writeInt(fence);
-            case Item.Serving() -> out.writeByte(15);
-            case Item.Through(long number) -> out.writeByte(16).writeLong(number);
-            case Item.Noted(long number) -> out.writeByte(17).writeLong(number);
+            case PartitionMessage.Serving() -> out.writeByte(15);
+            case PartitionMessage.Through(long number) -> out.writeByte(16).writeLong(number);
+            case PartitionMessage.Noted(long number) -> out.writeByte(17).writeLong(number);
             case Fence(long unansweredMillis) -> out.writeByte(9).writeLong(unansweredMillis);
-            case Fenced(LogSummary log, LogMark durable, boolean counts, List<Item.Lease> leases) -> {
+            case Fenced(LogSummary log, LogMark durable, boolean counts, List<PartitionMessage.Lease> leases) -> {
                 writeSummary(log, out.writeByte(10));
                 writeMark(durable, out);
                 out.writeBoolean(counts).writeInt(leases.size());
                 leases.forEach(lease -> out.writeLong(lease.holderRunId()).writeLong(lease.leftMillis()));
             }
-            case Fetch(long ticket, LogSummary log, LogMark target, long lastShelf, boolean repeated) -> {
+            case Fetch(long ticket, LogSummary log, LogMark target, long lastProducerPage, boolean repeated) -> {
                 writeSummary(log, out.writeByte(11).writeLong(ticket));
                 writeMark(target, out);
-                out.writeLong(lastShelf).writeBoolean(repeated);
+                out.writeLong(lastProducerPage).writeBoolean(repeated);
             }
             case Fetched(long ticket, boolean hasTarget) ->
                 out.writeByte(12).writeLong(ticket).writeBoolean(hasTarget);
         }
     }
 
-    private static Item.Body readBody(ByteBuf in, MemorySegment view) {
+    private static PartitionMessage.Body readBody(ByteBuf in, MemorySegment view) {
         int tag = in.readByte();
         return switch (tag) {
             case 1 -> new Append(new LogRecord(readBytes(in, view)));
@@ -187,14 +190,16 @@ public final class EnvelopeCodec implements Codec<Envelope> {
                         readSummary(in),
                         readMark(in),
                         in.readBoolean(),
-                        readList(in, () -> new Item.Lease(in.readLong(), in.readLong())));
+                        readList(in, () -> new PartitionMessage.Lease(in.readLong(), in.readLong())));
             case 11 -> new Fetch(in.readLong(), readSummary(in), readMark(in), in.readLong(), in.readBoolean());
             case 12 -> new Fetched(in.readLong(), in.readBoolean());
-            case 13 -> new Item.Discard();
-            case 14 -> new Item.Shelve(new ShelfCopy(in.readLong(), in.readLong(), in.readLong(), readBytes(in, view)));
-            case 15 -> new Item.Serving();
-            case 16 -> new Item.Through(in.readLong());
-            case 17 -> new Item.Noted(in.readLong());
+            case 13 -> new PartitionMessage.Discard();
+            case 14 ->
+                new PartitionMessage.StoredProducers(
+                        new ProducerPageCopy(in.readLong(), in.readLong(), in.readLong(), readBytes(in, view)));
+            case 15 -> new PartitionMessage.Serving();
+            case 16 -> new PartitionMessage.Through(in.readLong());
+            case 17 -> new PartitionMessage.Noted(in.readLong());
             default -> throw new IllegalArgumentException("No log item has tag " + tag);
         };
     }
@@ -210,15 +215,15 @@ public final class EnvelopeCodec implements Codec<Envelope> {
         return bytes;
     }
 
-    private static void writeDemand(Demand demand, ByteBuf out) {
+    private static void writeDemand(BacklogDemand demand, ByteBuf out) {
         out.writeFloat(demand.producerBytes())
                 .writeFloat(demand.tableBytes())
                 .writeLong(demand.tableId())
                 .writeFloat(demand.reserveUsed());
     }
 
-    private static Demand readDemand(ByteBuf in) {
-        return new Demand(in.readFloat(), in.readFloat(), in.readLong(), in.readFloat());
+    private static BacklogDemand readDemand(ByteBuf in) {
+        return new BacklogDemand(in.readFloat(), in.readFloat(), in.readLong(), in.readFloat());
     }
 
     private static void writeMark(LogMark mark, ByteBuf out) {

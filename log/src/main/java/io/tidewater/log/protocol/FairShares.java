@@ -1,14 +1,15 @@
 package io.tidewater.log.protocol;
 
-import io.tidewater.log.replica.Backlog;
+import io.tidewater.log.replica.LogBacklog;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 
 /**
- * Says how full a budget may be for a write still to pass. Up to {@link #SHARED} it is open to all. The rest is kept for
- * light users: the smaller a producer's and its table's part of the backlog is beside the heaviest, the further they may
- * go. So a flood levels off where it starts to be refused, and quiet producers pass above it.
+ * Keeps one flooding producer or table from taking the whole backlog, by saying how full it may be for each write still
+ * to pass. Up to {@link #SHARED} it is open to all. The rest, the <em>reserve</em>, is kept for light users: the
+ * smaller a producer's and its table's part of the backlog is beside the heaviest, the further they may go. So a flood
+ * levels off where it starts to be refused, and quiet producers pass above it.
  *
  * <p>A flood fills its leader's followers too, where other leaders meet it. So pings name a node's own heaviest users, and
  * their answers name the heaviest of all who write to that node.
@@ -25,28 +26,28 @@ final class FairShares {
     /** Writers without a name can spread over partitions and look light in each, so they get this much of a producer's room. */
     private static final double UNNAMED_PART = 2.0 / 3;
 
-    private record Heard(Demand demand, long atMillis) {}
+    private record Heard(BacklogDemand demand, long atMillis) {}
 
-    private final Backlog backlog;
+    private final LogBacklog backlog;
     private final long budgetBytes;
-    private final Usage heaviestProducer = new Usage();
-    private final Usage heaviestTable = new Usage();
+    private final BacklogUsage heaviestProducer = new BacklogUsage();
+    private final BacklogUsage heaviestTable = new BacklogUsage();
     private final Map<String, Heard> inPings = new HashMap<>();
     private final Map<String, Heard> inPongs = new HashMap<>();
     private long heaviestTableId;
     private double reserveUsed;
     private long seenDrainedBytes;
-    private Demand ofLeaders = Demand.NONE;
-    private Demand ofFollowers = Demand.NONE;
+    private BacklogDemand ofLeaders = BacklogDemand.NONE;
+    private BacklogDemand ofFollowers = BacklogDemand.NONE;
 
-    FairShares(Backlog backlog, long budgetBytes) {
+    FairShares(LogBacklog backlog, long budgetBytes) {
         this.backlog = backlog;
         this.budgetBytes = budgetBytes;
     }
 
     /** Of the partitions that this node leads. */
-    Demand own() {
-        return new Demand(
+    BacklogDemand own() {
+        return new BacklogDemand(
                 (float) heaviestProducer.bytes(turnover()),
                 (float) heaviestTable.bytes(turnover()),
                 heaviestTableId,
@@ -54,21 +55,21 @@ final class FairShares {
     }
 
     /** Of all the partitions that this node holds. */
-    Demand held() {
+    BacklogDemand held() {
         return own().plus(ofLeaders);
     }
 
-    void heardInPing(String nodeId, Demand demand, long nowMillis) {
+    void heardInPing(String nodeId, BacklogDemand demand, long nowMillis) {
         inPings.put(nodeId, new Heard(demand, nowMillis));
     }
 
-    void heardInPong(String nodeId, Demand demand, long nowMillis) {
+    void heardInPong(String nodeId, BacklogDemand demand, long nowMillis) {
         inPongs.put(nodeId, new Heard(demand, nowMillis));
     }
 
     void tick(long nowMillis) {
-        ofLeaders = recent(inPings, nowMillis, Demand::plus);
-        ofFollowers = recent(inPongs, nowMillis, Demand::max);
+        ofLeaders = recent(inPings, nowMillis, BacklogDemand::plus);
+        ofFollowers = recent(inPongs, nowMillis, BacklogDemand::max);
         long drainedBytes = backlog.drainedBytes() - seenDrainedBytes;
         if (drainedBytes > 0) {
             reserveUsed *= (double) backlog.bytes() / (backlog.bytes() + drainedBytes);
@@ -76,7 +77,7 @@ final class FairShares {
         }
     }
 
-    /** The fill of this node or of a follower, without what has come into its reserve unadmitted. */
+    /** The fill of this node or of a follower, less the records that entered its reserve without passing admission. */
     double admittedFill(double fill) {
         return fill <= SHARED ? fill : Math.min(fill, SHARED + nearby().reserveUsed());
     }
@@ -91,9 +92,9 @@ final class FairShares {
         reserveUsed += Math.clamp(fill + share - SHARED, 0, share);
     }
 
-    /** Being light in either way earns most of the reserve, and the last of it takes both. */
-    double allowedFill(Usage producer, boolean named, Table table, int bytes) {
-        Demand heaviest = nearby();
+    /** A light producer or a light table may use most of the reserve. Only a write that is both may use all of it. */
+    double allowedFill(BacklogUsage producer, boolean named, LocalTable table, int bytes) {
+        BacklogDemand heaviest = nearby();
         double asProducer =
                 (named ? 1 : UNNAMED_PART) * lightness(heaviest.producerBytes() / (producer.bytes(turnover()) + bytes));
         // A table that has flooded another leader is not light here.
@@ -104,13 +105,13 @@ final class FairShares {
     }
 
     /** Also for what a producer wrote through earlier leaders. Without that, every move would make a flood look light. */
-    void chargeProducer(Usage producer, double bytes) {
+    void chargeProducer(BacklogUsage producer, double bytes) {
         producer.add(bytes, turnover());
         heaviestProducer.raiseTo(producer, turnover());
     }
 
     /** A partition's backlog counts against its table at whichever node leads it. Negative when this one stops. */
-    void chargeTable(Table table, long bytes) {
+    void chargeTable(LocalTable table, long bytes) {
         table.usage.add((double) bytes, turnover());
         if (table.usage.bytes(turnover()) > heaviestTable.bytes(turnover())) {
             heaviestTable.raiseTo(table.usage, turnover());
@@ -118,7 +119,7 @@ final class FairShares {
         }
     }
 
-    private Demand nearby() {
+    private BacklogDemand nearby() {
         return held().max(ofFollowers);
     }
 
@@ -131,8 +132,8 @@ final class FairShares {
         return Math.clamp(Math.log(timesLighter) / Math.log(LIGHTEST_RATIO), 0, 1);
     }
 
-    private static Demand recent(Map<String, Heard> heard, long nowMillis, BinaryOperator<Demand> join) {
-        heard.values().removeIf(each -> nowMillis - each.atMillis() > Timing.SILENCE_MILLIS);
-        return heard.values().stream().map(Heard::demand).reduce(Demand.NONE, join);
+    private static BacklogDemand recent(Map<String, Heard> heard, long nowMillis, BinaryOperator<BacklogDemand> join) {
+        heard.values().removeIf(each -> nowMillis - each.atMillis() > LogTiming.SILENCE_MILLIS);
+        return heard.values().stream().map(Heard::demand).reduce(BacklogDemand.NONE, join);
     }
 }

@@ -4,8 +4,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * How fast the backlog fills and drains. It drains in lumps, one for each seal, so that rate takes a longer view. Once a
- * lump is overdue, the earlier ones say nothing about what is to come, and the view starts again.
+ * Measures how fast the backlog fills and drains. It drains in <em>lumps</em>, one for each seal, so that rate is
+ * averaged over a longer time. Once a lump is overdue, the earlier ones predict nothing, and the average starts again.
  */
 final class FlowMeter {
     private static final long SAMPLE_MILLIS = 500;

@@ -11,16 +11,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** The leader's side of a node: its links, and those of its leaderships that have work in hand. Idle ones cost nothing. */
+/**
+ * The leader's side of a node: its links to followers, and those of its leaderships that have pending work. Idle ones
+ * cost nothing.
+ */
 final class Leaders {
     /** In place of a location, for work that one node's sync may bring on. */
     static final long ANY_SYNC = -1;
 
-    private final Local local;
-    private final Partitions partitions;
+    private final LogContext context;
+    private final LocalPartitions partitions;
     private final Map<String, ReplicaLink> links = new TreeMap<>();
     private final Deque<Leadership> busy = new ArrayDeque<>();
-    private final Set<Table> progressed = new LinkedHashSet<>();
+    private final Set<LocalTable> progressed = new LinkedHashSet<>();
     private final Map<PartitionId, Integer> activations = new LinkedHashMap<>();
     private long seenSynced;
     private long awaitedLocation = Long.MAX_VALUE;
@@ -28,13 +31,13 @@ final class Leaders {
     private long unreplicatedBytes;
     private int waiters;
 
-    Leaders(Local local, Partitions partitions) {
-        this.local = local;
+    Leaders(LogContext context, LocalPartitions partitions) {
+        this.context = context;
         this.partitions = partitions;
     }
 
     ReplicaLink link(String nodeId) {
-        return links.computeIfAbsent(nodeId, _ -> new ReplicaLink(local, nodeId));
+        return links.computeIfAbsent(nodeId, _ -> new ReplicaLink(context, nodeId));
     }
 
     /** Keeps in touch with just these nodes. */
@@ -44,8 +47,8 @@ final class Leaders {
     }
 
     /** Takes over a partition whose log ends in this epoch's start record. */
-    void lead(Partition partition, Assignment assignment, long notBeforeMillis) {
-        Leadership leadership = new Leadership(this, local, partition, assignment, notBeforeMillis);
+    void lead(LocalPartition partition, Assignment assignment, long notBeforeMillis) {
+        Leadership leadership = new Leadership(this, context, partition, assignment, notBeforeMillis);
         partition.leadership = leadership;
         partition.owesTail = false;
         markBusy(leadership);
@@ -56,8 +59,8 @@ final class Leaders {
             return;
         }
         heardAck = true;
-        for (Item item : ack.items()) {
-            Partition partition = partitions.find(item.partition());
+        for (PartitionMessage item : ack.items()) {
+            LocalPartition partition = partitions.find(item.partition());
             Leadership leadership = partition == null ? null : partition.leadership;
             if (leadership != null && leadership.epoch() == item.epoch()) {
                 leadership.onAnswer(link, item.body());
@@ -78,7 +81,7 @@ final class Leaders {
         }
     }
 
-    void progressed(Table table) {
+    void progressed(LocalTable table) {
         progressed.add(table);
     }
 
@@ -122,24 +125,24 @@ final class Leaders {
     /** Sends, commits and reports what the turn's events have brought about. */
     void finishTurn() {
         links.values().forEach(ReplicaLink::pump);
-        if (heardAck || seenSynced != local.wal().synced()) {
+        if (heardAck || seenSynced != context.wal().synced()) {
             heardAck = false;
-            seenSynced = local.wal().synced();
+            seenSynced = context.wal().synced();
             if (syncedByTwo() > awaitedLocation) {
                 advanceBusy();
             }
         }
         if (!activations.isEmpty()) {
-            local.world().activate(new LinkedHashMap<>(activations));
+            context.world().activate(new LinkedHashMap<>(activations));
             activations.clear();
         }
-        progressed.forEach(table -> local.world().progressed(table.id));
+        progressed.forEach(table -> context.world().progressed(table.id));
         progressed.clear();
     }
 
     /** No record from this location on is synced on two nodes. */
     private long syncedByTwo() {
-        long first = local.wal().synced();
+        long first = context.wal().synced();
         long second = 0;
         for (ReplicaLink link : links.values()) {
             second = Math.max(second, Math.min(first, link.live.syncedBelow()));
@@ -149,7 +152,7 @@ final class Leaders {
     }
 
     private void advanceBusy() {
-        long now = local.now();
+        long now = context.now();
         unreplicatedBytes = 0;
         awaitedLocation = Long.MAX_VALUE;
         for (int left = busy.size(); left > 0; left--) {

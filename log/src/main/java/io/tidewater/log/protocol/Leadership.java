@@ -3,9 +3,9 @@ package io.tidewater.log.protocol;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Position;
 import io.tidewater.log.replica.BacklogAuthors;
-import io.tidewater.log.replica.Lease;
+import io.tidewater.log.replica.LeaderLease;
 import io.tidewater.log.replica.LogRecord;
-import io.tidewater.log.replica.Producer;
+import io.tidewater.log.replica.ProducerStateEntry;
 import io.tidewater.log.replica.Replica;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.log.LedPartition;
@@ -45,42 +45,42 @@ final class Leadership {
 
     /** A producer as of the end of the log, where the replica knows it as of the last commit. */
     static final class Writer {
-        final Producer producer;
-        final Usage usage;
+        final ProducerStateEntry producer;
+        final BacklogUsage usage;
 
         /** Once this record is committed, so is everything in {@link #producer}. */
         long lastRecord;
 
-        Writer(Producer producer, Usage usage) {
+        Writer(ProducerStateEntry producer, BacklogUsage usage) {
             this.producer = producer;
             this.usage = usage;
         }
     }
 
-    final Partition partition;
+    final LocalPartition partition;
 
-    /** Of all who write without a name. */
-    final Usage unnamed = new Usage();
+    /** The usage of all writers that have no producer ID. */
+    final BacklogUsage unnamed = new BacklogUsage();
 
-    /** Whether it is in the node's list of those with work in hand. */
+    /** Whether it is in the node's list of those with pending work. */
     boolean listedBusy;
 
     private final Leaders leaders;
-    private final Local local;
+    private final LogContext context;
     private final Replica replica;
     private final int epoch;
     private final long startRecord;
     private final long recovered;
     private final long notBeforeMillis;
-    private final List<Feed> feeds;
+    private final List<PartitionStream> streams;
     private final int quorum;
-    private final Lease lease = new Lease();
+    private final LeaderLease lease = new LeaderLease();
     private final AppendTimes uncommitted = new AppendTimes();
     private final Map<String, Writer> writers = new HashMap<>();
-    private final PriorityQueue<Waiter<?>> waiters =
-            new PriorityQueue<>(2, Comparator.comparingLong(Waiter::recordNumber));
-    private final PriorityQueue<Waiter<?>> durableWaiters = new PriorityQueue<>(1, waiters.comparator());
-    private final DurableSpread durable;
+    private final PriorityQueue<CommitWaiter<?>> waiters =
+            new PriorityQueue<>(2, Comparator.comparingLong(CommitWaiter::recordNumber));
+    private final PriorityQueue<CommitWaiter<?>> durableWaiters = new PriorityQueue<>(1, waiters.comparator());
+    private final DurableQuorum durable;
 
     private Phase phase = Phase.STARTING;
     private long retiredMillis;
@@ -88,9 +88,14 @@ final class Leadership {
     private boolean activationReported;
     private boolean rolloverRequested;
 
-    Leadership(Leaders leaders, Local local, Partition partition, Assignment assignment, long notBeforeMillis) {
+    Leadership(
+            Leaders leaders,
+            LogContext context,
+            LocalPartition partition,
+            Assignment assignment,
+            long notBeforeMillis) {
         this.leaders = leaders;
-        this.local = local;
+        this.context = context;
         this.partition = partition;
         this.replica = partition.replica;
         this.epoch = assignment.epoch();
@@ -98,15 +103,15 @@ final class Leadership {
         this.recovered = replica.mark(startRecord - 1).position();
         this.notBeforeMillis = notBeforeMillis;
         this.quorum = assignment.replicas().size() / 2 + 1;
-        this.durable = new DurableSpread(replica, local.wal());
-        local.shares().chargeTable(partition.table, replica.backlogBytes());
-        replica.onShelved(this::forgetIfCommitted);
+        this.durable = new DurableQuorum(replica, context.wal());
+        context.shares().chargeTable(partition.table, replica.backlogBytes());
+        replica.onSpilled(this::forgetIfCommitted);
         // A copy of two elements is one object.
-        this.feeds = List.copyOf(assignment.replicas().stream()
-                .filter(nodeId -> !nodeId.equals(local.nodeId()))
-                .map(nodeId -> new Feed(this, replica, leaders.link(nodeId)))
+        this.streams = List.copyOf(assignment.replicas().stream()
+                .filter(nodeId -> !nodeId.equals(context.nodeId()))
+                .map(nodeId -> new PartitionStream(this, replica, leaders.link(nodeId)))
                 .toList());
-        feeds.forEach(feed -> feed.link.add(feed));
+        streams.forEach(stream -> stream.link.add(stream));
     }
 
     int epoch() {
@@ -117,7 +122,7 @@ final class Leadership {
         return phase == Phase.SERVING;
     }
 
-    /** Whether it has sequenced something for a client that no quorum has yet. */
+    /** Whether it has accepted a client's write that no quorum has yet. */
     boolean owesRows() {
         return phase != Phase.STARTING && hasUnreplicated();
     }
@@ -139,23 +144,26 @@ final class Leadership {
         return awaitsOnlyQuorum ? replica.location(replica.committedNumber() + 1) : Leaders.ANY_SYNC;
     }
 
-    /** The empty name stands for all who write without one. */
+    /** The empty name stands for all writers that have no producer ID. */
     Writer writer(String name) {
         Writer known = writers.get(name);
         return known != null ? known : writers.computeIfAbsent(name, this::recall);
     }
 
     private Writer recall(String name) {
-        Writer writer = new Writer(replica.copyOfProducer(name), name.isEmpty() ? unnamed : new Usage());
-        local.shares().chargeProducer(writer.usage, replica.backlogBytesOf(writer.producer));
+        Writer writer = new Writer(replica.copyOfProducer(name), name.isEmpty() ? unnamed : new BacklogUsage());
+        context.shares().chargeProducer(writer.usage, replica.backlogBytesOf(writer.producer));
         return writer;
     }
 
-    /** A flood that has given up is still what the quiet producers are to be compared with. */
+    /**
+     * A producer that flooded and then stopped still fills the backlog, so quiet producers must still be compared with
+     * it.
+     */
     private void recallFloods() {
-        BacklogAuthors authors = new BacklogAuthors(replica, local.limits().backlogBytes() / SAMPLES_PER_BUDGET);
-        local.shares().chargeProducer(unnamed, authors.unnamedBytes());
-        local.shares().chargeProducer(new Usage(), authors.heaviestBytes());
+        BacklogAuthors authors = new BacklogAuthors(replica, context.limits().backlogBytes() / SAMPLES_PER_BUDGET);
+        context.shares().chargeProducer(unnamed, authors.unnamedBytes());
+        context.shares().chargeProducer(new BacklogUsage(), authors.heaviestBytes());
     }
 
     /** Lets go of a producer that has only been refused, so that such requests cost no memory. */
@@ -179,25 +187,25 @@ final class Leadership {
             return false;
         }
         // Indexing the record can append a page of the index after it.
-        long end = local.wal().end();
+        long end = context.wal().end();
         long number = replica.lastNumber();
         long location = replica.location(number);
-        if (feeds.size() + 1 == Partition.VOUCHING_REPLICAS) {
-            uncommitted.appended(number, local.now());
+        if (streams.size() + 1 == LocalPartition.VOUCHING_REPLICAS) {
+            uncommitted.appended(number, context.now());
             lease.setUnvouchedUntil(uncommitted.unvouchedUntilMillis());
         }
-        for (int at = 0; at < feeds.size(); at++) {
-            feeds.get(at).onAppended(number, location, end);
+        for (int at = 0; at < streams.size(); at++) {
+            streams.get(at).onAppended(number, location, end);
         }
         leaders.markBusy(this, quorum > 1 ? location : Leaders.ANY_SYNC);
-        if (Position.index(position) >= local.limits().rolloverIndex() && !rolloverRequested) {
+        if (Position.index(position) >= context.limits().rolloverIndex() && !rolloverRequested) {
             rolloverRequested = true;
-            local.world().requestEpochs(Map.of(replica.id(), epoch));
+            context.world().requestEpochs(Map.of(replica.id(), epoch));
         }
         return true;
     }
 
-    void await(Waiter<?> waiter) {
+    void await(CommitWaiter<?> waiter) {
         if (waiter.recordNumber() <= replica.committedNumber()) {
             waiter.release();
         } else {
@@ -207,7 +215,7 @@ final class Leadership {
     }
 
     /** Holds an answer until a quorum knows that its record is durable. */
-    void awaitDurable(Waiter<?> waiter) {
+    void awaitDurable(CommitWaiter<?> waiter) {
         if (waiter.recordNumber() <= durable.mark().recordNumber()) {
             waiter.release();
         } else {
@@ -217,23 +225,23 @@ final class Leadership {
         }
     }
 
-    void onAnswer(ReplicaLink link, Item.Body answer) {
-        for (Feed feed : feeds) {
-            if (!feed.link.equals(link)) {
+    void onAnswer(ReplicaLink link, PartitionMessage.Body answer) {
+        for (PartitionStream stream : streams) {
+            if (!stream.link.equals(link)) {
                 continue;
             }
             switch (answer) {
-                case Item.Synced(long number) -> {
-                    feed.onSynced(number);
+                case PartitionMessage.Synced(long number) -> {
+                    stream.onSynced(number);
                     advance();
                 }
-                case Item.Noted(long number) -> {
-                    feed.onNoted(number);
+                case PartitionMessage.Noted(long number) -> {
+                    stream.onNoted(number);
                     advance();
                 }
-                case Item.Holds holds -> feed.onHolds(holds.log());
-                case Item.Refused(int fence) when fence > epoch -> partition.stopLeading();
-                default -> feed.probeAgainLater();
+                case PartitionMessage.Holds holds -> stream.onHolds(holds.log());
+                case PartitionMessage.Refused(int fence) when fence > epoch -> partition.stopLeading();
+                default -> stream.probeAgainLater();
             }
         }
     }
@@ -242,7 +250,7 @@ final class Leadership {
         long before = replica.durableNumber();
         replica.learnDurable(mark);
         if (replica.durableNumber() > before) {
-            feeds.forEach(Feed::wake);
+            streams.forEach(PartitionStream::wake);
             leaders.markBusy(this);
             advance();
         }
@@ -254,8 +262,10 @@ final class Leadership {
         if (syncedHere >= startRecord && phase != Phase.STOPPED) {
             partition.caughtUp();
         }
-        long syncedByQuorum = byQuorum(syncedHere, Feed::synced);
-        if (phase != Phase.STOPPED && durable.lags() && durable.raise(byQuorum(durable.voteHere(), Feed::noted))) {
+        long syncedByQuorum = byQuorum(syncedHere, PartitionStream::synced);
+        if (phase != Phase.STOPPED
+                && durable.lags()
+                && durable.raise(byQuorum(durable.voteHere(), PartitionStream::noted))) {
             leaders.progressed(partition.table);
         }
         if (phase == Phase.STOPPED || (phase == Phase.STARTING && (syncedByQuorum < startRecord || !mayServe()))) {
@@ -270,7 +280,7 @@ final class Leadership {
         if (phase == Phase.STARTING) {
             phase = Phase.SERVING;
             recallFloods();
-            feeds.forEach(Feed::wake);
+            streams.forEach(PartitionStream::wake);
             publishLease();
             replica.setLed(lease);
             leaders.progressed(partition.table);
@@ -280,14 +290,14 @@ final class Leadership {
     }
 
     void expireWaiters(long nowMillis) {
-        long dueMillis = nowMillis + Timing.TICK_MILLIS;
+        long dueMillis = nowMillis + LogTiming.TICK_MILLIS;
         abandon(waiters, dueMillis, ErrorCode.TIMEOUT, "was not replicated in time");
         abandon(durableWaiters, dueMillis, ErrorCode.TIMEOUT, "was not known to be durable in time");
     }
 
     /** Until then no other leader answers anything. */
     long leaseUntilMillis() {
-        return byQuorum(Long.MAX_VALUE, Feed::leaseUntilMillis);
+        return byQuorum(Long.MAX_VALUE, PartitionStream::leaseUntilMillis);
     }
 
     /** Whether all is committed that the followers had vouched for at this time, or when this inquiry was sent. */
@@ -302,7 +312,7 @@ final class Leadership {
     }
 
     void forEachFollower(Consumer<String> action) {
-        feeds.forEach(feed -> action.accept(feed.link.nodeId()));
+        streams.forEach(stream -> action.accept(stream.link.nodeId()));
     }
 
     void publishLease() {
@@ -310,42 +320,42 @@ final class Leadership {
     }
 
     boolean hasQuorum(long nowMillis) {
-        return byQuorum(1, feed -> feed.link.isAlive(nowMillis) ? 1 : 0) == 1;
+        return byQuorum(1, stream -> stream.link.isAlive(nowMillis) ? 1 : 0) == 1;
     }
 
     /** How full the fullest follower is, of the emptiest live ones that make a quorum with this node. */
     float followerFill(long nowMillis) {
         // The bits of floats that are not negative sort as the floats do.
-        ToLongFunction<Feed> emptiness =
-                feed -> -Float.floatToIntBits(feed.link.isAlive(nowMillis) ? feed.link.fill() : Float.MAX_VALUE);
+        ToLongFunction<PartitionStream> emptiness =
+                stream -> -Float.floatToIntBits(stream.link.isAlive(nowMillis) ? stream.link.fill() : Float.MAX_VALUE);
         return Float.intBitsToFloat((int) -byQuorum(0, emptiness));
     }
 
     /** How full the fullest follower is that a new record would be sent to even if a quorum could do without it. */
     float fullestFollowerFill(long nowMillis) {
         float fullest = 0;
-        for (Feed feed : feeds) {
-            if (feed.link.isAlive(nowMillis) && feed.link.fill() < Admission.OVERFULL) {
-                fullest = Math.max(fullest, feed.link.fill());
+        for (PartitionStream stream : streams) {
+            if (stream.link.isAlive(nowMillis) && stream.link.fill() < WriteAdmission.OVERFULL) {
+                fullest = Math.max(fullest, stream.link.fill());
             }
         }
         return fullest;
     }
 
     /** Whether a quorum with room is left if nothing more is sent to this follower. */
-    boolean canDoWithout(Feed full) {
-        long now = local.now();
-        ToLongFunction<Feed> usable = feed -> !feed.equals(full)
-                        && feed.isFollowed()
-                        && feed.link.isAlive(now)
-                        && feed.link.fill() < Admission.OVERFULL
+    boolean canDoWithout(PartitionStream full) {
+        long now = context.now();
+        ToLongFunction<PartitionStream> usable = stream -> !stream.equals(full)
+                        && stream.isFollowed()
+                        && stream.link.isAlive(now)
+                        && stream.link.fill() < WriteAdmission.OVERFULL
                 ? 1
                 : 0;
         return byQuorum(1, usable) == 1;
     }
 
     LedPartition figures(long nowMillis) {
-        Waiter<?> oldest = waiters.peek();
+        CommitWaiter<?> oldest = waiters.peek();
         return new LedPartition(
                 replica.id().partition(),
                 epoch,
@@ -361,13 +371,13 @@ final class Leadership {
         if (phase == Phase.SERVING) {
             phase = Phase.RETIRING;
             publishLease();
-            retiredMillis = local.now();
+            retiredMillis = context.now();
         }
-        long now = local.now();
+        long now = context.now();
         return phase != Phase.RETIRING
                 || !hasUnreplicated()
                 || !hasQuorum(now)
-                || now - retiredMillis >= Timing.HANDOVER_MILLIS;
+                || now - retiredMillis >= LogTiming.HANDOVER_MILLIS;
     }
 
     void stop() {
@@ -377,13 +387,13 @@ final class Leadership {
             leaders.progressed(partition.table);
         }
         if (phase != Phase.STOPPED) {
-            local.shares().chargeTable(partition.table, -replica.backlogBytes());
+            context.shares().chargeTable(partition.table, -replica.backlogBytes());
         }
         phase = Phase.STOPPED;
         publishLease();
         writers.clear();
-        replica.onShelved(_ -> {});
-        feeds.forEach(Feed::stop);
+        replica.onSpilled(_ -> {});
+        streams.forEach(PartitionStream::stop);
         abandon(waiters, Long.MAX_VALUE, ErrorCode.NOT_LEADER, "was not replicated before this node stopped leading");
         abandon(
                 durableWaiters,
@@ -398,7 +408,7 @@ final class Leadership {
 
     private boolean mayServe() {
         Assignment assignment = partition.assignment();
-        if (assignment.epoch() != epoch || local.now() < notBeforeMillis) {
+        if (assignment.epoch() != epoch || context.now() < notBeforeMillis) {
             return false;
         }
         if (!assignment.isActive() && !activationReported) {
@@ -408,34 +418,35 @@ final class Leadership {
         return assignment.isActive();
     }
 
-    private void release(PriorityQueue<Waiter<?>> queue, long throughNumber) {
+    private void release(PriorityQueue<CommitWaiter<?>> queue, long throughNumber) {
         while (!queue.isEmpty() && queue.element().recordNumber() <= throughNumber) {
             leaders.countWaiters(-1);
             queue.remove().release();
         }
     }
 
-    private void abandon(PriorityQueue<Waiter<?>> queue, long dueMillis, ErrorCode code, String what) {
-        List<Waiter<?>> abandoned = new ArrayList<>();
+    private void abandon(PriorityQueue<CommitWaiter<?>> queue, long dueMillis, ErrorCode code, String what) {
+        List<CommitWaiter<?>> abandoned = new ArrayList<>();
         queue.removeIf(waiter -> waiter.deadlineMillis() <= dueMillis && abandoned.add(waiter));
         leaders.countWaiters(-abandoned.size());
-        for (Waiter<?> waiter : abandoned) {
+        for (CommitWaiter<?> waiter : abandoned) {
             waiter.abandon(
-                    code, "The record in partition " + replica.id().partition() + " on " + local.nodeId() + " " + what);
+                    code,
+                    "The record in partition " + replica.id().partition() + " on " + context.nodeId() + " " + what);
         }
     }
 
     /** The highest value that a quorum of the replicas has reached. */
-    private long byQuorum(long own, ToLongFunction<Feed> ofFollower) {
-        if (feeds.size() == 2) {
-            long one = ofFollower.applyAsLong(feeds.getFirst());
-            long other = ofFollower.applyAsLong(feeds.getLast());
+    private long byQuorum(long own, ToLongFunction<PartitionStream> ofFollower) {
+        if (streams.size() == 2) {
+            long one = ofFollower.applyAsLong(streams.getFirst());
+            long other = ofFollower.applyAsLong(streams.getLast());
             return Math.clamp(own, Math.min(one, other), Math.max(one, other));
         }
-        long[] votes = new long[feeds.size() + 1];
+        long[] votes = new long[streams.size() + 1];
         votes[0] = own;
-        for (int at = 0; at < feeds.size(); at++) {
-            votes[at + 1] = ofFollower.applyAsLong(feeds.get(at));
+        for (int at = 0; at < streams.size(); at++) {
+            votes[at + 1] = ofFollower.applyAsLong(streams.get(at));
         }
         Arrays.sort(votes);
         return votes[votes.length - quorum];

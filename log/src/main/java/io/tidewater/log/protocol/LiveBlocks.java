@@ -1,7 +1,7 @@
 package io.tidewater.log.protocol;
 
-import io.tidewater.log.wal.Block;
 import io.tidewater.log.wal.Wal;
+import io.tidewater.log.wal.WalBlock;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -55,7 +55,7 @@ final class LiveBlocks {
     }
 
     /** Fills the push that starts at this offset, and returns how many bytes it has added. */
-    int fill(List<Block> blocks, long pushOffset, Wal wal) {
+    int fill(List<WalBlock> blocks, long pushOffset, Wal wal) {
         int bytes = 0;
         while (!unsent.isEmpty() && bytes < messageBytes) {
             Stretch next = unsent.removeFirst();
@@ -76,7 +76,7 @@ final class LiveBlocks {
         oldestLocation = oldest == null ? Long.MAX_VALUE : oldest.from;
     }
 
-    /** The session is over, and its feeds have forgotten what they added. */
+    /** The session is over, and its partitions' streams have forgotten what they added. */
     void clear() {
         unsent.clear();
         unacknowledged.clear();

@@ -11,10 +11,11 @@ import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
-import io.tidewater.log.replica.Backlog;
 import io.tidewater.log.replica.HotReader;
+import io.tidewater.log.replica.LogBacklog;
 import io.tidewater.log.replica.ProducerBudget;
 import io.tidewater.log.replica.Replay;
+import io.tidewater.log.replica.Replica;
 import io.tidewater.log.replica.Trimmer;
 import io.tidewater.log.wal.Disk;
 import io.tidewater.log.wal.Wal;
@@ -23,7 +24,7 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.log.LogMark;
-import io.tidewater.spi.log.Original;
+import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.node.Metrics;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,21 +44,21 @@ import org.jspecify.annotations.Nullable;
 public final class LogNode {
     private static final long UPKEEP_MILLIS = 200;
 
-    private final Local local;
+    private final LogContext context;
     private final HotReader reader;
-    private final Partitions partitions;
+    private final LocalPartitions partitions;
     private final Leaders leaders;
     private final Recoveries recoveries;
     private final Trimmer trimmer;
-    private final Admission admission;
+    private final WriteAdmission admission;
     private final Sequencer sequencer;
     private final BatchSearches searches;
-    private final Lobby lobby;
-    private final Proofs proofs;
-    private final Tails tails;
-    private final Vouching vouching;
-    private final Senders senders = new Senders();
-    private final Map<String, Upstream> upstreams = new TreeMap<>();
+    private final RecoveryWriteQueue recoveryQueue;
+    private final LeaderPositionProver prover;
+    private final FollowerTailSync tailSync;
+    private final FollowerVouching vouching;
+    private final PeerRunTracker peerRuns = new PeerRunTracker();
+    private final Map<String, FollowerSession> followerSessions = new TreeMap<>();
 
     private long tickedMillis;
     private long upkeepMillis;
@@ -65,21 +67,22 @@ public final class LogNode {
     private boolean draining;
     private @Nullable Boolean reportedCaughtUp;
 
-    private volatile Load load = Load.IDLE;
+    private volatile LogLoad load = LogLoad.IDLE;
     private volatile long producersOnHeap;
+    private volatile @Nullable Map<PartitionId, Long> replayedEnds;
 
     public LogNode(
             String nodeId,
             long runId,
-            Limits limits,
+            LogLimits limits,
             Disk disk,
-            Surroundings world,
+            LogEnvironment world,
             RandomGenerator random,
             Metrics metrics) {
         Wal wal = new Wal(disk, limits.segmentBytes(), random);
-        Backlog backlog =
-                new Backlog(limits.heapRecords(), new ProducerBudget(limits.producers(), limits.shelfBytes()));
-        local = new Local(
+        LogBacklog backlog = new LogBacklog(
+                limits.heapRecords(), new ProducerBudget(limits.producers(), limits.producerPageBytes()));
+        context = new LogContext(
                 nodeId,
                 runId,
                 this::stateVersion,
@@ -91,18 +94,18 @@ public final class LogNode {
                 backlog,
                 new FairShares(backlog, limits.backlogBytes()));
         reader = new HotReader(wal);
-        partitions = new Partitions(local, reader);
-        leaders = new Leaders(local, partitions);
-        recoveries = new Recoveries(local, partitions, leaders);
+        partitions = new LocalPartitions(context, reader);
+        leaders = new Leaders(context, partitions);
+        recoveries = new Recoveries(context, partitions, leaders);
         trimmer = new Trimmer(wal, backlog, limits.backlogBytes(), limits.windowBytes(), limits.segmentBytes());
-        admission = new Admission(local, leaders, trimmer, metrics);
-        searches = new BatchSearches(local);
-        sequencer = new Sequencer(local, admission, searches, metrics);
-        lobby = new Lobby(local);
-        proofs = new Proofs(local, partitions);
-        tails = new Tails(local, partitions, admission::fill);
-        vouching = new Vouching(local, partitions, leaders, tails);
-        tickedMillis = local.now();
+        admission = new WriteAdmission(context, leaders, trimmer, metrics);
+        searches = new BatchSearches(context);
+        sequencer = new Sequencer(context, admission, searches, metrics);
+        recoveryQueue = new RecoveryWriteQueue(context);
+        prover = new LeaderPositionProver(context, partitions);
+        tailSync = new FollowerTailSync(context, partitions, admission::fill);
+        vouching = new FollowerVouching(context, partitions, leaders, tailSync);
+        tickedMillis = context.now();
         upkeepMillis = tickedMillis;
     }
 
@@ -117,7 +120,7 @@ public final class LogNode {
     }
 
     /** For any thread. */
-    public Load load() {
+    public LogLoad load() {
         return load;
     }
 
@@ -128,8 +131,17 @@ public final class LogNode {
 
     /** Reads what earlier runs left on the disk. */
     public void replay() {
-        partitions.restore(Replay.run(local.wal(), local.backlog(), admission::onReplayedNote));
+        List<Replica> found = Replay.run(context.wal(), context.backlog(), admission::onReplayedNote);
+        replayedEnds = found.stream()
+                .collect(Collectors.toUnmodifiableMap(
+                        Replica::id, replica -> replica.last().position()));
+        partitions.restore(found);
         admission.countReplayed();
+    }
+
+    /** For any thread. See {@link io.tidewater.spi.log.HotTier#replayedEnds}. */
+    public @Nullable Map<PartitionId, Long> replayedEnds() {
+        return replayedEnds;
     }
 
     /** The first state must be no older than this run's registration. Until then the node says nothing to anyone. */
@@ -139,11 +151,11 @@ public final class LogNode {
         }
         partitions.apply(state, this::onAssignment);
         Set<String> peers = new HashSet<>();
-        for (Partition partition : partitions.all()) {
+        for (LocalPartition partition : partitions.all()) {
             peers.addAll(partition.assignment().replicas());
             peers.addAll(partition.assignment().activeReplicas());
         }
-        peers.remove(local.nodeId());
+        peers.remove(context.nodeId());
         leaders.setPeers(peers);
         recoveries.wake();
     }
@@ -151,15 +163,15 @@ public final class LogNode {
     public void onMessage(String from, Envelope envelope) {
         if (!isRegistered()
                 || envelope.incarnation() != partitions.state().incarnation()
-                || !senders.hears(from, envelope, partitions.state(), upstreams.get(from), local.now())) {
+                || !peerRuns.hears(from, envelope, partitions.state(), followerSessions.get(from), context.now())) {
             return;
         }
         switch (envelope.message()) {
-            case Message.Ping ping -> upstream(from, envelope.runId()).onPing(ping, admission.fill());
+            case Message.Ping ping -> followerSession(from, envelope.runId()).onPing(ping, admission.fill());
             case Message.Push push -> {
-                Upstream upstream = upstreams.get(from);
-                if (upstream != null) {
-                    upstream.onPush(push);
+                FollowerSession followerSession = followerSessions.get(from);
+                if (followerSession != null) {
+                    followerSession.onPush(push);
                 }
             }
             case Message.Pong pong -> leaders.link(from).onPong(pong);
@@ -167,13 +179,13 @@ public final class LogNode {
             case Message.Ack ack -> leaders.onAck(leaders.link(from), ack);
             case Message.Ask ask -> {
                 leaders.link(from).noteAsked(ask.items());
-                Witness.answer(local, partitions, from, envelope.runId(), ask.items());
+                RecoveryResponder.answer(context, partitions, from, envelope.runId(), ask.items());
             }
             case Message.Tell tell -> recoveries.onTell(from, envelope.runId(), tell.items());
-            case Message.Compare compare -> tails.onCompare(from, compare);
+            case Message.Compare compare -> tailSync.onCompare(from, compare);
             case Message.Compared compared -> vouching.onCompared(from, compared);
-            case Message.Inquiry inquiry -> proofs.onInquiry(from, inquiry);
-            case Message.Vouched vouched -> proofs.onVouched(vouched);
+            case Message.Inquiry inquiry -> prover.onInquiry(from, inquiry);
+            case Message.Vouched vouched -> prover.onVouched(vouched);
         }
     }
 
@@ -183,22 +195,22 @@ public final class LogNode {
     }
 
     /** {@code checksum} is the batch's, which the caller's thread has time to compute. */
-    public void append(WriteRequest request, int checksum, Call<WriteAck> call) {
+    public void append(WriteRequest request, int checksum, PendingCall<WriteAck> call) {
         Runnable write = () -> {
             Leadership leadership = serving(request.tableId(), request.partition(), call, true);
             if (leadership != null) {
                 sequencer.append(leadership, request, checksum, call);
             }
         };
-        Partition partition = partitions.find(request.tableId(), request.partition());
+        LocalPartition partition = partitions.find(request.tableId(), request.partition());
         if (partition == null || draining) {
             write.run();
         } else {
-            lobby.enter(partition, request.batch().sizeBytes(), call, write);
+            recoveryQueue.enter(partition, request.batch().sizeBytes(), call, write);
         }
     }
 
-    public void status(StatusRequest request, Call<WriteStatus> call) {
+    public void status(StatusRequest request, PendingCall<WriteStatus> call) {
         Leadership leadership = serving(request, call);
         if (leadership != null) {
             sequencer.status(leadership, request, call);
@@ -206,7 +218,7 @@ public final class LogNode {
     }
 
     /** See {@link io.tidewater.spi.log.PartitionLogs#recall}. */
-    public void recall(StatusRequest request, Call<Original> call) {
+    public void recall(StatusRequest request, PendingCall<OriginalBatch> call) {
         Leadership leadership = serving(request, call);
         if (leadership != null) {
             sequencer.recall(leadership, request, call);
@@ -214,7 +226,7 @@ public final class LogNode {
     }
 
     /** See {@link io.tidewater.spi.log.PartitionLogs#await}. */
-    public void await(Token.Mark mark, Level level, Call<Void> call) {
+    public void await(Token.Mark mark, Level level, PendingCall<Void> call) {
         Leadership leadership = serving(mark.tableId(), mark.partition(), call, false);
         if (leadership != null) {
             sequencer.await(leadership, mark.position(), level, call);
@@ -222,7 +234,7 @@ public final class LogNode {
     }
 
     /** See {@link io.tidewater.spi.log.PartitionLogs#awaitDurable}. */
-    public void awaitDurable(long tableId, int partition, Call<Void> call) {
+    public void awaitDurable(long tableId, int partition, PendingCall<Void> call) {
         Leadership leadership = serving(tableId, partition, call, false);
         if (leadership != null) {
             sequencer.awaitDurable(leadership, leadership.partition.replica.committedNumber(), call);
@@ -231,12 +243,12 @@ public final class LogNode {
 
     /** See {@link io.tidewater.spi.log.PartitionLogs#prove}. */
     public void prove(long tableId, Consumer<List<LedPartition>> answer) {
-        proofs.prove(tableId, answer);
+        prover.prove(tableId, answer);
     }
 
     /** The same without the partitions whose followers would have to be asked. */
     public List<LedPartition> prove(long tableId) {
-        return proofs.proveAtOnce(tableId);
+        return prover.proveAtOnce(tableId);
     }
 
     /** See {@link io.tidewater.spi.log.PartitionLogs#provePositionsFor}. */
@@ -246,8 +258,13 @@ public final class LogNode {
 
     /** See {@link io.tidewater.spi.log.HotTier#lastRowsBefore}. */
     public long lastRowBefore(Token.Mark start) {
-        Partition partition = partitions.find(start.tableId(), start.partition());
+        LocalPartition partition = partitions.find(start.tableId(), start.partition());
         return partition == null ? Token.UNKNOWN : partition.replica.lastRowBefore(start.position());
+    }
+
+    /** Any thread may ask. */
+    public boolean isSurging() {
+        return context.wal().isSurging();
     }
 
     /** See {@link io.tidewater.spi.log.HotTier#keepAfter}. */
@@ -266,19 +283,19 @@ public final class LogNode {
                         && (boundary.isEmpty()
                                 || replica.durablePosition()
                                         < boundary.get(replica.id().partition())));
-        return !isRegistered() || mayWriteMore ? -1 : local.wal().retireFiles();
+        return !isRegistered() || mayWriteMore ? -1 : context.wal().retireFiles();
     }
 
     /** Frees the retired segments up to this one, and says whether their files are gone. */
     public boolean deleteFilesThrough(int segment) {
         trimmer.freeThrough(segment);
-        return local.wal().hasDeletedThrough(segment);
+        return context.wal().hasDeletedThrough(segment);
     }
 
     /** See {@link io.tidewater.spi.log.SealSource#markDurable}. */
     public void markDurable(long tableId, List<LogMark> ends) {
         for (int number = 0; number < ends.size(); number++) {
-            Partition partition = partitions.find(tableId, number);
+            LocalPartition partition = partitions.find(tableId, number);
             if (partition != null && partition.leadership != null) {
                 partition.leadership.learnDurable(ends.get(number));
             } else if (partition != null) {
@@ -290,16 +307,16 @@ public final class LogNode {
     /** Takes no more writes, and says whether all that were accepted are safe on other nodes. */
     public boolean drain() {
         draining = true;
-        return partitions.all().stream().noneMatch(Partition::owesRows);
+        return partitions.all().stream().noneMatch(LocalPartition::owesRows);
     }
 
     /** Whether each partition whose accepted rows may be here alone has a replica that could still take them. */
     public boolean canHandOver() {
         return partitions.all().stream()
-                .filter(Partition::owesRows)
+                .filter(LocalPartition::owesRows)
                 .allMatch(partition -> partition.assignment().replicas().stream()
-                        .anyMatch(nodeId -> !nodeId.equals(local.nodeId())
-                                && leaders.link(nodeId).mayBeAliveSince(Long.MIN_VALUE, local.now())));
+                        .anyMatch(nodeId -> !nodeId.equals(context.nodeId())
+                                && leaders.link(nodeId).mayBeAliveSince(Long.MIN_VALUE, context.now())));
     }
 
     /** Whether a partition that has been assigned to another node has yet to be taken over from this one. */
@@ -309,24 +326,24 @@ public final class LogNode {
                         && partition.leadership.epoch() < partition.assignment().epoch());
     }
 
-    /** Fails every request in hand. It touches no disk. */
+    /** Fails every pending request. It touches no disk. */
     public void stop() {
-        partitions.all().forEach(Partition::stopLeading);
-        lobby.abandon();
+        partitions.all().forEach(LocalPartition::stopLeading);
+        recoveryQueue.abandon();
         searches.abandon();
-        proofs.abandon();
+        prover.abandon();
         vouching.abandon();
     }
 
-    /** To be called every {@link Timing#TICK_MILLIS}. */
+    /** To be called every {@link LogTiming#TICK_MILLIS}. */
     public void tick() {
-        long now = local.now();
-        if (now - tickedMillis > Timing.PING_MILLIS) {
+        long now = context.now();
+        if (now - tickedMillis > LogTiming.PING_MILLIS) {
             leaders.forgive(now - tickedMillis);
         }
         tickedMillis = now;
-        if (local.wal().end() != seenWalEnd) {
-            seenWalEnd = local.wal().end();
+        if (context.wal().end() != seenWalEnd) {
+            seenWalEnd = context.wal().end();
             writtenMillis = now;
         }
         if (!isRegistered()) {
@@ -334,31 +351,31 @@ public final class LogNode {
         }
         leaders.tick(now);
         searches.tick();
-        proofs.tick();
+        prover.tick();
         recoveries.wake();
-        local.backlog().producers().step(partitions.replicas());
+        context.backlog().producers().step(partitions.replicas());
         trimmer.step(partitions.replicas());
         load = admission.tick(now);
-        producersOnHeap = local.backlog().producers().onHeap();
+        producersOnHeap = context.backlog().producers().onHeap();
         if (now - upkeepMillis >= UPKEEP_MILLIS) {
             upkeepMillis = now;
-            local.wal().tick(now, local.limits().residentBytes());
-            double maxFiles = (double) local.limits().unmergedFiles()
+            context.wal().tick(now, context.limits().residentBytes());
+            double maxFiles = (double) context.limits().unmergedFiles()
                     * partitions.state().members().size();
             partitions
                     .tables()
-                    .forEach(table -> table.compactionFill = local.world().unmergedFiles(table.id) / maxFiles);
+                    .forEach(table -> table.compactionFill = context.world().unmergedFiles(table.id) / maxFiles);
         }
         reportCaughtUp();
     }
 
     /** Whether nothing has been written lately and nothing waits for time to pass, so that a few ticks may be left out. */
     public boolean isIdle() {
-        return local.wal().end() == seenWalEnd
-                && tickedMillis - writtenMillis > Timing.SILENCE_MILLIS
+        return context.wal().end() == seenWalEnd
+                && tickedMillis - writtenMillis > LogTiming.SILENCE_MILLIS
                 && recoveries.isIdle()
                 && searches.isIdle()
-                && proofs.isIdle()
+                && prover.isIdle()
                 && vouching.isIdle()
                 && leaders.isIdle();
     }
@@ -370,7 +387,7 @@ public final class LogNode {
 
     /** Whether there are entries that no sync has taken in yet. */
     public boolean awaitsSync() {
-        return local.wal().end() > local.wal().syncStarted();
+        return context.wal().end() > context.wal().syncStarted();
     }
 
     public void finishTurn() {
@@ -384,18 +401,18 @@ public final class LogNode {
             return;
         }
         recoveries.finishTurn();
-        lobby.advance();
+        recoveryQueue.advance();
         admission.noteReserve();
-        // The disk starts on the turn's records before they are sent, and the two then work side by side.
-        if (!gathering || upstreams.values().stream().allMatch(Upstream::awaitsSync)) {
-            local.wal().sync();
+        // The fsync of the turn's records starts before they are sent, so the disk and the network work in parallel.
+        if (!gathering || followerSessions.values().stream().allMatch(FollowerSession::awaitsSync)) {
+            context.wal().sync();
         }
         float fill = admission.fill();
-        upstreams.values().forEach(upstream -> upstream.acknowledge(fill));
-        tails.finishTurn();
+        followerSessions.values().forEach(followerSession -> followerSession.acknowledge(fill));
+        tailSync.finishTurn();
         leaders.finishTurn();
-        proofs.finishTurn();
-        local.wal().finishTurn();
+        prover.finishTurn();
+        context.wal().finishTurn();
     }
 
     private long stateVersion() {
@@ -406,11 +423,11 @@ public final class LogNode {
         return partitions.state().incarnation() != 0;
     }
 
-    private void onAssignment(Partition partition, @Nullable Assignment previous) {
+    private void onAssignment(LocalPartition partition, @Nullable Assignment previous) {
         Assignment assignment = partition.assignment();
         if (previous != null
-                && !previous.replicas().contains(local.nodeId())
-                && !previous.activeReplicas().contains(local.nodeId())) {
+                && !previous.replicas().contains(context.nodeId())
+                && !previous.activeReplicas().contains(context.nodeId())) {
             partition.markNewcomer();
         }
         partition.readyToYield(assignment.epoch());
@@ -418,22 +435,22 @@ public final class LogNode {
             if (partition.leadership != null) {
                 partition.leadership.advance();
             }
-        } else if (assignment.leader().equals(local.nodeId()) && assignment.leaderRunId() == local.runId()) {
+        } else if (assignment.leader().equals(context.nodeId()) && assignment.leaderRunId() == context.runId()) {
             recoveries.begin(partition, previous);
         }
     }
 
-    private Upstream upstream(String nodeId, long runId) {
-        Upstream known = upstreams.get(nodeId);
+    private FollowerSession followerSession(String nodeId, long runId) {
+        FollowerSession known = followerSessions.get(nodeId);
         if (known == null || known.runId() != runId) {
-            known = new Upstream(local, partitions, nodeId, runId);
-            upstreams.put(nodeId, known);
+            known = new FollowerSession(context, partitions, nodeId, runId);
+            followerSessions.put(nodeId, known);
         }
         return known;
     }
 
-    private @Nullable Leadership serving(StatusRequest request, Call<?> call) {
-        Table table = partitions.table(request.tableId());
+    private @Nullable Leadership serving(StatusRequest request, PendingCall<?> call) {
+        LocalTable table = partitions.table(request.tableId());
         int partition = table == null
                 ? 0
                 : PartitionId.ofProducer(ProducerNames.idOf(request.producer()), table.partitions.length);
@@ -441,11 +458,11 @@ public final class LogNode {
     }
 
     /** Refuses the call if it returns null. */
-    private @Nullable Leadership serving(long tableId, int number, Call<?> call, boolean mayWrite) {
-        Partition partition = partitions.find(tableId, number);
+    private @Nullable Leadership serving(long tableId, int number, PendingCall<?> call, boolean mayWrite) {
+        LocalPartition partition = partitions.find(tableId, number);
         Leadership leadership = partition == null ? null : partition.leadership;
         Problem refusal = leadership == null || !leadership.isServing() || (draining && mayWrite)
-                ? explained(notLeader(local.nodeId(), number))
+                ? explained(notLeader(context.nodeId(), number))
                 : admission.admitWaiter();
         if (refusal != null) {
             call.refuse(refusal);
@@ -455,15 +472,16 @@ public final class LogNode {
     }
 
     private Problem explained(Problem refusal) {
-        return refusal.withCode(refusal.code(), local.world().explain(refusal.message()));
+        return refusal.withCode(refusal.code(), context.world().explain(refusal.message()));
     }
 
     /** A replica that counts may still be far behind, as after a pause. Made leader, it would stall writes while it fetched. */
     private void reportCaughtUp() {
-        Boolean caughtUp = partitions.allCount() && upstreams.values().stream().noneMatch(Upstream::isBehind);
+        Boolean caughtUp =
+                partitions.allCount() && followerSessions.values().stream().noneMatch(FollowerSession::isBehind);
         if (!caughtUp.equals(reportedCaughtUp)) {
             reportedCaughtUp = caughtUp;
-            local.world().reportCaughtUp(caughtUp);
+            context.world().reportCaughtUp(caughtUp);
         }
     }
 

@@ -4,8 +4,9 @@ import io.tidewater.core.Token;
 import io.tidewater.spi.cluster.History;
 
 /**
- * The incarnation that a client's attempts carried, as this cluster sees it. Two clusters from one copy of the store go on with the
- * same number, so a restored one gives clients its number under a tag: some bits of its {@link History}'s ID.
+ * The incarnation that a client's write attempts named, as this cluster judges it. Two clusters that are restored from
+ * one copy of the store get the same incarnation number. So a restored cluster gives clients its number with a tag:
+ * some bits of its {@link History}'s ID.
  *
  * @param number 0 if the client named none
  * @param isOver whether it is not the present one, so that none of those attempts can land any more
@@ -17,7 +18,7 @@ record NamedIncarnation(long number, boolean isOver, boolean isForeign) {
     /** The whole stays below 2^53, which every reader of JSON keeps exact. */
     private static final long TAGS = (1 << 21) - 1;
 
-    /** What clients are told, and name. */
+    /** The tagged number that clients are given, and send back. */
     static long nameOf(long incarnation, History history) {
         return history.ancestors().isEmpty() ? incarnation : tagOf(history.id()) << NUMBER_BITS | incarnation;
     }

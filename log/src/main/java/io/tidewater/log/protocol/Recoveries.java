@@ -17,30 +17,30 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs this node's recoveries side by side, with one message to each peer and one catalog read for each table. */
 final class Recoveries {
-    private final Local local;
-    private final Partitions partitions;
+    private final LogContext context;
+    private final LocalPartitions partitions;
     private final Leaders leaders;
     private final Map<PartitionId, Recovery> running = new LinkedHashMap<>();
-    private final Map<String, List<Item>> asks = new TreeMap<>();
+    private final Map<String, List<PartitionMessage>> asks = new TreeMap<>();
     private final Map<Long, List<Recovery>> awaitingCatalog = new TreeMap<>();
     private final Set<Long> catalogsBeingRead = new HashSet<>();
     private List<String> awaited = List.of();
     private boolean awake;
     private long tickets;
 
-    Recoveries(Local local, Partitions partitions, Leaders leaders) {
-        this.local = local;
+    Recoveries(LogContext context, LocalPartitions partitions, Leaders leaders) {
+        this.context = context;
         this.partitions = partitions;
         this.leaders = leaders;
     }
 
-    void begin(Partition partition, @Nullable Assignment previous) {
-        running.put(partition.id(), new Recovery(this, local, partition, previous));
+    void begin(LocalPartition partition, @Nullable Assignment previous) {
+        running.put(partition.id(), new Recovery(this, context, partition, previous));
         awake = true;
     }
 
-    void onTell(String from, long runId, List<Item> items) {
-        for (Item item : items) {
+    void onTell(String from, long runId, List<PartitionMessage> items) {
+        for (PartitionMessage item : items) {
             Recovery recovery = running.get(item.partition());
             if (recovery != null && recovery.assignment.epoch() == item.epoch() && !recovery.isOvertaken()) {
                 recovery.onItem(from, runId, item.body());
@@ -62,12 +62,12 @@ final class Recoveries {
             return;
         }
         awake = false;
-        long now = local.now();
+        long now = context.now();
         running.values().removeIf(recovery -> recovery.isOvertaken() || finish(recovery, now));
         reportAwaited(now);
         asks.forEach((nodeId, items) -> {
             leaders.link(nodeId).noteAsked(items);
-            local.send(nodeId, new Message.Ask(items));
+            context.send(nodeId, new Message.Ask(items));
         });
         asks.clear();
         for (long tableId : List.copyOf(awaitingCatalog.keySet())) {
@@ -78,7 +78,7 @@ final class Recoveries {
         }
     }
 
-    void ask(String nodeId, Item item) {
+    void ask(String nodeId, PartitionMessage item) {
         asks.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(item);
     }
 
@@ -103,7 +103,7 @@ final class Recoveries {
     }
 
     boolean answersPings(String nodeId) {
-        return leaders.link(nodeId).isAlive(local.now());
+        return leaders.link(nodeId).isAlive(context.now());
     }
 
     boolean seemsAlive(String nodeId) {
@@ -112,7 +112,7 @@ final class Recoveries {
 
     /** For a node that may hold the only copy of accepted rows, and whose link may be full of them. */
     boolean mayBeAliveSince(String nodeId, long sinceMillis) {
-        return stateOf(nodeId).isRunning() && leaders.link(nodeId).mayBeAliveSince(sinceMillis, local.now());
+        return stateOf(nodeId).isRunning() && leaders.link(nodeId).mayBeAliveSince(sinceMillis, context.now());
     }
 
     private void reportAwaited(long now) {
@@ -125,7 +125,7 @@ final class Recoveries {
                 .toList();
         if (!nodeIds.equals(awaited)) {
             awaited = nodeIds;
-            local.world().reportAwaited(nodeIds);
+            context.world().reportAwaited(nodeIds);
         }
     }
 
@@ -139,7 +139,7 @@ final class Recoveries {
 
     private void startReading(long tableId, List<Recovery> readers) {
         Reading reading = new Reading(readers);
-        local.world().readCatalog(tableId, reading, whole -> {
+        context.world().readCatalog(tableId, reading, whole -> {
             catalogsBeingRead.remove(tableId);
             awake = true;
             reading.current().forEach(reader -> reader.onCatalogRead(whole));

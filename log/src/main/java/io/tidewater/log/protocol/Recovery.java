@@ -3,9 +3,9 @@ package io.tidewater.log.protocol;
 import io.tidewater.core.Position;
 import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.LogSummary;
+import io.tidewater.log.replica.ProducerPageCopy;
 import io.tidewater.log.replica.Replica;
-import io.tidewater.log.replica.ShelfCopy;
-import io.tidewater.log.replica.Snapshot;
+import io.tidewater.log.replica.ReplicaSnapshot;
 import io.tidewater.log.wal.Wal;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
@@ -33,7 +33,10 @@ final class Recovery {
     private static final long ASK_AGAIN_MILLIS = 40;
     private static final long FETCH_AGAIN_MILLIS = 1_000;
 
-    /** A predecessor's answer comes behind all the rows that it has sent here. Only a broken line takes this long. */
+    /**
+     * The previous leader's answer is queued behind all the rows that it has sent here. Only a broken connection takes
+     * this long.
+     */
     private static final long PREDECESSOR_MILLIS = 60_000;
 
     /** Far longer than the replicas that run take to answer a fence. */
@@ -47,13 +50,13 @@ final class Recovery {
         START
     }
 
-    private record Answer(String nodeId, long runId, Item.Fenced fenced, long heardMillis) {}
+    private record Answer(String nodeId, long runId, PartitionMessage.Fenced fenced, long heardMillis) {}
 
-    final Partition partition;
+    final LocalPartition partition;
     final Assignment assignment;
 
     private final Recoveries recoveries;
-    private final Local local;
+    private final LogContext context;
     private final Replica replica;
     private final @Nullable Assignment previous;
     private final @Nullable String predecessor;
@@ -70,29 +73,29 @@ final class Recovery {
     private long ticketMillis;
     private boolean takingFetched;
 
-    /** Where the last shelf that was fetched lies, in the log of this run of the source. */
-    private long lastShelf;
+    /** Where the last producer page that was fetched lies, in the log of this run of the source. */
+    private long lastProducerPage;
 
-    private long lastShelfRunId;
+    private long lastProducerPageRunId;
     private boolean takingCatalog;
     private boolean catalogWanted;
     private boolean catalogRequired;
     private long notBeforeMillis = Long.MIN_VALUE;
 
-    Recovery(Recoveries recoveries, Local local, Partition partition, @Nullable Assignment previous) {
+    Recovery(Recoveries recoveries, LogContext context, LocalPartition partition, @Nullable Assignment previous) {
         this.recoveries = recoveries;
-        this.local = local;
+        this.context = context;
         this.partition = partition;
         this.assignment = partition.assignment();
         this.replica = partition.replica;
         this.previous = previous;
         this.predecessor = previous != null
-                        && !previous.leader().equals(local.nodeId())
+                        && !previous.leader().equals(context.nodeId())
                         && assignment.activeReplicas().contains(previous.leader())
                 ? previous.leader()
                 : null;
-        this.source = local.nodeId();
-        this.beganMillis = local.now();
+        this.source = context.nodeId();
+        this.beganMillis = context.now();
         this.stepSinceMillis = beganMillis;
     }
 
@@ -125,7 +128,7 @@ final class Recovery {
         if (step == Step.FETCH) {
             fetch(now);
         }
-        if (step == Step.CATALOG && !catalogRequired && local.world().storeKnownDown()) {
+        if (step == Step.CATALOG && !catalogRequired && context.world().storeKnownDown()) {
             enter(Step.START, now);
         }
         if (step == Step.CATALOG && now >= askAtMillis) {
@@ -140,43 +143,43 @@ final class Recovery {
                         Wal.NO_BYTES);
     }
 
-    void onItem(String from, long runId, Item.Body body) {
+    void onItem(String from, long runId, PartitionMessage.Body body) {
         switch (body) {
-            case Item.Fenced fenced -> {
+            case PartitionMessage.Fenced fenced -> {
                 // A run that has lost its ID still takes its log for current. One that is new is asked again.
                 if ((step == Step.HAND_OVER || step == Step.FENCE) && recoveries.isRegistered(from, runId)) {
-                    answers.put(from, new Answer(from, runId, fenced, local.now()));
+                    answers.put(from, new Answer(from, runId, fenced, context.now()));
                 }
             }
-            case Item.Fetched(long answered, boolean hasTarget) -> {
+            case PartitionMessage.Fetched(long answered, boolean hasTarget) -> {
                 takingFetched = step == Step.FETCH && answered == ticket;
                 if (takingFetched) {
                     ticket = 0;
                     askAtMillis = Long.MIN_VALUE;
                 }
-                if (takingFetched && (!hasTarget || (lastShelf != 0 && runId != lastShelfRunId))) {
-                    startOver(local.now());
+                if (takingFetched && (!hasTarget || (lastProducerPage != 0 && runId != lastProducerPageRunId))) {
+                    startOver(context.now());
                 }
             }
-            case Item.Discard() -> {
+            case PartitionMessage.Discard() -> {
                 if (takingFetched) {
                     partition.discard();
                 }
             }
-            case Item.Shelve(ShelfCopy shelf) -> {
+            case PartitionMessage.StoredProducers(ProducerPageCopy producerPage) -> {
                 if (takingFetched) {
-                    took(replica.receive(shelf));
-                    lastShelf = takingFetched ? shelf.location() : lastShelf;
-                    lastShelfRunId = runId;
+                    took(replica.receive(producerPage));
+                    lastProducerPage = takingFetched ? producerPage.location() : lastProducerPage;
+                    lastProducerPageRunId = runId;
                 }
             }
-            case Item.Install(MemorySegment snapshot) -> {
+            case PartitionMessage.Install(MemorySegment snapshot) -> {
                 if (takingFetched) {
-                    took(replica.install(Snapshot.decode(snapshot)));
-                    lastShelf = 0;
+                    took(replica.install(ReplicaSnapshot.decode(snapshot)));
+                    lastProducerPage = 0;
                 }
             }
-            case Item.Append(LogRecord record) -> {
+            case PartitionMessage.Append(LogRecord record) -> {
                 if (takingFetched) {
                     took(replica.fits(record) && replica.accept(record));
                 }
@@ -192,7 +195,7 @@ final class Recovery {
         }
         if (replica.isWhole() && (replica.contains(end) || end.recordNumber() < replica.baseNumber())) {
             replica.learnDurable(end);
-            enter(Step.START, local.now());
+            enter(Step.START, context.now());
         } else {
             partition.discard();
             catalogRequired = true;
@@ -215,10 +218,10 @@ final class Recovery {
             return;
         }
         if (!catalogRequired || (whole && takingCatalog && replica.installReceived())) {
-            enter(Step.START, local.now());
+            enter(Step.START, context.now());
         } else {
             takingCatalog = false;
-            askAtMillis = local.now() + Timing.PING_MILLIS;
+            askAtMillis = context.now() + LogTiming.PING_MILLIS;
         }
     }
 
@@ -230,17 +233,18 @@ final class Recovery {
                 || answers.containsKey(predecessor)
                 || !(recoveries.seemsAlive(predecessor) || recoveries.mayBeAliveSince(predecessor, beganMillis))
                 || now - stepSinceMillis > PREDECESSOR_MILLIS) {
-            partition.raiseFence(assignment.epoch(), local.runId(), now);
+            partition.raiseFence(assignment.epoch(), context.runId(), now);
             enter(Step.FENCE, now);
         } else if (now >= askAtMillis) {
-            askAtMillis =
-                    now + Math.clamp((now - stepSinceMillis) / 4, Timing.TICK_MILLIS / 2, Timing.SILENCE_MILLIS / 4);
-            ask(predecessor, new Item.Fence(now - stepSinceMillis));
+            askAtMillis = now
+                    + Math.clamp((now - stepSinceMillis) / 4, LogTiming.TICK_MILLIS / 2, LogTiming.SILENCE_MILLIS / 4);
+            ask(predecessor, new PartitionMessage.Fence(now - stepSinceMillis));
         }
     }
 
     private void fence(long now) {
-        answers.computeIfAbsent(local.nodeId(), id -> new Answer(id, local.runId(), partition.answerFence(now), now));
+        answers.computeIfAbsent(
+                context.nodeId(), id -> new Answer(id, context.runId(), partition.answerFence(now), now));
         List<String> active = assignment.activeReplicas();
         List<Answer> voters = answers.values().stream()
                 .filter(answer -> active.contains(answer.nodeId()))
@@ -251,7 +255,7 @@ final class Recovery {
         boolean quorum =
                 voters.stream().filter(voter -> voter.fenced().counts()).count() > active.size() / 2;
         unanswered = missing;
-        boolean worthWaiting = now - stepSinceMillis < Timing.STRAGGLER_MILLIS
+        boolean worthWaiting = now - stepSinceMillis < LogTiming.STRAGGLER_MILLIS
                 && !(hasLastLeadersLog() && leasesEndMillis(voters) <= now)
                 && missing.stream().anyMatch(recoveries::seemsAlive);
         if (missing.isEmpty() || (quorum && !worthWaiting)) {
@@ -263,8 +267,8 @@ final class Recovery {
             choose(voters, now);
         } else if (now >= askAtMillis) {
             // A blocked recovery asks less and less often.
-            askAtMillis = now + Math.clamp((now - stepSinceMillis) / 4, ASK_AGAIN_MILLIS, Timing.SILENCE_MILLIS / 4);
-            missing.forEach(nodeId -> ask(nodeId, new Item.Fence(now - stepSinceMillis)));
+            askAtMillis = now + Math.clamp((now - stepSinceMillis) / 4, ASK_AGAIN_MILLIS, LogTiming.SILENCE_MILLIS / 4);
+            missing.forEach(nodeId -> ask(nodeId, new PartitionMessage.Fence(now - stepSinceMillis)));
         }
     }
 
@@ -281,7 +285,7 @@ final class Recovery {
     private long leasesEndMillis(List<Answer> voters) {
         long endMillis = Long.MIN_VALUE;
         for (Answer voter : voters) {
-            for (Item.Lease lease : voter.fenced().leases()) {
+            for (PartitionMessage.Lease lease : voter.fenced().leases()) {
                 // A leader that has answered the fence has stopped, so its lease need not run out.
                 if (answers.values().stream().noneMatch(answer -> answer.runId() == lease.holderRunId())) {
                     endMillis = Math.max(endMillis, voter.heardMillis() + lease.leftMillis());
@@ -310,7 +314,7 @@ final class Recovery {
             answers.values()
                     .forEach(answer -> replica.learnDurable(answer.fenced().durable()));
             enter(catalogWanted ? Step.CATALOG : Step.START, now);
-        } else if (source.equals(local.nodeId())
+        } else if (source.equals(context.nodeId())
                 || !(recoveries.answersPings(source) || recoveries.mayBeAliveSince(source, beganMillis))) {
             startOver(now);
         } else if (now >= askAtMillis) {
@@ -318,10 +322,10 @@ final class Recovery {
             boolean repeated = ticket != 0;
             ticket = repeated ? ticket : recoveries.nextTicket();
             ticketMillis = repeated ? ticketMillis : now;
-            ask(source, new Item.Fetch(ticket, replica.summary(), target, lastShelf, repeated));
+            ask(source, new PartitionMessage.Fetch(ticket, replica.summary(), target, lastProducerPage, repeated));
             if (repeated) {
                 // Its answer is of no use now, but it makes both ends dial again if their streams stay silent.
-                ask(source, new Item.Fence(now - ticketMillis));
+                ask(source, new PartitionMessage.Fence(now - ticketMillis));
             }
         }
     }
@@ -329,7 +333,7 @@ final class Recovery {
     private void took(boolean success) {
         if (!success) {
             takingFetched = false;
-            askAtMillis = local.now() + Timing.PING_MILLIS;
+            askAtMillis = context.now() + LogTiming.PING_MILLIS;
         }
     }
 
@@ -347,11 +351,11 @@ final class Recovery {
         askAtMillis = Long.MIN_VALUE;
         takingFetched = false;
         takingCatalog = false;
-        lastShelf = 0;
+        lastProducerPage = 0;
         ticket = 0;
     }
 
-    private void ask(String nodeId, Item.Body body) {
-        recoveries.ask(nodeId, new Item(partition.id(), assignment.epoch(), body));
+    private void ask(String nodeId, PartitionMessage.Body body) {
+        recoveries.ask(nodeId, new PartitionMessage(partition.id(), assignment.epoch(), body));
     }
 }

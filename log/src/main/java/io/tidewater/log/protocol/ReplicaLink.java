@@ -1,6 +1,6 @@
 package io.tidewater.log.protocol;
 
-import io.tidewater.log.wal.Block;
+import io.tidewater.log.wal.WalBlock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -9,8 +9,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * This node's dealings with one replica peer: pings, the lease that they earn, and one stream for all the partitions that
- * it leads and the peer follows. Only feeds with something to send are ever looked at.
+ * The leader's end of replication to one peer: pings, the lease that their answers grant, and one stream for all the
+ * partitions that this node leads and the peer follows. Only a {@link PartitionStream} with something to send is ever
+ * looked at.
  */
 final class ReplicaLink {
     /** The most that may be on its way or unsynced. Beyond it a slow follower falls behind, and delays nobody. */
@@ -27,13 +28,13 @@ final class ReplicaLink {
 
     final LiveBlocks live;
 
-    private final Local local;
+    private final LogContext context;
     private final String nodeId;
-    private final Set<Feed> feeds = new LinkedHashSet<>();
-    private final Deque<Feed> ready = new ArrayDeque<>();
-    private final Deque<Feed> catchingUp = new ArrayDeque<>();
+    private final Set<PartitionStream> streams = new LinkedHashSet<>();
+    private final Deque<PartitionStream> ready = new ArrayDeque<>();
+    private final Deque<PartitionStream> catchingUp = new ArrayDeque<>();
     private final CatchUpWindow catchUp;
-    private final Set<Feed> parked = new LinkedHashSet<>();
+    private final Set<PartitionStream> parked = new LinkedHashSet<>();
 
     private boolean inUse;
     private boolean disconnected;
@@ -58,12 +59,12 @@ final class ReplicaLink {
     private long progressMillis;
     private long allSentMillis;
 
-    ReplicaLink(Local local, String nodeId) {
-        this.local = local;
+    ReplicaLink(LogContext context, String nodeId) {
+        this.context = context;
         this.nodeId = nodeId;
-        long messageBytes = local.limits().messageBytes();
+        long messageBytes = context.limits().messageBytes();
         this.catchUp = new CatchUpWindow(2 * messageBytes, WINDOW_MESSAGES * messageBytes);
-        this.live = new LiveBlocks(local.limits().messageBytes());
+        this.live = new LiveBlocks(context.limits().messageBytes());
     }
 
     String nodeId() {
@@ -73,7 +74,7 @@ final class ReplicaLink {
     /** A link is in use while the two nodes share a partition. A new peer gets the benefit of the doubt. */
     void setInUse(boolean value) {
         if (value && !inUse) {
-            heardMillis = local.now();
+            heardMillis = context.now();
             reconnectedMillis = heardMillis;
             disconnected = false;
             ping();
@@ -82,12 +83,12 @@ final class ReplicaLink {
     }
 
     boolean isAlive(long nowMillis) {
-        return !disconnected && nowMillis - heardMillis < Timing.SILENCE_MILLIS;
+        return !disconnected && nowMillis - heardMillis < LogTiming.SILENCE_MILLIS;
     }
 
     /** Whether it has answered after this time, and has not been silent for longer than a full link explains. */
     boolean mayBeAliveSince(long sinceMillis, long nowMillis) {
-        return !disconnected && heardMillis > sinceMillis && nowMillis - heardMillis < Timing.CONGESTION_MILLIS;
+        return !disconnected && heardMillis > sinceMillis && nowMillis - heardMillis < LogTiming.CONGESTION_MILLIS;
     }
 
     long leaseUntilMillis() {
@@ -101,42 +102,42 @@ final class ReplicaLink {
     /** Whether the window has room for a record to be sent in this turn. */
     boolean hasRoom() {
         return sent + live.unsentBytes() - acknowledged
-                < WINDOW_MESSAGES * local.limits().messageBytes();
+                < WINDOW_MESSAGES * context.limits().messageBytes();
     }
 
-    void add(Feed feed) {
-        feeds.add(feed);
-        wake(feed);
+    void add(PartitionStream stream) {
+        streams.add(stream);
+        wake(stream);
     }
 
-    void remove(Feed feed) {
-        feeds.remove(feed);
-        parked.remove(feed);
+    void remove(PartitionStream stream) {
+        streams.remove(stream);
+        parked.remove(stream);
     }
 
-    void wake(Feed feed) {
-        if (!feed.queued) {
-            feed.queued = true;
-            ready.addLast(feed);
+    void wake(PartitionStream stream) {
+        if (!stream.queued) {
+            stream.queued = true;
+            ready.addLast(stream);
         }
     }
 
-    /** Wakes the feed when the peer next answers a ping. */
-    void park(Feed feed) {
-        parked.add(feed);
+    /** Wakes the partition's stream when the peer next answers a ping. */
+    void park(PartitionStream stream) {
+        parked.add(stream);
     }
 
     void onDisconnect() {
         if (inUse && !disconnected) {
             disconnected = true;
-            local.world().suspect(nodeId);
+            context.world().suspect(nodeId);
         }
     }
 
-    /** Either end's line may be the dead one, which nothing else would show while no rows are on it. */
-    void noteAsked(List<Item> items) {
-        for (Item item : items) {
-            if (item.body() instanceof Item.Fence(long unansweredMillis)) {
+    /** Either end's connection may be the dead one, which nothing else would show while no rows are on it. */
+    void noteAsked(List<PartitionMessage> items) {
+        for (PartitionMessage item : items) {
+            if (item.body() instanceof PartitionMessage.Fence(long unansweredMillis)) {
                 fenceMillis = Math.max(fenceMillis, unansweredMillis);
             }
         }
@@ -144,22 +145,22 @@ final class ReplicaLink {
 
     /** Time in which this node did not run says nothing about the peer. */
     void forgive(long millis) {
-        heardMillis = Math.min(local.now(), heardMillis + millis);
+        heardMillis = Math.min(context.now(), heardMillis + millis);
     }
 
     boolean isIdle() {
         return !inUse
                 || (sent == acknowledged
                         && answeredPingMillis == pingedMillis
-                        && pingedMillis - progressMillis > Timing.SILENCE_MILLIS);
+                        && pingedMillis - progressMillis > LogTiming.SILENCE_MILLIS);
     }
 
     void tick(long nowMillis) {
         boolean waiting = sent > acknowledged;
-        if (!inUse || nowMillis - pingedMillis < (isIdle() ? Timing.IDLE_PING_MILLIS : Timing.PING_MILLIS)) {
+        if (!inUse || nowMillis - pingedMillis < (isIdle() ? LogTiming.IDLE_PING_MILLIS : LogTiming.PING_MILLIS)) {
             return;
         }
-        boolean silent = nowMillis - heardMillis > Timing.SILENCE_MILLIS;
+        boolean silent = nowMillis - heardMillis > LogTiming.SILENCE_MILLIS;
         if (nowMillis - reconnectedMillis > 2 * MAX_STUCK_MILLIS && !waiting) {
             stuckMillis = RECONNECT_MILLIS;
         }
@@ -169,39 +170,39 @@ final class ReplicaLink {
         if (silent ? reconnectedMillis <= heardMillis || nowMillis - reconnectedMillis > RECONNECT_MILLIS : stuck) {
             stuckMillis = silent ? stuckMillis : Math.min(2 * stuckMillis, MAX_STUCK_MILLIS);
             reconnectedMillis = nowMillis;
-            local.world().reconnect(nodeId);
+            context.world().reconnect(nodeId);
         }
         ping();
         if (!isAlive(nowMillis)) {
-            local.world().suspect(nodeId);
-        } else if (waiting && nowMillis - progressMillis > Timing.PING_MILLIS) {
+            context.world().suspect(nodeId);
+        } else if (waiting && nowMillis - progressMillis > LogTiming.PING_MILLIS) {
             // If the last push or its acknowledgment was lost, this shows the gap.
             push(List.of(), List.of(), 1);
         }
     }
 
     void ping() {
-        pingedMillis = local.now();
+        pingedMillis = context.now();
         boolean behind = session != 0 && !hasSentAll() && pingedMillis - allSentMillis > BEHIND_MILLIS;
-        local.send(
+        context.send(
                 nodeId,
-                new Message.Ping(pingedMillis, session, behind, local.shares().own()));
+                new Message.Ping(pingedMillis, session, behind, context.shares().own()));
     }
 
     void onPong(Message.Pong pong) {
-        if (pong.askerRunId() != local.runId() || pong.sentMillis() < answeredPingMillis) {
+        if (pong.askerRunId() != context.runId() || pong.sentMillis() < answeredPingMillis) {
             return;
         }
         answeredPingMillis = pong.sentMillis();
-        heardMillis = local.now();
+        heardMillis = context.now();
         disconnected = false;
         fill = pong.fill();
-        local.shares().heardInPong(nodeId, pong.demand(), heardMillis);
+        context.shares().heardInPong(nodeId, pong.demand(), heardMillis);
         if (pong.session() != session) {
             switchSession(pong.session());
         }
-        leaseUntilMillis = pong.sentMillis() + Timing.LEASE_USED_MILLIS;
-        feeds.forEach(Feed::onLease);
+        leaseUntilMillis = pong.sentMillis() + LogTiming.LEASE_USED_MILLIS;
+        streams.forEach(PartitionStream::onLease);
         parked.forEach(this::wake);
         parked.clear();
     }
@@ -218,25 +219,28 @@ final class ReplicaLink {
         }
         acknowledged = ack.through();
         live.onAcknowledged(acknowledged);
-        progressMillis = local.now();
+        progressMillis = context.now();
         catchUp.acknowledged(acknowledged, progressMillis);
         fill = ack.fill();
         return true;
     }
 
-    /** Sends the turn's blocks, and then what the windows allow. Feeds take turns, and those that are catching up come last. */
+    /**
+     * Sends the turn's blocks, and then what the windows allow. Partitions take turns, and those that are catching up
+     * come last.
+     */
     void pump() {
-        int messageBytes = local.limits().messageBytes();
+        int messageBytes = context.limits().messageBytes();
         while (live.unsentBytes() > 0 || (session != 0 && hasRoom() && hasSendable())) {
-            List<Block> blocks = new ArrayList<>(1);
-            List<Item> items = new ArrayList<>();
-            int bytes = live.fill(blocks, sent, local.wal());
+            List<WalBlock> blocks = new ArrayList<>(1);
+            List<PartitionMessage> items = new ArrayList<>();
+            int bytes = live.fill(blocks, sent, context.wal());
             while (!ready.isEmpty() && bytes < messageBytes) {
-                Feed feed = ready.removeFirst();
-                if (feed.isCatchingUp()) {
-                    catchingUp.addLast(feed);
+                PartitionStream stream = ready.removeFirst();
+                if (stream.isCatchingUp()) {
+                    catchingUp.addLast(stream);
                 } else {
-                    bytes += fill(feed, items, messageBytes - bytes);
+                    bytes += fill(stream, items, messageBytes - bytes);
                 }
             }
             int urgentBytes = bytes;
@@ -247,11 +251,11 @@ final class ReplicaLink {
                 push(blocks, items, bytes);
             }
             if (bytes > urgentBytes) {
-                catchUp.sent(sent, bytes - urgentBytes, local.now());
+                catchUp.sent(sent, bytes - urgentBytes, context.now());
             }
         }
         if (hasSentAll()) {
-            allSentMillis = local.now();
+            allSentMillis = context.now();
         }
     }
 
@@ -263,22 +267,22 @@ final class ReplicaLink {
         return ready.isEmpty() && catchingUp.isEmpty();
     }
 
-    private static int fill(Feed feed, List<Item> items, int roomBytes) {
-        feed.queued = false;
-        return feed.fill(items, roomBytes);
+    private static int fill(PartitionStream stream, List<PartitionMessage> items, int roomBytes) {
+        stream.queued = false;
+        return stream.fill(items, roomBytes);
     }
 
-    private void push(List<Block> blocks, List<Item> items, int bytes) {
+    private void push(List<WalBlock> blocks, List<PartitionMessage> items, int bytes) {
         if (sent == acknowledged) {
-            progressMillis = local.now();
+            progressMillis = context.now();
         }
-        local.send(nodeId, new Message.Push(session, sent, sent + bytes, !opened, blocks, items));
+        context.send(nodeId, new Message.Push(session, sent, sent + bytes, !opened, blocks, items));
         opened = true;
         sent += bytes;
     }
 
     private void switchSession(long next) {
-        feeds.forEach(Feed::restart);
+        streams.forEach(PartitionStream::restart);
         ready.addAll(catchingUp);
         catchingUp.clear();
         catchUp.restart();

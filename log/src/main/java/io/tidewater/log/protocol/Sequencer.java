@@ -14,10 +14,10 @@ import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.log.protocol.Leadership.Writer;
 import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.LogRecord.Origin;
-import io.tidewater.log.replica.Producer;
+import io.tidewater.log.replica.ProducerStateEntry;
 import io.tidewater.log.replica.Replica;
 import io.tidewater.log.wal.Wal;
-import io.tidewater.spi.log.Original;
+import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.log.Tenure;
 import io.tidewater.spi.node.Metrics;
 import java.lang.foreign.MemorySegment;
@@ -35,23 +35,25 @@ final class Sequencer {
     /** Leaves a billion status calls of room above any generation that a client names. */
     private static final int MAX_CLAIMED_GENERATION = 1 << 30;
 
-    private final Local local;
-    private final Admission admission;
+    private final LogContext context;
+    private final WriteAdmission admission;
     private final BatchSearches searches;
     private final LongAdder rowsWritten;
+    private final LongAdder batchesWritten;
     private final LongAdder duplicates;
 
-    Sequencer(Local local, Admission admission, BatchSearches searches, Metrics metrics) {
+    Sequencer(LogContext context, WriteAdmission admission, BatchSearches searches, Metrics metrics) {
         this.searches = searches;
-        this.local = local;
+        this.context = context;
         this.admission = admission;
         this.rowsWritten = metrics.counter("log_rows_total", "Rows that this node has sequenced as leader");
+        this.batchesWritten = metrics.counter("log_batches_total", "Batches that this node has sequenced as leader");
         this.duplicates = metrics.counter("log_duplicates_total", "Retries that found their batch already written");
     }
 
-    void append(Leadership leadership, WriteRequest request, int checksum, Call<WriteAck> call) {
+    void append(Leadership leadership, WriteRequest request, int checksum, PendingCall<WriteAck> call) {
         Writer writer = leadership.writer(request.producer());
-        Producer producer = writer.producer;
+        ProducerStateEntry producer = writer.producer;
         if (!request.hasProducer()) {
             sequence(leadership, writer, request, Origin.NOBODY, call);
         } else if (request.sequence() < 0 || !isPlausible(request.generation(), producer)) {
@@ -76,9 +78,9 @@ final class Sequencer {
         leadership.forgetIfIdle(request.producer(), writer);
     }
 
-    void status(Leadership leadership, StatusRequest request, Call<WriteStatus> call) {
+    void status(Leadership leadership, StatusRequest request, PendingCall<WriteStatus> call) {
         Writer writer = leadership.writer(request.producer());
-        Producer producer = writer.producer;
+        ProducerStateEntry producer = writer.producer;
         int fenced = request.generation() == null ? producer.generation() : request.generation();
         if (request.sequence() == StatusRequest.LATEST_SEQUENCE) {
             reportLatest(leadership, writer, request, call);
@@ -99,9 +101,9 @@ final class Sequencer {
         leadership.forgetIfIdle(request.producer(), writer);
     }
 
-    void recall(Leadership leadership, StatusRequest request, Call<Original> call) {
+    void recall(Leadership leadership, StatusRequest request, PendingCall<OriginalBatch> call) {
         Writer writer = leadership.writer(request.producer());
-        Producer producer = writer.producer;
+        ProducerStateEntry producer = writer.producer;
         long sequence = request.sequence();
         if (producer.remembers(sequence)) {
             hold(leadership, writer.lastRecord, call, producer.original(sequence), null, false);
@@ -110,14 +112,14 @@ final class Sequencer {
             Problem tooOld = conflict(leadership, request.producer(), sequence, generation, producer);
             refuse(leadership, writer, tooOld, call);
         } else if (hasLease(leadership)) {
-            call.answer().complete(Original.NONE);
+            call.answer().complete(OriginalBatch.NONE);
         } else {
             call.refuse(admission.noQuorum());
         }
         leadership.forgetIfIdle(request.producer(), writer);
     }
 
-    void await(Leadership leadership, long position, Level level, Call<Void> call) {
+    void await(Leadership leadership, long position, Level level, PendingCall<Void> call) {
         if (level == Level.DURABLE) {
             Replica replica = leadership.partition.replica;
             Runnable spread = () -> awaitDurable(leadership, replica.numberHolding(position), call);
@@ -127,12 +129,12 @@ final class Sequencer {
         }
     }
 
-    void awaitDurable(Leadership leadership, long record, Call<Void> call) {
+    void awaitDurable(Leadership leadership, long record, PendingCall<Void> call) {
         leadership.awaitDurable(
-                new Waiter<>(record, local.now(), call.deadlineMillis(), call.answer(), null, null, false));
+                new CommitWaiter<>(record, context.now(), call.deadlineMillis(), call.answer(), null, null, false));
     }
 
-    private void awaitInLog(Leadership leadership, long position, Level level, Call<Void> call) {
+    private void awaitInLog(Leadership leadership, long position, Level level, PendingCall<Void> call) {
         Replica replica = leadership.partition.replica;
         int partition = replica.id().partition();
         if (Position.epoch(position) < leadership.epoch()) {
@@ -151,7 +153,7 @@ final class Sequencer {
                                     ErrorCode.INVALID_TOKEN,
                                     "Partition %d has never issued position %s"
                                             .formatted(partition, Position.describe(position)))
-                            : LogNode.notLeader(local.nodeId(), partition));
+                            : LogNode.notLeader(context.nodeId(), partition));
         } else if (level == Level.ACCEPTED && hasLease(leadership)) {
             call.answer().complete(null);
         } else {
@@ -159,7 +161,8 @@ final class Sequencer {
         }
     }
 
-    private void reportLatest(Leadership leadership, Writer writer, StatusRequest request, Call<WriteStatus> call) {
+    private void reportLatest(
+            Leadership leadership, Writer writer, StatusRequest request, PendingCall<WriteStatus> call) {
         long latest = writer.producer.nextSequence() - 1;
         if (latest < 0) {
             reportFenced(leadership, writer, request, call);
@@ -172,7 +175,11 @@ final class Sequencer {
 
     /** The sequence is taken, but the batch that the caller means may have lost it to another holder's. */
     private void judgeWritten(
-            Leadership leadership, Writer writer, StatusRequest request, int generation, Call<WriteStatus> call) {
+            Leadership leadership,
+            Writer writer,
+            StatusRequest request,
+            int generation,
+            PendingCall<WriteStatus> call) {
         Tenure tenure = new TenureArchive(leadership, request.producer(), writer.producer).tenureOf(request.sequence());
         boolean isCallers = request.holder() != 0 && tenure.holder() == request.holder();
         NamedIncarnation named = incarnation(request.incarnation());
@@ -208,7 +215,7 @@ final class Sequencer {
         }
     }
 
-    private static Problem unknown(StatusRequest request, int generation, Producer producer) {
+    private static Problem unknown(StatusRequest request, int generation, ProducerStateEntry producer) {
         return Problem.of(
                         ErrorCode.FENCED,
                         "Sequence %d of producer '%s' is written, but it is no longer known whether generation %d wrote it"
@@ -219,7 +226,8 @@ final class Sequencer {
     }
 
     /** For attempts that need no new fence. */
-    private void reportFenced(Leadership leadership, Writer writer, StatusRequest request, Call<WriteStatus> call) {
+    private void reportFenced(
+            Leadership leadership, Writer writer, StatusRequest request, PendingCall<WriteStatus> call) {
         if (hasLease(leadership)) {
             hold(leadership, writer.lastRecord, call, notWritten(request, writer.producer), null, false);
         } else {
@@ -228,7 +236,7 @@ final class Sequencer {
     }
 
     /** Generations from before a restore do not compare with later ones, so only the ID's holder may raise them. */
-    private boolean hasPassedOn(StatusRequest request, Producer producer) {
+    private boolean hasPassedOn(StatusRequest request, ProducerStateEntry producer) {
         return incarnation(request.incarnation()).isOver()
                 && request.holder() != 0
                 && producer.holder() != 0
@@ -237,14 +245,15 @@ final class Sequencer {
 
     private NamedIncarnation incarnation(long name) {
         return NamedIncarnation.parse(
-                name, local.wal().incarnation(), local.history().get());
+                name, context.wal().incarnation(), context.history().get());
     }
 
-    private WriteStatus notWritten(StatusRequest request, Producer producer) {
+    private WriteStatus notWritten(StatusRequest request, ProducerStateEntry producer) {
         return statusOf(request, producer, Level.REPLICATED, null);
     }
 
-    private WriteStatus statusOf(StatusRequest request, Producer producer, Level level, @Nullable Token written) {
+    private WriteStatus statusOf(
+            StatusRequest request, ProducerStateEntry producer, Level level, @Nullable Token written) {
         return new WriteStatus(
                 written != null,
                 level,
@@ -252,13 +261,13 @@ final class Sequencer {
                 producer.nextSequence(),
                 producer.generation(),
                 NamedIncarnation.nameOf(
-                        local.wal().incarnation(), local.history().get()),
+                        context.wal().incarnation(), context.history().get()),
                 request.holder() != 0 && request.holder() == producer.holder(),
                 producer.bookmark().isEmpty() ? null : producer.bookmark());
     }
 
     /** Every conflict names the next sequence, which a later leader may have moved on. */
-    private void refuse(Leadership leadership, Writer writer, Problem conflict, Call<?> call) {
+    private void refuse(Leadership leadership, Writer writer, Problem conflict, PendingCall<?> call) {
         if (hasLease(leadership)) {
             hold(leadership, writer.lastRecord, call, null, conflict, false);
         } else {
@@ -267,8 +276,9 @@ final class Sequencer {
     }
 
     /** The level must not depend on later batches, or it would fall when this one is forgotten, and never rise again. */
-    private void reportWritten(Leadership leadership, Writer writer, StatusRequest request, Call<WriteStatus> call) {
-        Producer producer = writer.producer;
+    private void reportWritten(
+            Leadership leadership, Writer writer, StatusRequest request, PendingCall<WriteStatus> call) {
+        ProducerStateEntry producer = writer.producer;
         Replica replica = leadership.partition.replica;
         Consumer<Token> report = token -> {
             long position = token.marks().getFirst().position();
@@ -303,7 +313,7 @@ final class Sequencer {
     }
 
     private void sequence(
-            Leadership leadership, Writer writer, WriteRequest request, Origin origin, Call<WriteAck> call) {
+            Leadership leadership, Writer writer, WriteRequest request, Origin origin, PendingCall<WriteAck> call) {
         if (request.refusalIfNew() != null) {
             call.refuse(request.refusalIfNew());
             return;
@@ -313,7 +323,7 @@ final class Sequencer {
         long position = replica.last().position() + rows;
         Problem refusal = Position.epoch(position) == leadership.epoch()
                 ? admission.admit(leadership, writer.usage, request.batch().sizeBytes(), request.level())
-                : LogNode.notLeader(local.nodeId(), request.partition());
+                : LogNode.notLeader(context.nodeId(), request.partition());
         if (refusal != null) {
             call.refuse(refusal);
         } else if (append(
@@ -325,9 +335,10 @@ final class Sequencer {
                 request.batch().bytes())) {
             writer.lastRecord = replica.lastNumber();
             if (request.hasProducer()) {
-                writer.producer.wrote(origin, local.wal().incarnation(), position, rows);
+                writer.producer.wrote(origin, context.wal().incarnation(), position, rows);
             }
             rowsWritten.add(rows);
+            batchesWritten.increment();
             acknowledge(leadership, request, position, false, call);
         } else {
             call.refuse(admission.diskFull());
@@ -335,7 +346,7 @@ final class Sequencer {
     }
 
     private void acknowledge(
-            Leadership leadership, WriteRequest request, long position, boolean duplicate, Call<WriteAck> call) {
+            Leadership leadership, WriteRequest request, long position, boolean duplicate, PendingCall<WriteAck> call) {
         Replica replica = leadership.partition.replica;
         long record = duplicate ? replica.numberHolding(position) : replica.lastNumber();
         WriteAck ack = new WriteAck(
@@ -345,12 +356,12 @@ final class Sequencer {
                 position,
                 request.batch().rowCount(),
                 duplicate,
-                local.history().get().idAt(request.tableId(), position));
+                context.history().get().idAt(request.tableId(), position));
         // Without the lease another node may lead already, and "accepted" would promise a row that is as good as lost.
         if (request.level() == Level.ACCEPTED && record > replica.committedNumber() && hasLease(leadership)) {
             call.answer().complete(ack.withLevel(Level.ACCEPTED));
             // It waits all the same, since the oldest waiter shows how far replication lags.
-            hold(leadership, record, new Call<>(call.answer(), Long.MAX_VALUE), ack, null, true);
+            hold(leadership, record, new PendingCall<>(call.answer(), Long.MAX_VALUE), ack, null, true);
         } else {
             hold(leadership, record, call, ack, null, true);
         }
@@ -366,7 +377,7 @@ final class Sequencer {
         if (!append(leadership, writer, LogRecord.Kind.FENCE, replica.last().position(), origin, Wal.NO_BYTES)) {
             return admission.diskFull();
         }
-        writer.producer.fenced(origin, local.wal().incarnation());
+        writer.producer.fenced(origin, context.wal().incarnation());
         writer.lastRecord = replica.lastNumber();
         return null;
     }
@@ -380,12 +391,13 @@ final class Sequencer {
             Origin origin,
             MemorySegment batch) {
         TenureArchive archive = new TenureArchive(leadership, origin.producer(), writer.producer);
-        return archive.makeRoomFor(origin, local.wal().incarnation())
+        return archive.makeRoomFor(origin, context.wal().incarnation())
                 && leadership.append(kind, position, origin, batch);
     }
 
     /** Why a write is neither the next nor a duplicate. An old generation comes first: its rows may never have landed. */
-    private Problem conflict(Leadership leadership, String name, long sequence, int generation, Producer producer) {
+    private Problem conflict(
+            Leadership leadership, String name, long sequence, int generation, ProducerStateEntry producer) {
         String write = "Sequence %d of producer '%s' ".formatted(sequence, ProducerNames.idOf(name));
         long next = producer.nextSequence();
         if (generation < producer.generation()) {
@@ -409,14 +421,14 @@ final class Sequencer {
     }
 
     /** Its generation is not above the write's, which tells it from a fence. */
-    private static Problem restored(WriteRequest request, Producer producer) {
+    private static Problem restored(WriteRequest request, ProducerStateEntry producer) {
         String message =
                 "Sequence %d of producer '%s' names incarnation %d, but the cluster has been restored since; ask for its status"
                         .formatted(request.sequence(), ProducerNames.idOf(request.producer()), request.incarnation());
         return refusal(ErrorCode.FENCED, message, producer).withGeneration(producer.generation());
     }
 
-    private static Problem refusal(ErrorCode code, String message, Producer producer) {
+    private static Problem refusal(ErrorCode code, String message, ProducerStateEntry producer) {
         return Problem.of(code, message)
                 .withNextSequence(producer.nextSequence())
                 .withOutcome(Outcome.NOT_WRITTEN);
@@ -425,20 +437,20 @@ final class Sequencer {
     private <T> void hold(
             Leadership leadership,
             long record,
-            Call<T> call,
+            PendingCall<T> call,
             @Nullable T value,
             @Nullable Problem refusal,
             boolean uncertain) {
-        leadership.await(
-                new Waiter<>(record, local.now(), call.deadlineMillis(), call.answer(), value, refusal, uncertain));
+        leadership.await(new CommitWaiter<>(
+                record, context.now(), call.deadlineMillis(), call.answer(), value, refusal, uncertain));
     }
 
     private boolean hasLease(Leadership leadership) {
-        return leadership.leaseUntilMillis() > local.now();
+        return leadership.leaseUntilMillis() > context.now();
     }
 
     /** A generation may be higher than the log knows, since a restore from the store can lose the latest fences. */
-    private static boolean isPlausible(int generation, Producer producer) {
+    private static boolean isPlausible(int generation, ProducerStateEntry producer) {
         return generation >= 0 && generation <= Math.max(producer.generation(), MAX_CLAIMED_GENERATION);
     }
 
@@ -452,6 +464,6 @@ final class Sequencer {
 
     private Token token(Leadership leadership, long position) {
         return Token.of(leadership.partition.table.id, leadership.partition.id().partition(), position)
-                .inHistory(local.history().get().idAt(leadership.partition.table.id, position));
+                .inHistory(context.history().get().idAt(leadership.partition.table.id, position));
     }
 }

@@ -4,24 +4,25 @@ import io.tidewater.core.ProducerNames;
 import io.tidewater.log.protocol.Leadership.Writer;
 import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.LogRecord.Origin;
-import io.tidewater.log.replica.Producer;
+import io.tidewater.log.replica.ProducerStateEntry;
 import io.tidewater.spi.log.Tenure;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * All the tenures of one producer. Its own state has only the latest, so the leader first copies them to numbered pages. A page
- * is stored as a producer that never writes: it is shelved, replicated and sealed as any other, and needs no memory while idle.
- * Its next sequence is the one at which its tenures end.
+ * All the {@link Tenure}s of one producer, which say which of its generations wrote each batch. Its own state has only
+ * the latest, so the leader first copies them to numbered pages. Each such page is stored as a producer that never
+ * writes: it is spilled, replicated and sealed as any other, and needs no memory while idle. Its next sequence is the
+ * one at which its tenures end.
  */
-record TenureArchive(Leadership leadership, String name, Producer producer) {
+record TenureArchive(Leadership leadership, String name, ProducerStateEntry producer) {
     /** The tenure that wrote a sequence. It is mixed only if a release up to 0.4.0 had already merged it. */
     Tenure tenureOf(long sequence) {
         Tenure latest = producer.tenureOf(sequence);
         if (!latest.mixed()) {
             return latest;
         }
-        Producer page = page(firstPageBeyond(sequence));
+        ProducerStateEntry page = page(firstPageBeyond(sequence));
         return page.nextSequence() == 0 ? latest : page.tenureOf(sequence);
     }
 
@@ -78,7 +79,7 @@ record TenureArchive(Leadership leadership, String name, Producer producer) {
         return end == 0 || end > sequence;
     }
 
-    private Producer page(long number) {
+    private ProducerStateEntry page(long number) {
         String pageName = nameOf(number);
         Writer page = leadership.writer(pageName);
         leadership.forgetIfIdle(pageName, page);

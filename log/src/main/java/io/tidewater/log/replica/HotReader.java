@@ -8,7 +8,7 @@ import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.log.SealSource.Limit;
-import io.tidewater.spi.log.Unsealed;
+import io.tidewater.spi.log.UnsealedRecords;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -91,11 +91,11 @@ public final class HotReader {
     public long[] provePositions(long tableId, LongSupplier clock) {
         AtomicReferenceArray<@Nullable Replica> replicas = tables.getOrDefault(tableId, NO_TABLE);
         long[] positions = new long[replicas.length()];
-        @Nullable Lease[] leases = new Lease[positions.length];
+        @Nullable LeaderLease[] leases = new LeaderLease[positions.length];
         long askedMillis = clock.getAsLong();
         for (int partition = 0; partition < positions.length; partition++) {
             Replica replica = replicas.get(partition);
-            Lease lease = replica == null ? null : replica.lease();
+            LeaderLease lease = replica == null ? null : replica.lease();
             if (replica != null && lease != null) {
                 leases[partition] = lease;
                 positions[partition] = lease.isUnvouchedAt(askedMillis) ? replica.committedPosition() : IN_DOUBT;
@@ -104,7 +104,7 @@ public final class HotReader {
         // The figures are read before the leases are checked, so that a pause in between cannot make an old one pass.
         long nowMillis = clock.getAsLong();
         for (int partition = 0; partition < positions.length; partition++) {
-            Lease lease = leases[partition];
+            LeaderLease lease = leases[partition];
             if (lease == null || !lease.holdsAt(nowMillis)) {
                 positions[partition] = -1;
             }
@@ -127,7 +127,7 @@ public final class HotReader {
     }
 
     /** See {@link io.tidewater.spi.log.SealSource#unsealed}. It throws if a record fails its checksum. */
-    public Unsealed unsealed(long tableId, Map<Integer, LogMark> after, Limit limit) {
+    public UnsealedRecords unsealed(long tableId, Map<Integer, LogMark> after, Limit limit) {
         List<Claim> claims = new ArrayList<>();
         forEachLed(tableId, limit.partitions(), replica -> {
             LogMark from = unsealedFrom(replica, after.get(replica.id().partition()));
@@ -156,7 +156,7 @@ public final class HotReader {
         taken.sort(Comparator.comparingInt(Taken::partition));
         List<PartitionState> deltas = new ArrayList<>();
         for (Taken part : taken) {
-            Ledger delta = Ledger.startingAt(part.partition(), part.from());
+            MutablePartitionState delta = MutablePartitionState.startingAt(part.partition(), part.from());
             for (Pinned record : part.records()) {
                 record.verify();
                 delta.apply(record.read(), wal.incarnation());
@@ -168,7 +168,7 @@ public final class HotReader {
                     part.from().position(),
                     delta.to().position());
         }
-        return new Unsealed(deltas, rows.finish(), isCutShort);
+        return new UnsealedRecords(deltas, rows.finish(), isCutShort);
     }
 
     /** @param nextRows of the record after {@code from}, or -1 if there is none */
@@ -192,7 +192,10 @@ public final class HotReader {
         }
     }
 
-    /** A record with too many rows to share a seal waits for its partition's turn, so that neither kind starves. */
+    /**
+     * A record with too many rows to share a seal waits for its partition's turn, so that neither it nor the small ones
+     * starve.
+     */
     private @Nullable Claim tallInTurn(long tableId, List<Claim> claims, Limit limit) {
         if (claims.stream().noneMatch(claim -> claim.nextRows() > limit.rows())) {
             return null;

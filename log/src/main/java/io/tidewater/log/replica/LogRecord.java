@@ -118,12 +118,12 @@ public record LogRecord(MemorySegment bytes) {
     /** What a record of {@link Kind#TENURES} has in place of a batch. */
     public static MemorySegment bodyOf(List<Tenure> tenures) {
         ByteBuf out = Unpooled.buffer();
-        Snapshot.writeTenures(tenures, out);
+        ReplicaSnapshot.writeTenures(tenures, out);
         return MemorySegment.ofBuffer(out.nioBuffer());
     }
 
     List<Tenure> tenures() {
-        return Snapshot.readTenures(
+        return ReplicaSnapshot.readTenures(
                 Unpooled.wrappedBuffer(bytes.asSlice(bookmarkAt()).toArray(JAVA_BYTE)));
     }
 

@@ -8,17 +8,17 @@ public final class ProducerBudget {
     /** A snapshot holds those on the heap, and must fit in one message at up to 2,400 bytes for each. */
     private static final int MAX_FOR_ONE_REPLICA = 23_552;
 
-    /** Writing more shelves than this in one step would show in acknowledgments. */
-    private static final int SHELVES_PER_STEP = 32;
+    /** Writing more producer pages than this in one step would show in acknowledgments. */
+    private static final int PAGES_PER_STEP = 32;
 
     private final long maxOnHeap;
-    private final long shelfBytes;
+    private final long pageBytes;
     private long onHeap;
-    private long shelves;
+    private long pages;
 
-    public ProducerBudget(long maxOnHeap, long shelfBytes) {
+    public ProducerBudget(long maxOnHeap, long pageBytes) {
         this.maxOnHeap = maxOnHeap;
-        this.shelfBytes = shelfBytes;
+        this.pageBytes = pageBytes;
     }
 
     public long onHeap() {
@@ -27,15 +27,15 @@ public final class ProducerBudget {
 
     /**
      * Makes room ahead of need, at the cost of the replica that holds the most. Otherwise producers that are long gone would
-     * keep the budget, and the replicas that are being written would shelve on every commit.
+     * keep the budget, and the replicas that are being written would spill on every commit.
      */
     public void step(Collection<Replica> replicas) {
         if (isCrowded()) {
             replicas.stream()
                     .max(Comparator.comparingInt(Replica::producersOnHeap))
                     .ifPresent(largest -> {
-                        int left = SHELVES_PER_STEP;
-                        while (left > 0 && isCrowded() && largest.shelveSome()) {
+                        int left = PAGES_PER_STEP;
+                        while (left > 0 && isCrowded() && largest.spillSome()) {
                             left--;
                         }
                     });
@@ -46,14 +46,16 @@ public final class ProducerBudget {
         return onHeap > maxOnHeap || inOneReplica > MAX_FOR_ONE_REPLICA;
     }
 
-    /** Each shelf takes about 150 bytes of heap. So the more there are, the larger they get before they split. */
-    long maxShelfBytes() {
-        return shelfBytes << Math.min(10, shelves / Math.max(1_024, maxOnHeap / 4));
+    /**
+     * Each producer page takes about 150 bytes of heap. So the more there are, the larger they get before they split.
+     */
+    long maxPageBytes() {
+        return pageBytes << Math.min(10, pages / Math.max(1_024, maxOnHeap / 4));
     }
 
-    void count(int moreOnHeap, int moreShelves) {
+    void count(int moreOnHeap, int morePages) {
         onHeap += moreOnHeap;
-        shelves += moreShelves;
+        pages += morePages;
     }
 
     private boolean isCrowded() {

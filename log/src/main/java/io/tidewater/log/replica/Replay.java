@@ -15,19 +15,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds the replicas from the shared log, in one pass. The log's oldest segments are gone, so a partition's records
- * may come before its first snapshot. One that ends up without a snapshot, its shelves and all the records after it has no log here.
+ * may come before its first snapshot. One that ends up without a snapshot, its producer pages and all the records after it has no log here.
  */
 public final class Replay {
     private final PartitionId id;
     private final Wal wal;
     private @Nullable RecordIndex index;
     private @Nullable RecordIndex moved;
-    private @Nullable Ledger ledger;
-    private Shelves shelves;
-    private boolean needsShelves;
+    private @Nullable MutablePartitionState partitionState;
+    private ProducerPages pages;
+    private boolean needsProducerPages;
 
     /** Those that have come ahead of their snapshot. */
-    private @Nullable Shelves arriving;
+    private @Nullable ProducerPages arriving;
 
     private LogMark durable = LogMark.START;
     private LogMark notedDurable = LogMark.START;
@@ -37,11 +37,11 @@ public final class Replay {
     private Replay(PartitionId id, Wal wal) {
         this.id = id;
         this.wal = wal;
-        this.shelves = new Shelves(id, wal, -1);
+        this.pages = new ProducerPages(id, wal, -1);
     }
 
     /** The notes of the reserve belong to no replica, and are handed on with their locations. */
-    public static List<Replica> run(Wal wal, Backlog backlog, BiConsumer<Long, MemorySegment> onReserveNote) {
+    public static List<Replica> run(Wal wal, LogBacklog backlog, BiConsumer<Long, MemorySegment> onReserveNote) {
         Map<PartitionId, Replay> partitions = new LinkedHashMap<>();
         Function<PartitionId, Replay> replayOf = id -> partitions.computeIfAbsent(id, _ -> new Replay(id, wal));
         wal.replay((type, location, payload) -> {
@@ -51,14 +51,14 @@ public final class Replay {
                     replayOf.apply(record.partition()).onRecord(type, record, location);
                 }
                 case SNAPSHOT -> {
-                    Snapshot snapshot = Snapshot.decode(payload);
+                    ReplicaSnapshot snapshot = ReplicaSnapshot.decode(payload);
                     replayOf.apply(snapshot.partition()).onSnapshot(snapshot, location, payload);
                 }
                 case INDEX_PAGE ->
                     replayOf.apply(IndexPage.partitionOf(payload)).onIndexPage(payload, location);
-                case SHELF -> {
-                    Shelf shelf = new Shelf(payload);
-                    replayOf.apply(shelf.partition()).onShelf(shelf, location);
+                case PRODUCER_PAGE -> {
+                    ProducerPage page = new ProducerPage(payload);
+                    replayOf.apply(page.partition()).onProducerPage(page, location);
                 }
                 case RESERVE_NOTE -> onReserveNote.accept(location, payload);
                 case DURABLE_NOTE -> {
@@ -82,45 +82,47 @@ public final class Replay {
         applyThrough(record.committed());
     }
 
-    private void onShelf(Shelf shelf, long location) {
-        shelvesOf(shelf.lineage())
-                .note(shelf.low(), shelf.high(), location, (int) shelf.bytes().byteSize());
-        if (ledger != null && shelf.lineage() == shelves.lineage() && shelf.applied() > 0) {
-            // The ledger must not be behind its shelves, or records that they reflect could still be replaced.
-            applyThrough(shelf.applied());
-            ledger.producers.forgetThoseOn(shelf);
+    private void onProducerPage(ProducerPage page, long location) {
+        producerPagesOf(page.lineage())
+                .note(page.low(), page.high(), location, (int) page.bytes().byteSize());
+        if (partitionState != null && page.lineage() == pages.lineage() && page.applied() > 0) {
+            // The partition state must not be behind its producer pages, or records that they reflect could still be
+            // replaced.
+            applyThrough(page.applied());
+            partitionState.producers.forgetThoseOn(page);
         }
     }
 
-    private Shelves shelvesOf(long lineage) {
-        if (lineage == shelves.lineage()) {
-            return shelves;
+    private ProducerPages producerPagesOf(long lineage) {
+        if (lineage == pages.lineage()) {
+            return pages;
         }
         if (arriving == null || arriving.lineage() != lineage) {
-            arriving = new Shelves(id, wal, lineage);
+            arriving = new ProducerPages(id, wal, lineage);
         }
         return arriving;
     }
 
     private void applyThrough(long committed) {
-        while (ledger != null
+        while (partitionState != null
                 && index != null
-                && ledger.to().recordNumber() < Math.min(committed, index.lastNumber())
-                && index.contains(ledger.to())) {
-            long next = ledger.to().recordNumber() + 1;
-            ledger.apply(new LogRecord(wal.read(index.location(next), index.sizeBytes(next))), wal.incarnation());
+                && partitionState.to().recordNumber() < Math.min(committed, index.lastNumber())
+                && index.contains(partitionState.to())) {
+            long next = partitionState.to().recordNumber() + 1;
+            partitionState.apply(
+                    new LogRecord(wal.read(index.location(next), index.sizeBytes(next))), wal.incarnation());
         }
     }
 
-    private void onSnapshot(Snapshot snapshot, long location, MemorySegment payload) {
+    private void onSnapshot(ReplicaSnapshot snapshot, long location, MemorySegment payload) {
         durable = snapshot.durable();
-        shelves = shelvesOf(snapshot.lineage());
-        needsShelves = snapshot.hasShelves();
+        pages = producerPagesOf(snapshot.lineage());
+        needsProducerPages = snapshot.hasProducerPages();
         arriving = null;
-        ledger = new Ledger(snapshot.state(), shelves);
+        partitionState = new MutablePartitionState(snapshot.state(), pages);
         snapshotLocation = location;
         snapshotBytes = payload.byteSize();
-        if (snapshot.movedRecords() != Snapshot.KEEPS_RECORDS) {
+        if (snapshot.movedRecords() != ReplicaSnapshot.KEEPS_RECORDS) {
             index = snapshot.movedRecords() == 0 ? null : moved;
             moved = null;
         }
@@ -135,14 +137,14 @@ public final class Replay {
         }
     }
 
-    private void finish(Backlog backlog, List<Replica> replicas) {
+    private void finish(LogBacklog backlog, List<Replica> replicas) {
         if (index != null
-                && ledger != null
+                && partitionState != null
                 && index.contains(durable)
-                && index.contains(ledger.to())
-                && (shelves.count() > 0 ? shelves.coverAll() : !needsShelves)) {
+                && index.contains(partitionState.to())
+                && (pages.count() > 0 ? pages.coverAll() : !needsProducerPages)) {
             Replica replica = new Replica(id, wal, backlog);
-            replica.reset(index, durable.recordNumber(), ledger, shelves);
+            replica.reset(index, durable.recordNumber(), partitionState, pages);
             replica.noteSnapshot(snapshotLocation, durable.recordNumber(), snapshotBytes);
             replica.restoreDurable(notedDurable);
             replicas.add(replica);

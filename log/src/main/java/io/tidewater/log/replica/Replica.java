@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *   a recent window    to be sealed     may yet be replaced
  * </pre>
  *
- * The ledger is at {@code committed} whenever it is read, so replacing records never has to undo it. Only while a snapshot from another node
- * is being filled in is the ledger further on, and such a log is {@linkplain #isWhole not whole}.
+ * The partition state is at {@code committed} whenever it is read, so replacing records never has to undo it. Only while a snapshot from another node
+ * is being filled in is the partition state further on, and such a log is {@linkplain #isWhole not whole}.
  *
  * <p>The log's thread alone changes a replica, under its lock, which {@link HotReader} takes to read. Methods that append
  * return false if the disk is full, and then have changed nothing.
@@ -29,12 +29,15 @@ import org.jspecify.annotations.Nullable;
  * which first indexes the rest.
  */
 public final class Replica {
-    /** With thousands of partitions an index or ledger is never in the cache, so it is given several records at a time. */
+    /**
+     * With thousands of partitions an index or partition state is never in the cache, so it is given several records at
+     * a time.
+     */
     private static final int RECORDS_AT_ONCE = 16;
 
     private final PartitionId id;
     private final Wal wal;
-    private final Backlog.Share share;
+    private final LogBacklog.Share share;
     private final ProducerBudget budget;
 
     final RecentHeads heads = new RecentHeads();
@@ -42,15 +45,18 @@ public final class Replica {
     long durable;
     long committed;
 
-    private Ledger ledger;
-    private Shelves shelves;
-    private Consumer<String> shelved = _ -> {};
+    private MutablePartitionState partitionState;
+    private ProducerPages pages;
+    private Consumer<String> spilled = _ -> {};
     private boolean hasLog;
 
-    /** The ledger has been shown the records through this one, which is from {@link #durable} to {@link #committed}. */
+    /**
+     * The partition state has been shown the records through this one, which is from {@link #durable} to
+     * {@link #committed}.
+     */
     private long applied;
 
-    private boolean ledgerGrew;
+    private boolean stateGrew;
     private long heardCommitted;
     private long uncommittedBytes;
 
@@ -65,18 +71,18 @@ public final class Replica {
 
     private long snapshotDurable;
 
-    private volatile @Nullable Lease lease;
+    private volatile @Nullable LeaderLease lease;
     private volatile long committedPosition;
     private volatile long sealableBytes;
 
-    public Replica(PartitionId id, Wal wal, Backlog backlog) {
+    public Replica(PartitionId id, Wal wal, LogBacklog backlog) {
         this.id = id;
         this.wal = wal;
         this.share = backlog.newShare();
         this.index = new RecordIndex(wal, LogMark.START);
         this.budget = backlog.producers();
-        this.shelves = new Shelves(id, wal, wal.end());
-        this.ledger = new Ledger(PartitionState.empty(id.partition()), shelves);
+        this.pages = new ProducerPages(id, wal, wal.end());
+        this.partitionState = new MutablePartitionState(PartitionState.empty(id.partition()), pages);
     }
 
     public PartitionId id() {
@@ -84,7 +90,7 @@ public final class Replica {
     }
 
     public boolean isWhole() {
-        return hasLog && lastNumber() >= ledger.to().recordNumber();
+        return hasLog && lastNumber() >= partitionState.to().recordNumber();
     }
 
     public long baseNumber() {
@@ -155,39 +161,39 @@ public final class Replica {
     /** Whether a position of an epoch that a committed start record has closed is in the log. */
     public boolean survived(long position) {
         applyCommitted();
-        return ledger.survived(position);
+        return partitionState.survived(position);
     }
 
     /** See {@link Token#lastRows}. All logs that have a start record agree on what precedes it, committed or not. */
     public long lastRowBefore(long start) {
         applyCommitted();
-        long inLedger = ledger.to().position();
-        boolean isHeld = start > inLedger
+        long inState = partitionState.to().position();
+        boolean isHeld = start > inState
                 ? index.position(records().lastThroughPosition(start)) == start
-                : Position.proves(inLedger, start) || ledger.survived(start);
+                : Position.proves(inState, start) || partitionState.survived(start);
         if (!hasLog || !isHeld) {
             return Token.UNKNOWN;
         }
         long position = start;
-        while (position > inLedger && Position.isStart(position)) {
+        while (position > inState && Position.isStart(position)) {
             position = index.position(index.lastThroughPosition(position - 1));
         }
-        return Position.isStart(position) ? ledger.lastRowBefore(position) : position;
+        return Position.isStart(position) ? partitionState.lastRowBefore(position) : position;
     }
 
     /** A producer's committed state. */
-    public Producer copyOfProducer(String name) {
+    public ProducerStateEntry copyOfProducer(String name) {
         applyCommitted();
-        return ledger.producers.copyOf(name);
+        return partitionState.producers.copyOf(name);
     }
 
     /** The listener hears of each producer that leaves the heap, in place of the listener so far. */
-    public void onShelved(Consumer<String> listener) {
-        shelved = listener;
+    public void onSpilled(Consumer<String> listener) {
+        spilled = listener;
     }
 
     /** Tells readers under which lease this node answers for the partition, or that it does not. */
-    public void setLed(@Nullable Lease value) {
+    public void setLed(@Nullable LeaderLease value) {
         lease = value;
     }
 
@@ -205,14 +211,17 @@ public final class Replica {
         return new LogRecord(wal.read(index.location(number), index.sizeBytes(number)));
     }
 
-    /** For another node: the shelf that follows the one it was sent last, or 0. Once there is none it needs the snapshot. */
-    public @Nullable ShelfCopy shelfAfter(long location) {
+    /**
+     * For another node: the producer page that follows the one it was sent last, or 0. Once there is none it needs the
+     * snapshot.
+     */
+    public @Nullable ProducerPageCopy producerPageAfter(long location) {
         applyCommitted();
-        return shelves.after(location);
+        return pages.after(location);
     }
 
-    /** For another node that has all shelves, and then needs the records after {@link #durableNumber}. */
-    public Snapshot snapshot() {
+    /** For another node that has all producer pages, and then needs the records after {@link #durableNumber}. */
+    public ReplicaSnapshot snapshot() {
         return snapshot(0);
     }
 
@@ -262,16 +271,16 @@ public final class Replica {
         return true;
     }
 
-    /** Takes one of another node's shelves, after {@link #discard}. */
-    public boolean receive(ShelfCopy shelf) {
-        boolean added = shelves.add(shelf);
-        share.setProducers(producersOnHeap(), shelves);
+    /** Takes one of another node's producer pages, after {@link #discard}. */
+    public boolean receive(ProducerPageCopy producerPage) {
+        boolean added = pages.add(producerPage);
+        share.setProducers(producersOnHeap(), pages);
         return added;
     }
 
-    /** Starts the log from another node's snapshot, after {@link #discard} and all of that node's shelves. */
-    public boolean install(Snapshot snapshot) {
-        if (hasLog || (snapshot.hasShelves() ? !shelves.coverAll() : shelves.count() > 0)) {
+    /** Starts the log from another node's snapshot, after {@link #discard} and all of that node's producer pages. */
+    public boolean install(ReplicaSnapshot snapshot) {
+        if (hasLog || (snapshot.hasProducerPages() ? !pages.coverAll() : pages.count() > 0)) {
             throw new IllegalStateException("A snapshot of %s has come without its shelves".formatted(id));
         }
         return install(snapshot.durable(), snapshot.state());
@@ -279,26 +288,30 @@ public final class Replica {
 
     /** Takes the next piece of the catalog's state, after {@link #discard}. */
     public boolean receive(PartitionState delta) {
-        ledger.apply(delta);
+        partitionState.apply(delta);
         keepBudget();
         return wal.hasSlack() || !budget.isExceeded(producersOnHeap());
     }
 
     /** Starts a log that holds only the pieces of the catalog's state. */
     public boolean installReceived() {
-        return install(ledger.to(), ledger.toState());
+        return install(partitionState.to(), partitionState.toState());
     }
 
     /** Forgets the log. A restart may find it again, as it would on an old disk. */
     public void discard() {
-        Shelves none = new Shelves(id, wal, wal.end());
-        reset(new RecordIndex(wal, LogMark.START), 0, new Ledger(PartitionState.empty(id.partition()), none), none);
+        ProducerPages none = new ProducerPages(id, wal, wal.end());
+        reset(
+                new RecordIndex(wal, LogMark.START),
+                0,
+                new MutablePartitionState(PartitionState.empty(id.partition()), none),
+                none);
         noteSnapshot(0, 0, 0);
         hasLog = false;
         lease = null;
     }
 
-    /** Whether enough records have come from other nodes to be worth a visit to the index and the ledger. */
+    /** Whether enough records have come from other nodes to be worth a visit to the index and the partition state. */
     public boolean isDueToCommit() {
         return Math.max(heads.unindexed(), heardCommitted - committed) >= RECORDS_AT_ONCE;
     }
@@ -314,7 +327,10 @@ public final class Replica {
         commit(through, 1);
     }
 
-    /** Shows the records to readers at once, but applies them to the ledger only several at a time, or when that is next read. */
+    /**
+     * Shows the records to readers at once, but applies them to the partition state only several at a time, or when
+     * that is next read.
+     */
     public void commitLazily(long through) {
         commit(through, RECORDS_AT_ONCE);
     }
@@ -331,12 +347,12 @@ public final class Replica {
         if (committed - applied >= recordsWorthApplying) {
             applyCommitted();
         }
-        if (ledgerGrew) {
+        if (stateGrew) {
             keepBudget();
         }
     }
 
-    /** It never shelves, since that would take from a leader the producer that it is working on. */
+    /** It never spills producers, since that would take from a leader the producer that it is working on. */
     private void applyCommitted() {
         if (applied == committed) {
             return;
@@ -344,13 +360,13 @@ public final class Replica {
         while (applied < committed) {
             LogRecord head = heads.poll(++applied);
             LogRecord record = head == null || head.kind() == LogRecord.Kind.TENURES ? read(applied) : head;
-            if (applied > ledger.to().recordNumber()) {
-                ledger.apply(record, wal.incarnation());
+            if (applied > partitionState.to().recordNumber()) {
+                partitionState.apply(record, wal.incarnation());
             }
         }
         heads.shrink();
-        share.setProducers(producersOnHeap(), shelves);
-        ledgerGrew = true;
+        share.setProducers(producersOnHeap(), pages);
+        stateGrew = true;
     }
 
     /** Hears that the catalog holds a log through this mark. It is ignored unless that proves something about this log. */
@@ -404,7 +420,7 @@ public final class Replica {
     }
 
     @Nullable
-    Lease lease() {
+    LeaderLease lease() {
         return lease;
     }
 
@@ -417,7 +433,7 @@ public final class Replica {
     }
 
     /** About how much of the backlog a producer wrote, judging by the batches that it is remembered for. */
-    public double backlogBytesOf(Producer producer) {
+    public double backlogBytesOf(ProducerStateEntry producer) {
         return producer.bytesAfter(durable, records());
     }
 
@@ -438,27 +454,28 @@ public final class Replica {
     }
 
     int producersOnHeap() {
-        return ledger.producers.countOnHeap();
+        return partitionState.producers.countOnHeap();
     }
 
-    /** False if there is nothing to shelve, or no room for it. */
-    boolean shelveSome() {
+    /** False if there is nothing to spill, or no room for it. */
+    boolean spillSome() {
         boolean done = wal.hasSlack()
-                && ledger.producers.shelveSome(ledger.to().recordNumber(), budget.maxShelfBytes(), shelved);
-        share.setProducers(producersOnHeap(), shelves);
+                && partitionState.producers.spillSome(
+                        partitionState.to().recordNumber(), budget.maxPageBytes(), spilled);
+        share.setProducers(producersOnHeap(), pages);
         return done;
     }
 
-    boolean hasShelfThrough(int segment) {
-        return shelves.anyThrough(segment);
+    boolean hasProducerPageThrough(int segment) {
+        return pages.anyThrough(segment);
     }
 
-    boolean moveOldestShelf() {
-        return shelves.moveOldest();
+    boolean moveOldestProducerPage() {
+        return pages.moveOldest();
     }
 
     boolean checkpoint() {
-        return write(snapshot(Snapshot.KEEPS_RECORDS));
+        return write(snapshot(ReplicaSnapshot.KEEPS_RECORDS));
     }
 
     /**
@@ -494,19 +511,19 @@ public final class Replica {
         }
     }
 
-    /** Starts from a ledger that may be ahead of the records, or behind them. */
-    void reset(RecordIndex records, long durableNumber, Ledger state, Shelves stored) {
+    /** Starts from a partition state that may be ahead of the records, or behind them. */
+    void reset(RecordIndex records, long durableNumber, MutablePartitionState state, ProducerPages stored) {
         synchronized (this) {
             index = records;
             durable = durableNumber;
             committed = Math.min(records.lastNumber(), state.to().recordNumber());
         }
         heads.clear();
-        ledger = state;
-        shelves = stored;
+        partitionState = state;
+        pages = stored;
         hasLog = true;
         applied = committed;
-        share.setProducers(producersOnHeap(), shelves);
+        share.setProducers(producersOnHeap(), pages);
         heardCommitted = 0;
         noted = durableNumber;
         moved = null;
@@ -522,19 +539,23 @@ public final class Replica {
     }
 
     private void keepBudget() {
-        ledgerGrew = false;
-        share.setProducers(producersOnHeap(), shelves);
+        stateGrew = false;
+        share.setProducers(producersOnHeap(), pages);
         boolean room = true;
         while (room && budget.isExceeded(producersOnHeap())) {
-            room = shelveSome();
+            room = spillSome();
         }
     }
 
     private boolean install(LogMark durableMark, PartitionState state) {
-        if (!write(new Snapshot(id.tableId(), durableMark, state, 0, shelves.lineage(), shelves.count() > 0))) {
+        if (!write(new ReplicaSnapshot(id.tableId(), durableMark, state, 0, pages.lineage(), pages.count() > 0))) {
             return false;
         }
-        reset(new RecordIndex(wal, durableMark), durableMark.recordNumber(), new Ledger(state, shelves), shelves);
+        reset(
+                new RecordIndex(wal, durableMark),
+                durableMark.recordNumber(),
+                new MutablePartitionState(state, pages),
+                pages);
         keepBudget();
         return true;
     }
@@ -547,18 +568,18 @@ public final class Replica {
         return number <= lastNumber() && Wal.segmentOf(index.location(number)) <= segment;
     }
 
-    private Snapshot snapshot(int movedRecords) {
+    private ReplicaSnapshot snapshot(int movedRecords) {
         applyCommitted();
-        return new Snapshot(
+        return new ReplicaSnapshot(
                 id.tableId(),
                 index.mark(durable),
-                ledger.toState(),
+                partitionState.toState(),
                 movedRecords,
-                shelves.lineage(),
-                shelves.count() > 0);
+                pages.lineage(),
+                pages.count() > 0);
     }
 
-    private boolean write(Snapshot snapshot) {
+    private boolean write(ReplicaSnapshot snapshot) {
         MemorySegment bytes = snapshot.encode();
         if (!wal.makeRoom(bytes.byteSize())) {
             return false;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Frees the oldest segments of the shared log, once more than a window of it is no longer needed. First each replica that
- * a restart would rebuild from such a segment writes a snapshot, and shelves and stragglers' records are moved.
+ * a restart would rebuild from such a segment writes a snapshot, and producer pages and stragglers' records are moved.
  */
 public final class Trimmer {
     /** A replica is moved in one go, so this bounds how long the log's thread is held up. A larger one is moved in steps. */
@@ -32,7 +32,7 @@ public final class Trimmer {
     private static final int ALLOWANCES_BETWEEN_TRIES = 64;
 
     private final Wal wal;
-    private final Backlog backlog;
+    private final LogBacklog backlog;
     private final long budgetBytes;
     private final long windowBytes;
     private final long segmentBytes;
@@ -53,11 +53,11 @@ public final class Trimmer {
     /** The segments up to this one are freed whatever that costs, since they may hold erased rows. */
     private int forcedThrough;
 
-    public Trimmer(Wal wal, Backlog backlog, long budgetBytes, long windowBytes, long segmentBytes) {
+    public Trimmer(Wal wal, LogBacklog backlog, long budgetBytes, long windowBytes, long segmentBytes) {
         this(wal, backlog, budgetBytes, windowBytes, segmentBytes, MAX_MOVED_BYTES);
     }
 
-    Trimmer(Wal wal, Backlog backlog, long budgetBytes, long windowBytes, long segmentBytes, long maxMovedBytes) {
+    Trimmer(Wal wal, LogBacklog backlog, long budgetBytes, long windowBytes, long segmentBytes, long maxMovedBytes) {
         this.maxMovedBytes = maxMovedBytes;
         this.budgetBytes = budgetBytes;
         this.wal = wal;
@@ -68,7 +68,8 @@ public final class Trimmer {
 
     /** How much of the log may be neither backlog nor snapshot. It grows with the snapshots, so they stay a small cost. */
     public long allowanceBytes() {
-        return (wal.hasSlack() ? windowBytes : 0) + segmentBytes + 2 * backlog.snapshotBytes();
+        long keptBytes = wal.isSurging() ? windowBytes / 4 : windowBytes;
+        return (wal.hasSlack() ? keptBytes : 0) + segmentBytes + 2 * backlog.snapshotBytes();
     }
 
     public void keepAfter(long tableId, long @Nullable [] positions) {
@@ -105,6 +106,7 @@ public final class Trimmer {
     private boolean isWanted(int segment, Collection<Replica> replicas) {
         boolean isWanted = !wanted.isEmpty()
                 && backlog.addedBytes() >= keepAgainAtBytes
+                && !wal.isSurging()
                 && wal.hasSlack()
                 && wal.sizeBytes() < budgetBytes / 2
                 && hasWantedRows(segment, replicas);
@@ -156,8 +158,8 @@ public final class Trimmer {
             }
         }
         for (Replica replica : replicas) {
-            while (replica.hasShelfThrough(segment)) {
-                if (wal.sizeBytes() > stopAtBytes || !replica.moveOldestShelf()) {
+            while (replica.hasProducerPageThrough(segment)) {
+                if (wal.sizeBytes() > stopAtBytes || !replica.moveOldestProducerPage()) {
                     return false;
                 }
             }

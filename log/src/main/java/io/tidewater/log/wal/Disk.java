@@ -21,5 +21,5 @@ public interface Disk {
     void sync(Runnable work, Runnable done);
 
     /** Like {@link #sync} for slow upkeep, which runs in order and never delays a sync. */
-    void chore(Runnable work, Runnable done);
+    void runSlowWork(Runnable work, Runnable done);
 }

@@ -13,7 +13,7 @@ public enum EntryType {
     /** Where some earlier records of a partition lie. Losing one only costs memory. */
     INDEX_PAGE,
     /** Some of a partition's producers. It replaces earlier ones, as far as their ranges overlap. */
-    SHELF,
+    PRODUCER_PAGE,
     /** How much of the reserve for light users the node has admitted. Without one, all that it holds there counts. */
     RESERVE_NOTE
 }

@@ -152,6 +152,10 @@ public final class FileDisk implements Disk, AutoCloseable {
         return syncDelay.nanos();
     }
 
+    public boolean isBusy() {
+        return syncDelay.isBusy(System.nanoTime());
+    }
+
     @Override
     public void sync(Runnable work, Runnable done) {
         long bytes = unsyncedBytes.sumThenReset();
@@ -171,7 +175,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
-    public void chore(Runnable work, Runnable done) {
+    public void runSlowWork(Runnable work, Runnable done) {
         chores.execute(() -> perform(work, done));
     }
 

@@ -15,6 +15,9 @@ final class FilePool {
     /** Longer than the time between seals, each of which frees many files at once. */
     private static final long KEEP_SPARE_MILLIS = 60_000;
 
+    /** A disk that discards freed blocks holds up syncs meanwhile, so spares go one at a time. */
+    private static final long DELETE_GAP_MILLIS = 1_000;
+
     /** One is the slack for a full disk, and the other is the next segment. */
     private static final int MIN_SPARES = 2;
 
@@ -39,6 +42,7 @@ final class FilePool {
     private boolean refused;
 
     private long nowMillis;
+    private long nextDeleteMillis = Long.MIN_VALUE;
 
     FilePool(Disk disk, int fileBytes) {
         this.disk = disk;
@@ -81,7 +85,7 @@ final class FilePool {
     /** Segments are erased oldest first, so those that a restart finds are always the end of the log, unbroken. */
     void recycle(Segment segment) {
         recycling.add(segment.number());
-        disk.chore(() -> SegmentHeader.erase(segment.file), () -> awaitingReaders.add(segment));
+        disk.runSlowWork(() -> SegmentHeader.erase(segment.file), () -> awaitingReaders.add(segment));
     }
 
     /** A used file keeps its old entries, so the spares are deleted, and so are the files of the segments up to this one once they are freed. */
@@ -98,7 +102,7 @@ final class FilePool {
 
     private void delete(SegmentFile file) {
         deleting++;
-        disk.chore(file::delete, () -> deleting--);
+        disk.runSlowWork(file::delete, () -> deleting--);
     }
 
     void tick(long now) {
@@ -111,7 +115,7 @@ final class FilePool {
             if (segment.isPinned()) {
                 return false;
             }
-            disk.chore(segment.file::unload, () -> {
+            disk.runSlowWork(segment.file::unload, () -> {
                 recycling.remove(segment.number());
                 if (segment.number() <= retiredThrough) {
                     delete(segment.file);
@@ -122,7 +126,9 @@ final class FilePool {
             return true;
         });
         if (spares.size() > MIN_SPARES
-                && (disk.lacksRoomToSeal() || now - spares.getFirst().sinceMillis() > KEEP_SPARE_MILLIS)) {
+                && (disk.lacksRoomToSeal()
+                        || (now >= nextDeleteMillis && now - spares.getFirst().sinceMillis() > KEEP_SPARE_MILLIS))) {
+            nextDeleteMillis = now + DELETE_GAP_MILLIS;
             delete(spares.removeFirst().file());
         }
     }
@@ -141,7 +147,7 @@ final class FilePool {
         allocating = true;
         refused = false;
         List<SegmentFile> made = new ArrayList<>();
-        disk.chore(
+        disk.runSlowWork(
                 () -> Stream.generate(() -> disk.allocate(fileBytes))
                         .limit(wanted)
                         .takeWhile(Objects::nonNull)

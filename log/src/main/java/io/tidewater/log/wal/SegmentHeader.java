@@ -20,7 +20,9 @@ record SegmentHeader(int number, int salt, long incarnation, int previousEnd) {
     static final int BYTES = 32;
 
     private static final int MAGIC = 0x4C41_5754;
-    /** Version 3 differs only in having no tenures, version 2 no shelves, and version 1 no index pages either. */
+    /**
+     * Version 3 differs only in having no tenures, version 2 no producer pages, and version 1 no index pages either.
+     */
     private static final int VERSION = 5;
 
     /** Null if the file is erased or its header is damaged. */

@@ -31,6 +31,7 @@ public final class Wal {
     /** Holds a full turn of this node and of two that it follows. */
     private static final int MAX_BUFFER_BYTES = 4 << 20;
 
+    private static final long SURGE_BYTES_PER_SECOND = 125_000_000;
     private static final int RECENT_CHECK_BITS = 14;
     private static final MemorySegment PADDING = MemorySegment.ofArray(new byte[8]);
 
@@ -65,6 +66,8 @@ public final class Wal {
     private long syncStarted;
     private long unsyncedBytes;
     private boolean syncing;
+    private long bytesThisSecond;
+    private volatile boolean surging;
 
     public Wal(Disk disk, int segmentBytes, RandomGenerator random) {
         this.disk = disk;
@@ -142,7 +145,7 @@ public final class Wal {
         return true;
     }
 
-    /** Whether a whole segment is in hand for recovery and trimming, which must go on when the disk is full. */
+    /** Whether a whole segment is free for recovery and trimming, which must go on when the disk is full. */
     public boolean hasSlack() {
         return pool.hasSpare();
     }
@@ -172,6 +175,7 @@ public final class Wal {
         segment.end += entryBytes;
         sizeBytes += entryBytes;
         unsyncedBytes += entryBytes;
+        bytesThisSecond += entryBytes;
         end = location + entryBytes;
         return location;
     }
@@ -198,14 +202,14 @@ public final class Wal {
      * The records in {@code [from, through)} of one segment, to use before the next append. They are checked unless they are still
      * in the buffer, as those of this turn nearly always are.
      */
-    public Block block(long from, long through) {
+    public WalBlock block(long from, long through) {
         if (open != null && from >= location(open.number(), bufferOffset)) {
-            return new Block(open.mask(), bufferBytes.asSlice((long) offsetOf(from) - bufferOffset, through - from));
+            return new WalBlock(open.mask(), bufferBytes.asSlice((long) offsetOf(from) - bufferOffset, through - from));
         }
         flush();
         Segment segment = segment(segmentOf(from));
         segment.resident = true;
-        Block block = new Block(segment.mask(), segment.file.bytes().asSlice(offsetOf(from), through - from));
+        WalBlock block = new WalBlock(segment.mask(), segment.file.bytes().asSlice(offsetOf(from), through - from));
         if (!block.forEach((_, _) -> true)) {
             throw new IllegalStateException("An entry from offset %d of log segment %d on fails its checksum"
                     .formatted(offsetOf(from), segment.number()));
@@ -296,6 +300,14 @@ public final class Wal {
         return unsyncedBytes;
     }
 
+    /**
+     * Whether the log is written so fast that its ring of files must stay short, to fit a disk's write cache. See
+     * journal/disk-traffic.md. Any thread may ask.
+     */
+    public boolean isSurging() {
+        return surging;
+    }
+
     /** A closed segment counts with its whole file, since nothing else can use the rest of that. */
     public long sizeBytes() {
         return sizeBytes;
@@ -344,6 +356,10 @@ public final class Wal {
     public void tick(long nowMillis, long maxResidentBytes) {
         // A seal passes over its records many times, and would fault them in again for each.
         boolean sparesPinned = nowMillis / 1_000 / PINNED_SECONDS == tickedSeconds / PINNED_SECONDS;
+        if (nowMillis / 1_000 != tickedSeconds) {
+            surging = bytesThisSecond >= SURGE_BYTES_PER_SECOND;
+            bytesThisSecond = 0;
+        }
         tickedSeconds = nowMillis / 1_000;
         pool.tick(nowMillis);
         long residentBytes = 0;
@@ -353,7 +369,7 @@ public final class Wal {
                 if (residentBytes > maxResidentBytes && !(sparesPinned && segment.isPinned())) {
                     // A reader that holds a pin can bring pages back without saying so.
                     segment.resident = segment.isPinned();
-                    disk.chore(segment.file::unload, () -> {});
+                    disk.runSlowWork(segment.file::unload, () -> {});
                 }
             }
         }

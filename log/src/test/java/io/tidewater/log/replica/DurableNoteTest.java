@@ -16,7 +16,8 @@ class DurableNoteTest {
     void aMarkThatAFullDiskDidNotTakeIsNotVouchedForUntilItHas() {
         SimDisk disk = new SimDisk(new Scheduler(1));
         Wal wal = new Wal(disk, 4_096, new SplittableRandom(1));
-        Replica replica = new Replica(new PartitionId(1, 0), wal, new Backlog(1_000, new ProducerBudget(100, 8 << 10)));
+        Replica replica =
+                new Replica(new PartitionId(1, 0), wal, new LogBacklog(1_000, new ProducerBudget(100, 8 << 10)));
         replica.installReceived();
         replica.append(LogRecord.Kind.START, Position.of(1, 0), LogRecord.Origin.NOBODY, Wal.NO_BYTES);
         disk.full = true;

@@ -8,8 +8,8 @@ import io.tidewater.core.Position;
 import io.tidewater.log.Batches;
 import io.tidewater.log.sim.Scheduler;
 import io.tidewater.log.sim.SimDisk;
-import io.tidewater.log.wal.Block;
 import io.tidewater.log.wal.Wal;
+import io.tidewater.log.wal.WalBlock;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
@@ -71,7 +71,7 @@ class FollowingTest {
 
     @Test
     void aRecordThatIsDamagedInABlockIsNotTaken() {
-        Block block = leader.write(2);
+        WalBlock block = leader.write(2);
         block.entries().set(ValueLayout.JAVA_BYTE, block.entries().byteSize() - 1, (byte) 7);
 
         assertThat(follower.follow(block)).isFalse();
@@ -108,7 +108,7 @@ class FollowingTest {
 
     private static final class Log {
         final Scheduler scheduler = new Scheduler(1);
-        final Backlog backlog = new Backlog(10_000, new ProducerBudget(1_000, 4_096));
+        final LogBacklog backlog = new LogBacklog(10_000, new ProducerBudget(1_000, 4_096));
         final Wal wal;
         final Replica replica;
 
@@ -121,7 +121,7 @@ class FollowingTest {
             replica.append(LogRecord.Kind.START, Position.of(1, 0), LogRecord.Origin.NOBODY, Wal.NO_BYTES);
         }
 
-        Block write(int batches) {
+        WalBlock write(int batches) {
             long from = wal.end();
             for (int batch = 0; batch < batches; batch++) {
                 replica.append(
@@ -133,7 +133,7 @@ class FollowingTest {
             return wal.block(from, wal.end());
         }
 
-        boolean follow(Block block) {
+        boolean follow(WalBlock block) {
             return block.forEach((bytes, crc) ->
                     replica.isFollowedBy(new LogRecord(bytes)) && replica.follow(new LogRecord(bytes), crc));
         }

@@ -20,9 +20,11 @@ class StoredProducerTest {
         ProducerState state = new ProducerState("p", generation, 40, batches, tenures, bookmark);
         ByteBuf bytes = Unpooled.buffer();
 
-        Snapshot.writeProducer(state, bytes);
+        ReplicaSnapshot.writeProducer(state, bytes);
 
-        assertThat(Snapshot.readProducer(bytes)).usingRecursiveComparison().isEqualTo(state);
+        assertThat(ReplicaSnapshot.readProducer(bytes))
+                .usingRecursiveComparison()
+                .isEqualTo(state);
         assertThat(bytes.isReadable()).isFalse();
     }
 
@@ -32,7 +34,7 @@ class StoredProducerTest {
         bytes.writeIntLE(3).writeIntLE(0).writeLongLE(0).writeBoolean(true);
         bytes.writeIntLE(4).writeIntLE(77).writeLongLE(5).writeBoolean(false);
 
-        assertThat(Snapshot.readTenures(bytes))
+        assertThat(ReplicaSnapshot.readTenures(bytes))
                 .containsExactly(new Tenure(3, 0, 0, 0, true), new Tenure(4, 0, 77, 5, false));
     }
 }

@@ -36,7 +36,7 @@ class TrimmerTest {
             throws InterruptedException {
         try (FileDisk disk = new FileDisk(folder, done::add)) {
             Wal wal = new Wal(disk, SEGMENT_BYTES, new SplittableRandom(1));
-            Backlog backlog = newBacklog();
+            LogBacklog backlog = newBacklog();
             Replay.run(wal, backlog, (_, _) -> {});
             Trimmer trimmer = new Trimmer(wal, backlog, 256 << 10, 0, SEGMENT_BYTES, 16 << 10);
             Replica stuck = started(0, wal, backlog);
@@ -77,7 +77,7 @@ class TrimmerTest {
     void aNodeThatCannotKeepAllWantedRowsKeepsItsLogShort(@TempDir Path folder) throws InterruptedException {
         try (FileDisk disk = new FileDisk(folder, done::add)) {
             Wal wal = new Wal(disk, SEGMENT_BYTES, new SplittableRandom(1));
-            Backlog backlog = newBacklog();
+            LogBacklog backlog = newBacklog();
             Replay.run(wal, backlog, (_, _) -> {});
             Trimmer trimmer = new Trimmer(wal, backlog, 1 << 30, 4 * SEGMENT_BYTES, SEGMENT_BYTES);
             trimmer.keepAfter(1, new long[1]);
@@ -96,6 +96,35 @@ class TrimmerTest {
         }
     }
 
+    @Test
+    void aSurgingLogKeepsFewDurableRowsUntilItCalmsDown(@TempDir Path folder) throws InterruptedException {
+        int segmentBytes = 8 << 20;
+        try (FileDisk disk = new FileDisk(folder, done::add)) {
+            Wal wal = new Wal(disk, segmentBytes, new SplittableRandom(1));
+            LogBacklog backlog = newBacklog();
+            Replay.run(wal, backlog, (_, _) -> {});
+            Trimmer trimmer = new Trimmer(wal, backlog, 1 << 30, 5L * segmentBytes, segmentBytes);
+            trimmer.keepAfter(1, new long[1]);
+            Replica busy = started(0, wal, backlog);
+            List<Long> sizes = new ArrayList<>();
+            for (long bytes : List.of(130_000_000L, 60_000_000L)) {
+                for (long endBytes = wal.sizeBytes() + bytes; wal.sizeBytes() < endBytes; ) {
+                    append(busy);
+                }
+                busy.learnDurable(busy.last());
+                wal.tick(1_000L * (sizes.size() + 1), Long.MAX_VALUE);
+                for (int round = 0; round < 3; round++) {
+                    sync(wal);
+                    trimmer.step(List.of(busy));
+                }
+                sizes.add(wal.sizeBytes());
+            }
+
+            assertThat(sizes.getFirst()).isLessThan(3L * segmentBytes);
+            assertThat(sizes.getLast()).isGreaterThanOrEqualTo(sizes.getFirst() + 60_000_000);
+        }
+    }
+
     /** Its durable mark rises, and its newest records are replaced, between the steps of its moves. */
     @Test
     void aRestartFindsEveryRecordOfAPartitionThatChangedWhileItWasMoved(@TempDir Path folder)
@@ -105,7 +134,7 @@ class TrimmerTest {
         for (int run = 0; run < 12; run++) {
             try (FileDisk disk = new FileDisk(folder, done::add)) {
                 Wal wal = new Wal(disk, SEGMENT_BYTES, new SplittableRandom(run));
-                Backlog backlog = newBacklog();
+                LogBacklog backlog = newBacklog();
                 List<Replica> replicas = new ArrayList<>(Replay.run(wal, backlog, (_, _) -> {}));
                 if (run == 0) {
                     replicas.addAll(List.of(started(0, wal, backlog), started(1, wal, backlog)));
@@ -159,11 +188,11 @@ class TrimmerTest {
         }
     }
 
-    private static Backlog newBacklog() {
-        return new Backlog(1_000_000, new ProducerBudget(100, 8 << 10));
+    private static LogBacklog newBacklog() {
+        return new LogBacklog(1_000_000, new ProducerBudget(100, 8 << 10));
     }
 
-    private static Replica started(int partition, Wal wal, Backlog backlog) {
+    private static Replica started(int partition, Wal wal, LogBacklog backlog) {
         Replica replica = new Replica(new PartitionId(1, partition), wal, backlog);
         replica.installReceived();
         replica.append(LogRecord.Kind.START, Position.of(1, 0), LogRecord.Origin.NOBODY, Wal.NO_BYTES);

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Level;
 import io.tidewater.core.PartitionId;
-import io.tidewater.log.protocol.Demand;
+import io.tidewater.log.protocol.BacklogDemand;
 import io.tidewater.log.protocol.Envelope;
-import io.tidewater.log.protocol.Item;
 import io.tidewater.log.protocol.Message;
+import io.tidewater.log.protocol.PartitionMessage;
 import io.tidewater.log.replica.LogSummary;
 import io.tidewater.spi.log.LogMark;
 import java.util.List;
@@ -21,7 +21,7 @@ class DisplacedRunTest {
     void itsPingsDoNotEndItsSuccessorsSessions() {
         SimNode leader = scene.node(0);
         Envelope ping = new Envelope(
-                1, leader.runId() + 1, newerVersion(), new Message.Ping(0, 0, false, new Demand(0, 0, 0, 0)));
+                1, leader.runId() + 1, newerVersion(), new Message.Ping(0, 0, false, new BacklogDemand(0, 0, 0, 0)));
         for (SimNode follower : List.of(scene.node(1), scene.node(2))) {
             scene.scheduler.every(100, 100, () -> scene.world.network.send(leader, follower, ping));
         }
@@ -91,10 +91,10 @@ class DisplacedRunTest {
         scene.controller.elect(0, "n2");
         scene.scheduler.runFor(10_000);
 
-        Item answer = new Item(
+        PartitionMessage answer = new PartitionMessage(
                 new PartitionId(World.TABLE, 0),
                 scene.controller.assignment(0).epoch(),
-                new Item.Fenced(LogSummary.NO_LOG, LogMark.START, true, List.of()));
+                new PartitionMessage.Fenced(LogSummary.NO_LOG, LogMark.START, true, List.of()));
         scene.node(2)
                 .step(log -> log.onMessage(
                         "n1", new Envelope(1, displacedRunId, newerVersion(), new Message.Tell(List.of(answer)))));

@@ -10,7 +10,7 @@ import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
-import io.tidewater.log.replica.Backlog;
+import io.tidewater.log.replica.LogBacklog;
 import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.ProducerBudget;
 import io.tidewater.log.replica.Replay;
@@ -192,7 +192,7 @@ class HoldersTest {
     /** Adds each write to a stopped node's log under a generation of its own, as release 0.4.0 did. */
     private static void takeOverWithoutArchiving(Scene scene, SimNode node, List<Write> writes) {
         Wal wal = new Wal(node.disk, scene.world.limits.segmentBytes(), new SplittableRandom(1));
-        Replica replica = Replay.run(wal, new Backlog(1_000, new ProducerBudget(1_000, 4_096)), (_, _) -> {})
+        Replica replica = Replay.run(wal, new LogBacklog(1_000, new ProducerBudget(1_000, 4_096)), (_, _) -> {})
                 .getFirst();
         for (Write write : writes) {
             var origin = new LogRecord.Origin(ID, write.sequence, (int) write.sequence + 1, write.batch.checksum());

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.sun.management.ThreadMXBean;
 import io.tidewater.core.Position;
-import io.tidewater.log.protocol.Limits;
+import io.tidewater.log.protocol.LogLimits;
 import java.lang.management.ManagementFactory;
 import org.junit.jupiter.api.Test;
 
@@ -28,7 +28,7 @@ class IdleCostTest {
 
     private static Work idle(int partitions) {
         Scheduler scheduler = new Scheduler(1);
-        Limits limits = new Limits(
+        LogLimits limits = new LogLimits(
                 64 << 20, 1_000_000, 10, 1 << 20, 16 << 20, 64 << 20, 1 << 20, 100, 256 << 10, Position.ROLLOVER_INDEX);
         World world = new World(scheduler, 3, partitions, limits, ModelController::new, ModelLake::new);
         world.checksEveryStep = false;

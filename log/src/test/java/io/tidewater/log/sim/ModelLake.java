@@ -6,7 +6,7 @@ import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.log.ProducerState;
 import io.tidewater.spi.log.SealSource;
-import io.tidewater.spi.log.Unsealed;
+import io.tidewater.spi.log.UnsealedRecords;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -68,7 +68,7 @@ public final class ModelLake implements Lake {
         }
         Map<Integer, LogMark> after = new HashMap<>();
         catalog.forEach(state -> after.put(state.partition(), state.to()));
-        Unsealed unsealed = node.log()
+        UnsealedRecords unsealed = node.log()
                 .reader()
                 .unsealed(TABLE, after, SealSource.Limit.ofBytes(scheduler.between(1, maxSealBytes - 1) + 1L));
         long runId = node.runId();

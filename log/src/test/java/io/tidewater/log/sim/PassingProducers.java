@@ -7,7 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Producers that write once under a fresh ID and go, so that the replicas shelve them. Now and then one retries. */
+/** Producers that write once under a fresh ID and go, so that the replicas spill them. Now and then one retries. */
 final class PassingProducers {
     boolean stopped;
 
@@ -27,7 +27,7 @@ final class PassingProducers {
         });
     }
 
-    /** At most, which is with a shelf for each. */
+    /** At most, which is with a producer page for each. */
     long stateBytes() {
         return 100L * count;
     }

@@ -13,8 +13,8 @@ import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
-import io.tidewater.log.protocol.Call;
 import io.tidewater.log.protocol.LogNode;
+import io.tidewater.log.protocol.PendingCall;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -85,7 +85,7 @@ public final class Requests {
         send(node, (log, call) -> call.answer().complete(question.apply(log)), listener);
     }
 
-    private <T> void send(SimNode node, BiConsumer<LogNode, Call<T>> request, Listener<T> listener) {
+    private <T> void send(SimNode node, BiConsumer<LogNode, PendingCall<T>> request, Listener<T> listener) {
         double faultRate = world.network.faultRate;
         CompletableFuture<Reply<T>> first = new CompletableFuture<>();
         first.thenAccept(reply -> scheduler.after(0, () -> listener.hear(reply)));
@@ -99,6 +99,7 @@ public final class Requests {
         scheduler.after(node.isUp() ? TIMEOUT_MILLIS + 50 : 10, () -> first.complete(new Reply<>(null, silence)));
         scheduler.after(
                 scheduler.chance(faultRate) ? scheduler.between(1, 3_000) : 1,
-                () -> node.step(log -> request.accept(log, new Call<>(answer, node.clockMillis() + TIMEOUT_MILLIS))));
+                () -> node.step(
+                        log -> request.accept(log, new PendingCall<>(answer, node.clockMillis() + TIMEOUT_MILLIS))));
     }
 }

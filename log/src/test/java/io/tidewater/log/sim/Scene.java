@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.core.Level;
 import io.tidewater.core.Position;
 import io.tidewater.core.protocol.WriteAck;
-import io.tidewater.log.protocol.Limits;
+import io.tidewater.log.protocol.LogLimits;
 import io.tidewater.log.sim.Requests.Listener;
 import io.tidewater.log.sim.Requests.Reply;
 import java.util.ArrayList;
@@ -38,7 +38,7 @@ final class Scene {
     }
 
     Scene(int nodes, int partitions, long rolloverIndex, int messageBytes) {
-        Limits limits = new Limits(
+        LogLimits limits = new LogLimits(
                 BUDGET_BYTES, 1_000_000, 10, 1 << 20, 64 << 10, 1 << 20, 32 << 10, 100, messageBytes, rolloverIndex);
         world = new World(scheduler, nodes, partitions, limits, ModelController::new, ModelLake::new);
         controller = (ModelController) world.control;

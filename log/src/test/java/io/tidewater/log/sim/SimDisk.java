@@ -110,7 +110,7 @@ public final class SimDisk implements Disk {
     }
 
     @Override
-    public void chore(Runnable work, Runnable done) {
+    public void runSlowWork(Runnable work, Runnable done) {
         Consumer<Runnable> owner = process;
         choresDoneMillis = Math.max(
                 choresDoneMillis, scheduler.now() + scheduler.between(0, scheduler.chance(0.2) ? maxSyncMillis : 2));

@@ -2,10 +2,10 @@ package io.tidewater.log.sim;
 
 import io.tidewater.core.PartitionId;
 import io.tidewater.log.protocol.Envelope;
-import io.tidewater.log.protocol.Limits;
+import io.tidewater.log.protocol.LogEnvironment;
+import io.tidewater.log.protocol.LogLimits;
 import io.tidewater.log.protocol.LogNode;
-import io.tidewater.log.protocol.Surroundings;
-import io.tidewater.log.protocol.Timing;
+import io.tidewater.log.protocol.LogTiming;
 import io.tidewater.spi.lake.StateReader;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.node.Metrics;
@@ -26,10 +26,10 @@ public final class SimNode {
     private final World world;
     private final Scheduler scheduler;
     private final String id;
-    private final Limits limits;
+    private final LogLimits limits;
     private Run run;
 
-    SimNode(World world, String id, Limits limits) {
+    SimNode(World world, String id, LogLimits limits) {
         this.world = world;
         this.scheduler = world.scheduler;
         this.id = id;
@@ -106,7 +106,7 @@ public final class SimNode {
         }
     }
 
-    private final class Run implements Surroundings {
+    private final class Run implements LogEnvironment {
         final long runId = scheduler.random().nextLong(1, Long.MAX_VALUE);
         final long bornMillis = scheduler.now();
         final double clockRate = scheduler.random().nextDouble(0.98, 1.02);
@@ -132,7 +132,7 @@ public final class SimNode {
 
         void tick() {
             step(() -> {
-                scheduler.after(Timing.TICK_MILLIS, this::tick);
+                scheduler.after(LogTiming.TICK_MILLIS, this::tick);
                 log.tick();
             });
         }

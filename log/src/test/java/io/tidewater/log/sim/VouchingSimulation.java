@@ -1,7 +1,7 @@
 package io.tidewater.log.sim;
 
 import io.tidewater.core.Position;
-import io.tidewater.log.protocol.Limits;
+import io.tidewater.log.protocol.LogLimits;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -23,8 +23,8 @@ public final class VouchingSimulation {
 
     private VouchingSimulation(long seed) {
         scheduler = new Scheduler(seed);
-        Limits limits =
-                new Limits(1 << 20, 100_000, 10, 1 << 20, 16 << 10, 1 << 20, 8 << 10, 100, 64, Position.ROLLOVER_INDEX);
+        LogLimits limits = new LogLimits(
+                1 << 20, 100_000, 10, 1 << 20, 16 << 10, 1 << 20, 8 << 10, 100, 64, Position.ROLLOVER_INDEX);
         world = new World(scheduler, 4, 1, limits, ModelController::new, ModelLake::new);
         controller = (ModelController) world.control;
         world.nodes.forEach(SimNode::start);

@@ -1,7 +1,7 @@
 package io.tidewater.log.sim;
 
 import io.tidewater.core.Position;
-import io.tidewater.log.protocol.Limits;
+import io.tidewater.log.protocol.LogLimits;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -14,7 +14,7 @@ public final class World {
     public final SimNetwork network;
     public final List<SimNode> nodes;
     public final int partitions;
-    public final Limits limits;
+    public final LogLimits limits;
     public final Promises promises;
     public final ControlPlane control;
     public final Lake lake;
@@ -27,7 +27,7 @@ public final class World {
             Scheduler scheduler,
             int nodeCount,
             int partitions,
-            Limits limits,
+            LogLimits limits,
             Function<World, ControlPlane> control,
             Function<World, Lake> lake) {
         this.scheduler = scheduler;
@@ -45,7 +45,7 @@ public final class World {
     /** Draws the limits, and the numbers of nodes and partitions. */
     public static World random(
             Scheduler scheduler, int maxPartitions, Function<World, ControlPlane> control, Function<World, Lake> lake) {
-        Limits limits = new Limits(
+        LogLimits limits = new LogLimits(
                 scheduler.oneOf(List.of(32L << 10, 1L << 20)),
                 100_000,
                 scheduler.oneOf(List.of(0, 3, 100)),

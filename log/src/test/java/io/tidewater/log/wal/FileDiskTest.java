@@ -78,10 +78,10 @@ class FileDiskTest {
             return bytes;
         };
         try (FileDisk disk = new FileDisk(folder, Runnable::run, freeBytes)) {
-            Thread chore = new Thread(() -> disk.allocate(10_000));
-            rival.set(chore);
+            Thread runSlowWork = new Thread(() -> disk.allocate(10_000));
+            rival.set(runSlowWork);
             disk.allocate(10_000);
-            chore.join();
+            runSlowWork.join();
             assertThat(folder.toFile().listFiles()).hasSize(1);
         }
     }
@@ -101,7 +101,7 @@ class FileDiskTest {
 
             freeBytes.set(1 << 20);
             pool.tick(0);
-            disk.chore(() -> {}, () -> {});
+            disk.runSlowWork(() -> {}, () -> {});
             logThread.take().run();
             assertThat(disk.isFullOrHung()).isFalse();
         }

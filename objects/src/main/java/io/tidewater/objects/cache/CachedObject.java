@@ -70,6 +70,10 @@ final class CachedObject {
         return data;
     }
 
+    long sizeBytes() {
+        return sizeBytes;
+    }
+
     long offsetOf(int block) {
         return Math.min(sizeBytes, (long) block * BLOCK_BYTES);
     }

@@ -58,6 +58,7 @@ public final class DiskCache implements FileCache, AutoCloseable {
     public static final List<Setting<?>> SETTINGS = List.of(MAX_BYTES, MIN_FREE_BYTES, VERIFY_INTERVAL);
 
     private static final long TRIM_INTERVAL_SECONDS = 2;
+    private static final long WRITEBACK_INTERVAL_MILLIS = 500;
     private static final long ERASE_INTERVAL_MILLIS = 20_000;
     private static final long LOOK_MILLIS = 60_000;
     private static final int LOOKS_AT_ONCE = 64;
@@ -68,13 +69,18 @@ public final class DiskCache implements FileCache, AutoCloseable {
     /** Room for the file of the largest write, which no smaller seal can take. */
     private static final long SEAL_BYTES = 40 << 20;
 
+    /** A larger file comes from a merge, which has synced it. */
+    private static final long MAX_UNSYNCED_BYTES = 64 << 20;
+
     /** What the caches of all priorities have in common. */
     private record Shared(
             Path scratch,
             ObjectStore store,
             CacheSpace space,
-            Fetcher fetcher,
-            Twins twins,
+            BlockFetcher fetcher,
+            CacheReplicator replicator,
+            Writeback writeback,
+            Threads writer,
             Threads trimmer,
             LongAdder hits,
             LongAdder misses,
@@ -115,12 +121,23 @@ public final class DiskCache implements FileCache, AutoCloseable {
             metrics.gauge("cache_max_bytes", "The file cache's budget", space::maxBytes);
             metrics.gauge("cache_objects", "Objects in the file cache, whole or in part", space::objectCount);
             long verifyMillis = context.settings().get(VERIFY_INTERVAL);
-            Fetcher fetcher = new Fetcher(
+            Writeback writeback = new Writeback(
+                    new DirtyPages(Path.of("/proc")), context.background().pacer()::awaitTurn);
+            Threads writer = Threads.platform("cache-writeback", 1);
+            context.background()
+                    .task(
+                            "Writing out cached files",
+                            Background.NO_TABLE,
+                            writer,
+                            () -> writeback.writeNext(Deadline.nowMillis()) ? 0 : WRITEBACK_INTERVAL_MILLIS)
+                    .wake();
+            BlockFetcher fetcher = new BlockFetcher(
                     store,
                     space,
                     context.bytesFor(MemoryShare.FILE_FETCHES),
                     verifyMillis,
                     context.background().pacer(),
+                    writeback,
                     metrics);
             Threads trimmer = Threads.virtual("cache-trim");
             context.background()
@@ -133,9 +150,21 @@ public final class DiskCache implements FileCache, AutoCloseable {
             LongAdder misses = metrics.counter("cache_misses_total", "Opens that fetched from the store");
             LongAdder fetched =
                     metrics.counter("cache_fetched_bytes_total", "Bytes that the file cache fetched from the store");
-            Twins twins = new Twins(context, store, space, fetcher);
+            CacheReplicator replicator = new CacheReplicator(context, store, space, fetcher);
             return new DiskCache(
-                    new Shared(scratch, store, space, fetcher, twins, trimmer, hits, misses, fetched, verifyMillis),
+                    new Shared(
+                            scratch,
+                            store,
+                            space,
+                            fetcher,
+                            replicator,
+                            writeback,
+                            writer,
+                            trimmer,
+                            hits,
+                            misses,
+                            fetched,
+                            verifyMillis),
                     Priority.URGENT,
                     () -> {});
         } catch (IOException e) {
@@ -145,8 +174,8 @@ public final class DiskCache implements FileCache, AutoCloseable {
 
     /** From now on, recent objects have a second copy on another of the cluster's query nodes. */
     public void shareWith(Cluster cluster, String self) {
-        shared.twins().serve();
-        cluster.subscribe(state -> shared.twins()
+        shared.replicator().serve();
+        cluster.subscribe(state -> shared.replicator()
                 .setOthers(state.members().values().stream()
                         .filter(member ->
                                 member.state().isRunning() && member.roles().contains(Member.Role.QUERY))
@@ -207,8 +236,8 @@ public final class DiskCache implements FileCache, AutoCloseable {
         });
     }
 
-    Twins twins() {
-        return shared.twins();
+    CacheReplicator replicator() {
+        return shared.replicator();
     }
 
     @Override
@@ -239,9 +268,9 @@ public final class DiskCache implements FileCache, AutoCloseable {
         Slot slot = shared.space().lease(key, sizeBytes);
         try {
             AtomicLong fromStore = new AtomicLong();
-            Fetcher.Source source = (offset, length) -> {
+            BlockFetcher.Source source = (offset, length) -> {
                 byte[] bytes = priority == Priority.URGENT
-                        ? shared.twins().borrow(key, sizeBytes, offset, length, deadline)
+                        ? shared.replicator().borrow(key, sizeBytes, offset, length, deadline)
                         : null;
                 if (bytes == null) {
                     bytes = download(key, offset, length, deadline);
@@ -249,9 +278,10 @@ public final class DiskCache implements FileCache, AutoCloseable {
                 }
                 return bytes;
             };
-            shared.fetcher().ensure(new Fetcher.Demand(key, slot, priority, deadline, source, beforeWaiting), blocks);
+            shared.fetcher()
+                    .ensure(new BlockFetcher.Demand(key, slot, priority, deadline, source, beforeWaiting), blocks);
             if (priority == Priority.URGENT) {
-                shared.twins().noteRead(key);
+                shared.replicator().noteRead(key);
             }
             long fetchedBytes = fromStore.get();
             (fetchedBytes == 0 ? shared.hits() : shared.misses()).increment();
@@ -312,12 +342,13 @@ public final class DiskCache implements FileCache, AutoCloseable {
 
     @Override
     public void forget(String key, long sizeBytes) {
-        shared.twins().forget(key, sizeBytes);
+        shared.replicator().forget(key, sizeBytes);
     }
 
     @Override
     public void close() {
-        shared.twins().close();
+        shared.replicator().close();
+        shared.writer().close();
         shared.trimmer().close();
     }
 
@@ -346,7 +377,10 @@ public final class DiskCache implements FileCache, AutoCloseable {
                 unusedBytes = sizeBytes;
                 if (slot.object().adopt(file, System.nanoTime())) {
                     unusedBytes = 0;
-                    shared.twins().noteWritten(key, sizeBytes);
+                    shared.replicator().noteWritten(key, sizeBytes);
+                    if (sizeBytes >= Writeback.MIN_BYTES && sizeBytes <= MAX_UNSYNCED_BYTES) {
+                        shared.writeback().add(slot.object().path(), 0, sizeBytes, false, Deadline.nowMillis());
+                    }
                 }
             }
         } finally {

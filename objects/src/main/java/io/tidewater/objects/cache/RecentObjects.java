@@ -24,7 +24,7 @@ final class RecentObjects {
     private static final long RETRY_MILLIS = 10_000;
     private static final int MAX_OBJECTS = 4_096;
 
-    record Copy(String key, long sizeBytes, String twin) {}
+    record Copy(String key, long sizeBytes, String standby) {}
 
     private static final class Entry {
         final String key;
@@ -35,7 +35,7 @@ final class RecentObjects {
         long dueMillis;
 
         @Nullable
-        String twin;
+        String standby;
 
         Entry(String key, long sizeBytes, long sinceMillis, boolean own) {
             this.key = key;
@@ -46,7 +46,7 @@ final class RecentObjects {
         }
 
         boolean wantsCopy() {
-            return own && twin == null;
+            return own && standby == null;
         }
     }
 
@@ -86,7 +86,7 @@ final class RecentObjects {
     /** Returns the node that holds its copy, if any. */
     synchronized @Nullable String remove(String key) {
         Entry entry = entries.remove(key);
-        return entry == null ? null : entry.twin;
+        return entry == null ? null : entry.standby;
     }
 
     /** Takes the other nodes that could read this one's objects in its place, and returns whether they have changed. */
@@ -96,8 +96,8 @@ final class RecentObjects {
         }
         others = nodes;
         for (Entry entry : entries.values()) {
-            if (entry.twin != null && !entry.twin.equals(twinOf(entry.key))) {
-                entry.twin = null;
+            if (entry.standby != null && !entry.standby.equals(standbyOf(entry.key))) {
+                entry.standby = null;
             }
         }
         return true;
@@ -123,19 +123,19 @@ final class RecentObjects {
                 .filter(entry -> entry.sizeBytes <= creditBytes || (storeIsSlow && entry.read))
                 .min(Comparator.comparing((Entry entry) -> !entry.read).thenComparingLong(entry -> entry.sizeBytes))
                 .orElse(null);
-        String twin = smallest == null ? null : twinOf(smallest.key);
-        if (smallest == null || twin == null) {
+        String standby = smallest == null ? null : standbyOf(smallest.key);
+        if (smallest == null || standby == null) {
             return null;
         }
         creditBytes = Math.max(0, creditBytes - smallest.sizeBytes);
-        return new Copy(smallest.key, smallest.sizeBytes, twin);
+        return new Copy(smallest.key, smallest.sizeBytes, standby);
     }
 
     /** Returns false if the object has been removed meanwhile. */
     synchronized boolean copied(Copy copy) {
         Entry entry = entries.get(copy.key());
-        if (entry != null && copy.twin().equals(twinOf(copy.key()))) {
-            entry.twin = copy.twin();
+        if (entry != null && copy.standby().equals(standbyOf(copy.key()))) {
+            entry.standby = copy.standby();
         }
         return entry != null;
     }
@@ -148,7 +148,7 @@ final class RecentObjects {
     }
 
     /** The node that scans and views turn to when the writer is gone. */
-    private @Nullable String twinOf(String key) {
+    private @Nullable String standbyOf(String key) {
         return Rendezvous.first(others, key).orElse(null);
     }
 }

@@ -202,25 +202,27 @@ public final class StorePolicy implements AutoCloseable {
         boolean read = request.mode() == Mode.READ;
         Hedging hedging = hedgingOf(request, priority);
         boolean hedged = false;
-        try (Copies<T> copies = new Copies<>(executor, request.attempt()::get)) {
-            send(copies);
+        try (HedgedAttempts<T> hedgedAttempts = new HedgedAttempts<>(executor, request.attempt()::get)) {
+            send(hedgedAttempts);
             Future<T> first = null;
             if (hedging != null && hedging.delayMillis() < STALL_MILLIS) {
                 Deadline deadline = patience.deadline();
-                first = copies.await(deadline.atMostMillis(hedging.delayMillis()));
+                first = hedgedAttempts.await(deadline.atMostMillis(hedging.delayMillis()));
                 hedged = first == null && !deadline.hasPassed() && hedging.trySpend() && gate.tryEnter(priority);
                 if (hedged) {
                     (read ? hedgedReads : hedgedWrites).increment();
-                    send(copies);
+                    send(hedgedAttempts);
                 }
             }
             if (first == null) {
-                first = upload ? awaitUpload(request, copies, patience, callers) : awaitAnswer(copies, patience, read);
+                first = upload
+                        ? awaitUpload(request, hedgedAttempts, patience, callers)
+                        : awaitAnswer(hedgedAttempts, patience, read);
             }
             long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
             if (upload) {
                 // The wait for an earlier copy that was lost says nothing of the link.
-                pace.record(request.sizeBytes(), copies.millisOf(first));
+                pace.record(request.sizeBytes(), hedgedAttempts.millisOf(first));
             }
             if (hedging != null) {
                 hedging.record(millis);
@@ -258,15 +260,15 @@ public final class StorePolicy implements AutoCloseable {
         return null;
     }
 
-    private void send(Copies<?> copies) {
+    private void send(HedgedAttempts<?> hedgedAttempts) {
         attempts.increment();
-        copies.send();
+        hedgedAttempts.send();
     }
 
-    private <T> Future<T> awaitAnswer(Copies<T> copies, AttemptTimer patience, boolean endsInOutage)
+    private <T> Future<T> awaitAnswer(HedgedAttempts<T> hedgedAttempts, AttemptTimer patience, boolean endsInOutage)
             throws InterruptedException {
         while (true) {
-            Future<T> answered = copies.await(patience.deadline().atMostMillis(STALL_MILLIS));
+            Future<T> answered = hedgedAttempts.await(patience.deadline().atMostMillis(STALL_MILLIS));
             if (answered != null) {
                 return answered;
             }
@@ -281,14 +283,15 @@ public final class StorePolicy implements AutoCloseable {
      * An upload that is overdue is joined by a copy, and not replaced, unless an outage explains its silence. A copy's connection
      * may be dead too, so more follow, ever more rarely.
      */
-    private <T> Future<T> awaitUpload(Request<T> request, Copies<T> copies, AttemptTimer patience, Deadline callers)
+    private <T> Future<T> awaitUpload(
+            Request<T> request, HedgedAttempts<T> hedgedAttempts, AttemptTimer patience, Deadline callers)
             throws InterruptedException {
         long startMillis = Deadline.nowMillis();
         long outages = health.outages();
         Deadline nextCopy = Deadline.afterMillis(pace.patienceMillis(request.sizeBytes()));
         Deadline grace = null;
         while (true) {
-            Future<T> answered = copies.await(callers.atMostMillis(STALL_MILLIS));
+            Future<T> answered = hedgedAttempts.await(callers.atMostMillis(STALL_MILLIS));
             if (answered != null) {
                 return answered;
             }
@@ -304,12 +307,12 @@ public final class StorePolicy implements AutoCloseable {
                 pace.record(request.sizeBytes(), spentMillis);
                 throw timedOut();
             }
-            if (nextCopy.hasPassed() || (grace != null && copies.count() == 1)) {
+            if (nextCopy.hasPassed() || (grace != null && hedgedAttempts.count() == 1)) {
                 if (grace == null) {
                     grace = Deadline.afterMillis(UploadPace.graceMillis(request.sizeBytes()));
                 }
                 hedgedWrites.increment();
-                send(copies);
+                send(hedgedAttempts);
                 patience.restart();
                 nextCopy = Deadline.afterMillis(2 * spentMillis);
             }

@@ -1,8 +1,9 @@
 package io.tidewater.objects.policy;
 
 /**
- * How long an upload may seem to stand still. Socket buffers take its last megabytes at once, so on a narrow link a slow
- * upload looks like a stuck one. Giving it up would waste what it has sent, and its buffered bytes would still use the link.
+ * How long an upload may show no progress before it times out. Socket buffers take its last megabytes at once, so on a
+ * narrow link a slow upload looks like a stuck one. Giving it up would waste what it has sent, and its buffered bytes
+ * would still use the link.
  */
 final class UploadPace {
     private static final long BUFFERED_BYTES = 8 << 20;

@@ -58,10 +58,10 @@ record FileUpload(
 
     void run() {
         if (file.sizeBytes() <= MAX_SINGLE_PUT_BYTES) {
-            send(FilePart.whole(file), body -> calls.put(key, body));
+            send(UploadPart.whole(file), body -> calls.put(key, body));
             return;
         }
-        List<FilePart> parts = FilePart.of(file, Math.max(PART_BYTES, Math.ceilDiv(file.sizeBytes(), MAX_PARTS)));
+        List<UploadPart> parts = UploadPart.of(file, Math.max(PART_BYTES, Math.ceilDiv(file.sizeBytes(), MAX_PARTS)));
         boolean stored = false;
         while (!stored) {
             String uploadId = write(0, () -> calls.beginUpload(key));
@@ -75,7 +75,7 @@ record FileUpload(
         }
     }
 
-    private boolean sendParts(String uploadId, List<FilePart> parts) {
+    private boolean sendParts(String uploadId, List<UploadPart> parts) {
         List<CompletedPart> sent = IntStream.range(0, parts.size())
                 .boxed()
                 .gather(Gatherers.mapConcurrent(
@@ -108,7 +108,7 @@ record FileUpload(
         return policy.perform(new Request<>(Mode.WRITE, "write " + key, bytes, attempt), priority, deadlines.get());
     }
 
-    private <T> T send(FilePart part, Function<RequestBody, T> request) {
+    private <T> T send(UploadPart part, Function<RequestBody, T> request) {
         pace.accept(part.length());
         AtomicLong sentBytes = new AtomicLong();
         Supplier<T> attempt = () -> part.send(sentBytes, request);

@@ -3,9 +3,9 @@ package io.tidewater.objects.s3;
 import io.tidewater.objects.policy.AttemptFailure;
 import io.tidewater.objects.policy.AttemptFailure.Kind;
 import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.objects.FailedDeletes;
 import io.tidewater.spi.objects.ObjectStore.Entry;
 import io.tidewater.spi.objects.ObjectStore.Versioned;
-import io.tidewater.spi.objects.Undeleted;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -54,7 +54,7 @@ final class S3Calls implements AutoCloseable {
     private final URI endpoint;
     private final String bucket;
     private final String prefix;
-    private final Habits habits = new Habits();
+    private final StoreQuirks quirks = new StoreQuirks();
 
     /** Everything is given outright, so the SDK reads no profile and asks no metadata service. */
     S3Calls(URI endpoint, Settings settings, AwsCredentialsProvider credentials) {
@@ -140,14 +140,14 @@ final class S3Calls implements AutoCloseable {
                 CONDITION_UNMET,
                 () -> etag == null
                         ? putObject(key, body, null, "*")
-                        : habits.ifMatch(
+                        : quirks.ifMatch(
                                 etag,
                                 () -> get(key, null).map(Versioned::etag),
                                 spelling -> putObject(key, body, spelling, null)));
     }
 
     private String putObject(String key, RequestBody body, @Nullable String ifMatch, @Nullable String ifNoneMatch) {
-        return habits.upload(
+        return quirks.upload(
                         body,
                         md5 -> s3.putObject(
                                 request -> request.bucket(bucket)
@@ -176,7 +176,7 @@ final class S3Calls implements AutoCloseable {
     }
 
     /** The store answers for each key by itself. An error that may pass fails the attempt, so that all are sent again. */
-    Undeleted delete(List<String> keys) {
+    FailedDeletes delete(List<String> keys) {
         List<ObjectIdentifier> objects = keys.stream()
                 .map(key -> ObjectIdentifier.builder().key(prefix + key).build())
                 .toList();
@@ -192,7 +192,7 @@ final class S3Calls implements AutoCloseable {
             }
             reasons.put(error.key().substring(prefix.length()), reason);
         }
-        return new Undeleted(reasons);
+        return new FailedDeletes(reasons);
     }
 
     String beginUpload(String key) {
@@ -203,7 +203,7 @@ final class S3Calls implements AutoCloseable {
 
     /** This and the calls below are empty if the store no longer knows the upload. */
     Optional<CompletedPart> uploadPart(String key, String uploadId, int number, RequestBody body) {
-        return ofUpload(() -> habits.upload(
+        return ofUpload(() -> quirks.upload(
                         body,
                         md5 -> s3.uploadPart(
                                 request -> request.bucket(bucket)

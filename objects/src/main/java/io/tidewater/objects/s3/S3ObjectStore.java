@@ -9,8 +9,8 @@ import io.tidewater.objects.policy.StorePolicy;
 import io.tidewater.objects.policy.StorePolicy.Mode;
 import io.tidewater.objects.policy.StorePolicy.Request;
 import io.tidewater.spi.objects.CheckedFile;
+import io.tidewater.spi.objects.FailedDeletes;
 import io.tidewater.spi.objects.ObjectStore;
-import io.tidewater.spi.objects.Undeleted;
 import java.io.ByteArrayInputStream;
 import java.util.Collection;
 import java.util.List;
@@ -96,12 +96,12 @@ record S3ObjectStore(
     }
 
     @Override
-    public Undeleted delete(Collection<String> keys, Deadline deadline) {
+    public FailedDeletes delete(Collection<String> keys, Deadline deadline) {
         return keys.stream()
                 .gather(Gatherers.windowFixed(MAX_KEYS_IN_DELETE))
                 .map(group -> perform(
                         Mode.WRITE, "delete " + group.size() + " objects", 0, () -> calls.delete(group), deadline))
-                .reduce(Undeleted.NONE, Undeleted::plus);
+                .reduce(FailedDeletes.NONE, FailedDeletes::plus);
     }
 
     @Override

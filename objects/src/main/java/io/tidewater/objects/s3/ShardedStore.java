@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.spi.objects.CheckedFile;
+import io.tidewater.spi.objects.FailedDeletes;
 import io.tidewater.spi.objects.ObjectStore;
-import io.tidewater.spi.objects.Undeleted;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -69,10 +69,10 @@ record ShardedStore(List<ObjectStore> shards) implements ObjectStore {
     }
 
     @Override
-    public Undeleted delete(Collection<String> keys, Deadline deadline) {
+    public FailedDeletes delete(Collection<String> keys, Deadline deadline) {
         return keys.stream().collect(Collectors.groupingBy(this::shardOf)).entrySet().stream()
                 .map(shard -> shard.getKey().delete(shard.getValue(), deadline))
-                .reduce(Undeleted.NONE, Undeleted::plus);
+                .reduce(FailedDeletes.NONE, FailedDeletes::plus);
     }
 
     @Override

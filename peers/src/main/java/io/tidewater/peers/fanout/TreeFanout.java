@@ -22,7 +22,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Asks directly in a small cluster, and through the relays of a {@link Tree} in a large one. */
+/** Asks directly in a small cluster, and through the relays of a {@link RelayTree} in a large one. */
 public final class TreeFanout implements Fanout {
     /** The first relay is left this soon, since another is at hand. Later ones get the full time, for all may be slow. */
     private static final long HEDGE_MILLIS = 400;
@@ -39,22 +39,22 @@ public final class TreeFanout implements Fanout {
 
     private final LateNodes lateNodes = new LateNodes();
     private final String self;
-    private final Traffic traffic = new Traffic();
-    private final Links links;
-    private final Answerer answerer;
-    private volatile Tree tree = Tree.DIRECT;
+    private final FanoutMetrics traffic = new FanoutMetrics();
+    private final FanoutLinks links;
+    private final FanoutServer server;
+    private volatile RelayTree tree = RelayTree.DIRECT;
 
     public TreeFanout(String self, Calls peers, ScheduledExecutorService timer) {
         this.self = self;
-        this.links = new Links(peers, timer, traffic);
-        this.answerer = new Answerer(self, links, timer, traffic);
-        answerer.listenOn(peers);
-        answerer.serve(PING, (_, _, _) -> CompletableFuture.completedFuture(Empty.VALUE));
+        this.links = new FanoutLinks(peers, timer, traffic);
+        this.server = new FanoutServer(self, links, timer, traffic);
+        server.listenOn(peers);
+        server.serve(PING, (_, _, _) -> CompletableFuture.completedFuture(Empty.VALUE));
     }
 
     @Override
     public <C, P, R> void serve(GroupMethod<C, P, R> method, Handler<C, P, R> handler) {
-        answerer.serve(method, handler);
+        server.serve(method, handler);
     }
 
     /** With more than {@code maxDirectNodes} members, it asks through relays from now on. */
@@ -108,7 +108,7 @@ public final class TreeFanout implements Fanout {
             }
         }
         if (own != null) {
-            answers.put(self, deadline.bound(answerer.callLocally(method, common, own)));
+            answers.put(self, deadline.bound(server.callLocally(method, common, own)));
         }
         return answers;
     }
@@ -133,16 +133,16 @@ public final class TreeFanout implements Fanout {
         }
 
         void send(Map<String, P> parts, Map<String, CompletableFuture<R>> answers) {
-            Map<Link, List<Link.Outgoing>> bundles = new HashMap<>();
+            Map<FanoutLink, List<FanoutLink.Outgoing>> bundles = new HashMap<>();
             boolean direct = tree.isDirectFor(parts.size());
             parts.forEach((node, part) -> {
                 if (!node.equals(self)) {
                     Call call = new Call(question, node, Payloads.encode(method.part(), part));
                     CompletableFuture<R> answer = new CompletableFuture<>();
                     answers.put(node, answer);
-                    Link relay = direct ? null : relayFor(node);
-                    Link link = relay == null ? links.to(node, method.lane()) : relay;
-                    Link.Outgoing outgoing = outgoing(call, relay == null ? MAX_ATTEMPTS : 1, answer);
+                    FanoutLink relay = direct ? null : relayFor(node);
+                    FanoutLink link = relay == null ? links.to(node, method.lane()) : relay;
+                    FanoutLink.Outgoing outgoing = outgoing(call, relay == null ? MAX_ATTEMPTS : 1, answer);
                     // Calls to single nodes come in crowds, as when a query is cancelled, so they share messages.
                     if (relay != null && parts.size() == 1) {
                         link.enqueue(outgoing);
@@ -151,11 +151,11 @@ public final class TreeFanout implements Fanout {
                     }
                 }
             });
-            bundles.forEach(Link::send);
+            bundles.forEach(FanoutLink::send);
             links.watch();
         }
 
-        private Link.Outgoing outgoing(Call call, int attempt, CompletableFuture<R> answer) {
+        private FanoutLink.Outgoing outgoing(Call call, int attempt, CompletableFuture<R> answer) {
             CompletableFuture<Answer> carried = new CompletableFuture<>();
             carried.whenComplete((bytes, failure) -> {
                 try {
@@ -170,13 +170,13 @@ public final class TreeFanout implements Fanout {
                     answer.completeExceptionally(e);
                 }
             });
-            return new Link.Outgoing(
+            return new FanoutLink.Outgoing(
                     call, attempt == 1 ? Math.min(HEDGE_MILLIS, silenceMillis) : silenceMillis, carried);
         }
 
         private void reroute(Call call, int attempt, CompletableFuture<R> answer) {
             traffic.reroutes.increment();
-            Link relay = relayFor(call.target());
+            FanoutLink relay = relayFor(call.target());
             (relay == null ? links.inTree(call.target()) : relay)
                     .enqueue(outgoing(call, relay == null ? MAX_ATTEMPTS : attempt, answer));
             links.watch();
@@ -186,13 +186,13 @@ public final class TreeFanout implements Fanout {
          * Null if the node is to be called directly. Relays that are only slow are no reason for that: when all are, direct
          * calls would connect every node to every other.
          */
-        private @Nullable Link relayFor(String node) {
-            Link slow = null;
+        private @Nullable FanoutLink relayFor(String node) {
+            FanoutLink slow = null;
             for (String relay : tree.relaysFor(node)) {
                 if (relay.equals(self)) {
                     return null;
                 }
-                Link link = links.inTree(relay);
+                FanoutLink link = links.inTree(relay);
                 if (link.isBroken()) {
                     continue;
                 }

@@ -114,7 +114,7 @@ class FanoutTest {
 
     @Test
     void theOthersAreReachedWhenEveryRelayIsDead() {
-        Tree tree = Tree.DIRECT.among(membersOf(IDS, _ -> Member.State.UP), Set.of(), 8);
+        RelayTree tree = RelayTree.DIRECT.among(membersOf(IDS, _ -> Member.State.UP), Set.of(), 8);
         Set<String> relays =
                 IDS.stream().filter(id -> tree.isRelay(id) && !id.equals(ASKER)).collect(Collectors.toSet());
         relays.parallelStream().forEach(id -> node(id).close());
@@ -167,8 +167,8 @@ class FanoutTest {
     void fewNodesRelayAndTheLossOfAZoneLeavesMostOtherRoutes() {
         List<String> ids = idsOf(1_000);
         Predicate<String> survives = id -> Integer.parseInt(id.substring(1)) % 3 != 1;
-        Tree before = Tree.DIRECT.among(membersOf(ids, _ -> Member.State.UP), Set.of(), 24);
-        Tree after = before.among(
+        RelayTree before = RelayTree.DIRECT.among(membersOf(ids, _ -> Member.State.UP), Set.of(), 24);
+        RelayTree after = before.among(
                 membersOf(ids, id -> survives.test(id) ? Member.State.UP : Member.State.DOWN), Set.of(), 24);
         Map<String, Long> children = ids.stream()
                 .collect(Collectors.groupingBy(id -> before.relaysFor(id).getFirst(), Collectors.counting()));
@@ -188,18 +188,18 @@ class FanoutTest {
         List<String> spare = List.of("q1", "q2", "q3", "q4", "q5");
         spare.forEach(
                 id -> members.add(new Member(id, 1, "", "", "", Set.of(Member.Role.QUERY), Member.State.UP, true)));
-        Tree tree = Tree.DIRECT.among(members, Set.of("q5"), 24);
+        RelayTree tree = RelayTree.DIRECT.among(members, Set.of("q5"), 24);
         assertThat(IDS.stream().map(id -> tree.relaysFor(id).getFirst())).hasSameElementsAs(spare.subList(0, 4));
         assertThat(tree.among(members, Set.of(), 45).relaysFor(ASKER)).isEmpty();
     }
 
     @Test
     void relaysFollowTheNodesWithLogsAndNotAllMembers() {
-        Tree few = treeOf(24, 276);
+        RelayTree few = treeOf(24, 276);
         assertThat(few.isDirectFor(24)).isTrue();
         assertThat(few.isDirectFor(25)).isFalse();
 
-        Tree many = treeOf(64, 236);
+        RelayTree many = treeOf(64, 236);
         assertThat(many.isDirectFor(1)).isFalse();
         assertThat(idsOf(64).stream().map(id -> many.relaysFor(id).getFirst()).distinct())
                 .hasSizeBetween(10, 12);
@@ -210,12 +210,12 @@ class FanoutTest {
                 .hasSize(43);
     }
 
-    private static Tree treeOf(int withLogs, int without) {
+    private static RelayTree treeOf(int withLogs, int without) {
         List<Member> members = new ArrayList<>(membersOf(idsOf(withLogs), _ -> Member.State.UP));
         for (int index = 0; index < without; index++) {
             members.add(new Member("q" + index, 1, "", "", "", Set.of(Member.Role.QUERY), Member.State.UP, true));
         }
-        return Tree.DIRECT.among(members, Set.of(), 24);
+        return RelayTree.DIRECT.among(members, Set.of(), 24);
     }
 
     private Map<String, CompletableFuture<String>> echo(Function<String, String> partOf) {
@@ -240,7 +240,7 @@ class FanoutTest {
 
     /** The first choice for a node that is no relay itself. */
     private static String someRelay() {
-        Tree tree = Tree.DIRECT.among(membersOf(IDS, _ -> Member.State.UP), Set.of(), 8);
+        RelayTree tree = RelayTree.DIRECT.among(membersOf(IDS, _ -> Member.State.UP), Set.of(), 8);
         return IDS.stream()
                 .filter(id -> !id.equals(ASKER) && !tree.relaysFor(id).contains(id))
                 .map(id -> tree.relaysFor(id).getFirst())

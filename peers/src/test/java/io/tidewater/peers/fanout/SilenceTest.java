@@ -93,7 +93,7 @@ class SilenceTest {
                         new Member("n" + node, 1, "", "", "", Set.of(Member.Role.INGEST), Member.State.UP, true))
                 .collect(Collectors.toMap(Member::id, member -> member));
         fanout.arrange(new ClusterState(1, 1, members, Map.of()), 8);
-        Tree tree = Tree.DIRECT.among(members.values(), Set.of(), 8);
+        RelayTree tree = RelayTree.DIRECT.among(members.values(), Set.of(), 8);
         String target = members.keySet().stream()
                 .filter(id -> !id.equals("n0")
                         && !tree.isRelay(id)

@@ -30,14 +30,14 @@ final class HeldQuestion {
     final Question question;
     final String asker;
     final long cameNanos;
-    final Cursor cursor;
+    final PullCursor cursor;
     final BitSet partitions;
 
     /** Partitions for which it has asked a follower by itself. A shared pull would move it off the positions of that request. */
     final BitSet apart = new BitSet();
 
-    /** The followers that have such a request now. */
-    final List<Feed.Source> followers = new ArrayList<>();
+    /** The replicas that have a part for it alone now. */
+    final List<HubFeed.Source> askedAlone = new ArrayList<>();
 
     /** A feed numbers its questions as they come. */
     long number;
@@ -66,7 +66,7 @@ final class HeldQuestion {
         shares = question.isShared();
         Span span = question.span();
         partitions = span.toSet();
-        cursor = new Cursor(new long[partitionCount]);
+        cursor = new PullCursor(new long[partitionCount]);
         Arrays.fill(cursor.positions, PullBuffer.UNKNOWN);
         for (int index = 0; index < span.after().length; index++) {
             cursor.positions[span.partitions()[index]] = span.after()[index];
@@ -91,7 +91,7 @@ final class HeldQuestion {
     }
 
     int shard() {
-        return question.pull().topic().subject.shard();
+        return question.pull().encodedSubject().subject.shard();
     }
 
     /** Takes what a buffer has for it. */

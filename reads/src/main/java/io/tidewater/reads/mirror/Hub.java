@@ -4,19 +4,19 @@ import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
-import io.tidewater.reads.mirror.Feed.Request;
-import io.tidewater.reads.mirror.Feed.Source;
+import io.tidewater.reads.mirror.HubFeed.Request;
+import io.tidewater.reads.mirror.HubFeed.Source;
 import io.tidewater.reads.mirror.PullProtocol.Answer;
 import io.tidewater.reads.mirror.PullProtocol.Part;
 import io.tidewater.reads.mirror.PullProtocol.Parts;
 import io.tidewater.reads.mirror.PullProtocol.Question;
 import io.tidewater.reads.mirror.PullProtocol.Result;
 import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.ReadPlacement;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.HedgeDelay;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.Metrics;
-import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Peers;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,7 +33,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers mirrors' questions, this node's own or others'. It does what each subject's {@link Feed} decides, and puts all that they
+ * Answers mirrors' questions, this node's own or others'. It does what each subject's {@link HubFeed} decides, and puts all that they
  * want of one replica into one call. The mirrors' thread owns it.
  */
 final class Hub {
@@ -45,14 +45,14 @@ final class Hub {
     /** Beyond this in entries, questions are answered with what they have. Beyond it in positions, new ones are refused. */
     private static final long MAX_HELD_BYTES = 32 << 20;
 
-    private final Sources sources;
+    private final MirrorDependencies sources;
     private final Peers peers;
     private final EventExecutor loop;
     private final PullServer own;
     private final Runnable onHeard;
-    private final Ticks ticks;
+    private final TickBatcher ticks;
     private final PullBuffer.Budget budget;
-    private final Map<Feed.Key, Feed> feeds = new HashMap<>();
+    private final Map<HubFeed.Key, HubFeed> feeds = new HashMap<>();
 
     /** After this a leader's followers are asked too. It follows each tick's median leader, since among many one is always slow. */
     private final HedgeDelay hedgeDelay = new HedgeDelay();
@@ -66,14 +66,14 @@ final class Hub {
     private boolean isTickDue;
 
     /** @param onHeard runs whenever another node has answered */
-    Hub(Sources sources, EventExecutor loop, Runnable onHeard) {
+    Hub(MirrorDependencies sources, EventExecutor loop, Runnable onHeard) {
         this.sources = sources;
         this.loop = loop;
         this.onHeard = onHeard;
         peers = sources.node().peers();
         own = new PullServer(sources, loop);
-        ticks = new Ticks(loop);
-        budget = new PullBuffer.Budget(bufferBytes(sources.node()));
+        ticks = new TickBatcher(loop);
+        budget = new PullBuffer.Budget(bufferBytes(sources));
         Metrics metrics = sources.node().metrics();
         pulls = metrics.counter("mirror_pulls_total", "Calls for new rows that this node made to replicas");
         followerAsks =
@@ -84,13 +84,18 @@ final class Hub {
         peers.serve(PullProtocol.ASK, this::ask);
     }
 
-    /** What it takes of the mirrors' memory. */
-    static long bufferBytes(NodeContext node) {
-        return node.bytesFor(MemoryShare.MIRRORS) / 16;
+    /** What it takes of the mirrors' memory. A hub that is no reader has little other use for that. */
+    static long bufferBytes(MirrorDependencies sources) {
+        ReadPlacement reads = sources.cluster().state().reads();
+        String self = sources.node().nodeId();
+        boolean isOnlyHub = reads.hubs().contains(self)
+                && !reads.readers().isEmpty()
+                && !reads.readers().contains(self);
+        return sources.node().bytesFor(MemoryShare.MIRRORS) / (isOnlyHub ? 4 : 16);
     }
 
     CompletableFuture<Answer> ask(Question question, String asker) {
-        Feed.Key key = Feed.Key.of(question.pull());
+        HubFeed.Key key = HubFeed.Key.of(question.pull());
         TablePlacement table = tableOf(key);
         if (table == null || positionBytes >= MAX_HELD_BYTES) {
             return CompletableFuture.failedFuture(
@@ -103,7 +108,7 @@ final class Hub {
         if (feeds.isEmpty()) {
             loop.schedule(this::sweep, 1, TimeUnit.SECONDS);
         }
-        Feed feed = feeds.computeIfAbsent(key, _ -> new Feed(key, partitionCount, budget, now));
+        HubFeed feed = feeds.computeIfAbsent(key, _ -> new HubFeed(key, partitionCount, budget, now));
         CompletableFuture<Answer> reply = new CompletableFuture<>();
         long bytes = 512 + 20L * partitionCount;
         positionBytes += bytes;
@@ -132,7 +137,7 @@ final class Hub {
 
     private void tick() {
         isTickDue = false;
-        feeds.values().forEach(Feed::tick);
+        feeds.values().forEach(HubFeed::tick);
         long now = System.nanoTime();
         Map<Source, List<Request>> calls = advance(feeds.values(), now);
         int[] untilMedian = {Math.ceilDiv(calls.size(), 2)};
@@ -145,15 +150,15 @@ final class Hub {
     }
 
     /** Answers the questions that can be, and gives what is to be pulled for the others. */
-    private Map<Source, List<Request>> advance(Collection<Feed> some, long nowNanos) {
+    private Map<Source, List<Request>> advance(Collection<HubFeed> some, long nowNanos) {
         long heldBytes = 0;
-        for (Feed feed : feeds.values()) {
+        for (HubFeed feed : feeds.values()) {
             for (HeldQuestion one : feed.held()) {
                 heldBytes += one.sizeBytes();
             }
         }
         Map<Source, List<Request>> calls = new HashMap<>();
-        for (Feed feed : some) {
+        for (HubFeed feed : some) {
             feed.reply(nowNanos, heldBytes >= MAX_HELD_BYTES);
             TablePlacement table = feed.held().isEmpty() ? null : tableOf(feed.key);
             if (table != null) {
@@ -170,14 +175,14 @@ final class Hub {
         return calls;
     }
 
-    private void goOn(Collection<Feed> some, long nowNanos) {
+    private void goOn(Collection<HubFeed> some, long nowNanos) {
         advance(some, nowNanos).forEach((source, requests) -> call(source, requests, () -> {}));
     }
 
     private void call(Source source, List<Request> requests, Runnable onAnswer) {
         List<Part> all = new ArrayList<>();
         for (Request request : requests) {
-            for (Feed.Item item : request.items()) {
+            for (HubFeed.Item item : request.items()) {
                 all.add(item.part());
                 misses.add(item.only() != null && item.only().question.isShared() ? 1 : 0);
             }
@@ -207,7 +212,7 @@ final class Hub {
 
     private void hear(List<Request> requests, List<Result> results) {
         long now = System.nanoTime();
-        List<Feed> heard = new ArrayList<>(requests.size());
+        List<HubFeed> heard = new ArrayList<>(requests.size());
         int from = 0;
         for (Request request : requests) {
             int to = from + request.items().size();
@@ -233,10 +238,10 @@ final class Hub {
     private void poll() {
         poll = null;
         long now = System.nanoTime();
-        feeds.values().forEach(Feed::poll);
+        feeds.values().forEach(HubFeed::poll);
         goOn(feeds.values(), now);
         Set<String> askers = new HashSet<>();
-        for (Feed feed : feeds.values()) {
+        for (HubFeed feed : feeds.values()) {
             for (HeldQuestion one : feed.held()) {
                 // The leader of a partition that is failing over is not worth asking a hundred times a second.
                 long everyNanos = Math.max(hedgeDelay.nanos() / 2, (now - one.cameNanos) / 8);
@@ -253,6 +258,7 @@ final class Hub {
 
     private void sweep() {
         long now = System.nanoTime();
+        budget.resize(bufferBytes(sources));
         budget.trim(now);
         feeds.values().removeIf(feed -> feed.isIdle(now));
         if (!feeds.isEmpty()) {
@@ -260,7 +266,7 @@ final class Hub {
         }
     }
 
-    private @Nullable TablePlacement tableOf(Feed.Key key) {
+    private @Nullable TablePlacement tableOf(HubFeed.Key key) {
         ClusterState state = sources.cluster().state();
         return state.incarnation() == key.incarnation()
                 ? state.tables().get(key.whole().subject.tableId())

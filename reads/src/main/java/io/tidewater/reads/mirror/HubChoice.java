@@ -1,6 +1,7 @@
 package io.tidewater.reads.mirror;
 
 import io.tidewater.core.Rendezvous;
+import io.tidewater.core.TokenBucket;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,16 @@ import java.util.stream.IntStream;
  * differently only share fewer pulls. It does no I/O and reads no clock, and one thread owns it.
  */
 final class HubChoice {
-    private static final long AVOID_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** As long as the budget takes to allow it again, so that one slow hub can be avoided all the time. */
+    private static final long AVOID_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+    /** A hub that has given no sign of life for this long is not just busy. */
+    private static final long GONE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    // A mirror that changes hubs costs each of their leaders a pass over its rows, so under overload changes would feed
+    // themselves.
+    private static final int SPARE_HEDGES = 1;
+    private static final double HEDGES_PER_SECOND = 0.25;
 
     /** Hubs that divide the leaders among them. If one is passed by, the others divide its leaders. */
     static final class Team {
@@ -49,8 +59,12 @@ final class HubChoice {
     private final Runnable onAvoid;
     private final Map<String, Long> avoidedUntilNanos = new HashMap<>();
     private final Map<String, Long> heardNanos = new HashMap<>();
+    private final TokenBucket passes;
+    private final TokenBucket hedges;
 
-    HubChoice(String self, Runnable onAvoid) {
+    HubChoice(String self, Runnable onAvoid, long nowNanos) {
+        passes = new TokenBucket(SPARE_HEDGES, HEDGES_PER_SECOND, nowNanos);
+        hedges = new TokenBucket(SPARE_HEDGES, HEDGES_PER_SECOND, nowNanos);
         this.onAvoid = onAvoid;
         this.self = self;
     }
@@ -64,6 +78,22 @@ final class HubChoice {
         return hub.equals(self)
                 ? 0
                 : Math.min(nowNanos - askedNanos, nowNanos - heardNanos.getOrDefault(hub, askedNanos));
+    }
+
+    /** Whether a hub that is late with a question of that time may be avoided. One that may be just busy is charged to a budget. */
+    boolean mayAvoid(String hub, long askedNanos, long nowNanos) {
+        long heardAtNanos = heardNanos.getOrDefault(hub, askedNanos - 2 * AVOID_NANOS);
+        Long untilNanos = avoidedUntilNanos.get(hub);
+        boolean isSilentSinceAvoided = untilNanos != null && untilNanos - AVOID_NANOS - heardAtNanos > 0;
+        return isAvoided(hub, nowNanos)
+                || isSilentSinceAvoided
+                || silentNanos(hub, askedNanos, nowNanos) >= GONE_NANOS
+                || passes.tryTake(nowNanos);
+    }
+
+    /** Whether a question that a live hub holds may go to another too. It is charged to a budget of its own. */
+    boolean mayHedge(long nowNanos) {
+        return hedges.tryTake(nowNanos);
     }
 
     void avoid(String hub, long nowNanos) {

@@ -4,11 +4,11 @@ import io.tidewater.columns.vector.Bytes;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.reads.mirror.LoadProtocol.Parcel;
 import io.tidewater.reads.mirror.LoadProtocol.Plan;
 import io.tidewater.reads.mirror.LoadProtocol.Receipt;
+import io.tidewater.reads.mirror.LoadProtocol.RowChunk;
 import io.tidewater.reads.mirror.LoadProtocol.Share;
-import io.tidewater.reads.rows.Extractor;
+import io.tidewater.reads.rows.EntryExtractor;
 import io.tidewater.reads.rows.RowLayout;
 import io.tidewater.reads.rows.RowsByKey;
 import java.util.HashMap;
@@ -37,18 +37,18 @@ final class LoadExchange {
     private final Plan plan;
     private final RowLayout layout;
     private final int shard;
-    private final BiFunction<String, Parcel, CompletableFuture<Receipt>> post;
+    private final BiFunction<String, RowChunk, CompletableFuture<Receipt>> post;
     private final RowsByKey rows;
 
-    /** The nodes that have yet to send their last parcel, by shard. */
+    /** The nodes that have yet to send their last chunk, by shard. */
     private final Map<Integer, String> awaited = new ConcurrentHashMap<>();
 
-    /** For the scanning thread: those that still take rows, and the receipt for the parcel that each was last sent. */
+    /** For the scanning thread: those that still take rows, and the receipt for the chunk that each was last sent. */
     private final Map<Share, CompletableFuture<Receipt>> takers = new HashMap<>();
 
     private volatile long sizeBytes;
 
-    LoadExchange(Plan plan, RowLayout layout, BiFunction<String, Parcel, CompletableFuture<Receipt>> post) {
+    LoadExchange(Plan plan, RowLayout layout, BiFunction<String, RowChunk, CompletableFuture<Receipt>> post) {
         this.plan = plan;
         this.layout = layout;
         this.post = post;
@@ -85,15 +85,15 @@ final class LoadExchange {
         takers.values().forEach(CompletableFuture::join);
     }
 
-    synchronized Receipt receive(Parcel parcel) {
+    synchronized Receipt receive(RowChunk chunk) {
         try {
-            if (parcel.failure() != null) {
-                throw parcel.failure().toException();
+            if (chunk.failure() != null) {
+                throw chunk.failure().toException();
             }
             if (!loaded.isDone()) {
-                rows.add(parcel.entries(), parcel.entries().length, RowsByKey.PARTS);
+                rows.add(chunk.entries(), chunk.entries().length, RowsByKey.PARTS);
                 sizeBytes = rows.sizeBytes();
-                if (parcel.isLast() && awaited.remove(parcel.fromShard()) != null && awaited.isEmpty()) {
+                if (chunk.isLast() && awaited.remove(chunk.fromShard()) != null && awaited.isEmpty()) {
                     loaded.complete(rows);
                 }
             }
@@ -105,12 +105,12 @@ final class LoadExchange {
 
     /** Finds out whether those that it waits for are still at work. */
     void probe() {
-        awaited.forEach((other, node) -> deliver(node, new Parcel(plan.id(), shard, other, NO_ENTRIES, false, null)));
+        awaited.forEach((other, node) -> deliver(node, new RowChunk(plan.id(), shard, other, NO_ENTRIES, false, null)));
     }
 
     private void send(Bytes entries) {
         List<byte[]> byShard =
-                Extractor.divide(layout, entries, layout.subject().shardCount());
+                EntryExtractor.divide(layout, entries, layout.subject().shardCount());
         entries.at = 0;
         send(byShard::get, false, null);
         if (loaded.isDone() && takers.values().stream().noneMatch(receipt -> receipt.join() == Receipt.TAKEN)) {
@@ -121,15 +121,15 @@ final class LoadExchange {
     private void send(IntFunction<byte[]> byShard, boolean isLast, @Nullable Problem failure) {
         takers.values().removeIf(receipt -> receipt.join() != Receipt.TAKEN);
         takers.replaceAll((to, _) -> deliver(
-                to.node(), new Parcel(plan.id(), shard, to.shard(), byShard.apply(to.shard()), isLast, failure)));
+                to.node(), new RowChunk(plan.id(), shard, to.shard(), byShard.apply(to.shard()), isLast, failure)));
     }
 
-    private CompletableFuture<Receipt> deliver(String node, Parcel parcel) {
-        if (parcel.toShard() == shard) {
-            return CompletableFuture.completedFuture(receive(parcel));
+    private CompletableFuture<Receipt> deliver(String node, RowChunk chunk) {
+        if (chunk.toShard() == shard) {
+            return CompletableFuture.completedFuture(receive(chunk));
         }
-        return post.apply(node, parcel).exceptionally(_ -> Receipt.UNKNOWN).thenApply(receipt -> {
-            if (receipt == Receipt.UNKNOWN && awaited.containsKey(parcel.toShard())) {
+        return post.apply(node, chunk).exceptionally(_ -> Receipt.UNKNOWN).thenApply(receipt -> {
+            if (receipt == Receipt.UNKNOWN && awaited.containsKey(chunk.toShard())) {
                 loaded.completeExceptionally(
                         new TidewaterException(ErrorCode.UNAVAILABLE, "Node %s has left the scan".formatted(node)));
             }

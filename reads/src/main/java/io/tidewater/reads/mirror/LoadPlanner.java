@@ -39,13 +39,13 @@ final class LoadPlanner {
     /** A scan starts this much earlier than it must, since other readers' clocks differ, and each would need another. */
     private static final long SLACK_MICROS = TimeUnit.SECONDS.toMicros(10);
 
-    private final Sources sources;
+    private final MirrorDependencies sources;
     private final Peers peers;
     private final EventExecutor loop;
     private final LongAdder scans;
-    private final Map<Feed.Key, Gathering> gatherings = new HashMap<>();
+    private final Map<HubFeed.Key, Gathering> gatherings = new HashMap<>();
 
-    LoadPlanner(Sources sources, EventExecutor loop) {
+    LoadPlanner(MirrorDependencies sources, EventExecutor loop) {
         this.sources = sources;
         this.loop = loop;
         peers = sources.node().peers();
@@ -55,7 +55,7 @@ final class LoadPlanner {
 
     /** A plan in which this node has the wanted shard. If it cannot share a scan, it makes one alone. */
     CompletableFuture<Plan> planFor(Pull wanted) {
-        Subject subject = wanted.topic().subject;
+        Subject subject = wanted.encodedSubject().subject;
         Map<Integer, String> alone = Map.of(subject.shard(), sources.node().nodeId());
         SortedMap<Integer, String> owners = firstOwners(subject);
         return owners.size() <= 1
@@ -65,8 +65,8 @@ final class LoadPlanner {
     }
 
     private CompletableFuture<Plan> join(Pull wanted, String node) {
-        Feed.Key key = Feed.Key.of(wanted);
-        int shard = wanted.topic().subject.shard();
+        HubFeed.Key key = HubFeed.Key.of(wanted);
+        int shard = wanted.encodedSubject().subject.shard();
         Gathering gathering = gatherings.get(key);
         if (gathering == null) {
             gathering = new Gathering(key);
@@ -74,7 +74,7 @@ final class LoadPlanner {
             gathering.inviteOthers(wanted);
         }
         if (gathering.joined.putIfAbsent(shard, node) != null) {
-            return plan(wanted.topic().subject, wanted.since(), Map.of(shard, node));
+            return plan(wanted.encodedSubject().subject, wanted.since(), Map.of(shard, node));
         }
         gathering.since = Math.min(gathering.since, wanted.since());
         gathering.stopAwaiting(shard);
@@ -86,7 +86,7 @@ final class LoadPlanner {
         ClusterState state = sources.cluster().state();
         SortedMap<Integer, String> byShard = new TreeMap<>();
         for (int shard = 0; shard < subject.shardCount(); shard++) {
-            List<String> owners = Owners.of(state, subject.inShard(shard, subject.shardCount()));
+            List<String> owners = MirrorOwners.of(state, subject.inShard(shard, subject.shardCount()));
             Member first = owners.isEmpty() ? null : state.members().get(owners.getFirst());
             if (first != null && first.state().isRunning()) {
                 byShard.put(shard, first.id());
@@ -130,23 +130,25 @@ final class LoadPlanner {
         final CompletableFuture<Plan> plan;
         long since = Long.MAX_VALUE;
 
-        private final Feed.Key key;
+        private final HubFeed.Key key;
         private final Set<Integer> awaited = new HashSet<>();
         private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
-        Gathering(Feed.Key key) {
+        Gathering(HubFeed.Key key) {
             this.key = key;
             plan = closed.thenCompose(_ -> plan(key.whole().subject, since, joined));
         }
 
         void inviteOthers(Pull first) {
-            Subject subject = first.topic().subject;
+            Subject subject = first.encodedSubject().subject;
             loop.schedule(this::close, GATHER_MILLIS, TimeUnit.MILLISECONDS);
             firstOwners(subject).forEach((shard, node) -> {
                 if (shard != subject.shard()) {
                     awaited.add(shard);
                     Pull theirs = new Pull(
-                            Topic.of(subject.inShard(shard, subject.shardCount())), first.incarnation(), first.since());
+                            EncodedSubject.of(subject.inShard(shard, subject.shardCount())),
+                            first.incarnation(),
+                            first.since());
                     peers.call(node, LoadProtocol.INVITE, theirs, GATHER_MILLIS)
                             .whenCompleteAsync(
                                     (mayJoin, failure) -> {

@@ -25,11 +25,12 @@ final class LoadProtocol {
     }
 
     /**
-     * The next entries that one shard's owner has scanned for another. None is sent twice, or after one that may not have arrived.
+     * A chunk of the entries that one shard's owner has scanned for another. None is sent twice, or after one that may
+     * not have arrived.
      *
      * @param failure why the sender's scan has ended early
      */
-    record Parcel(
+    record RowChunk(
             long planId,
             int fromShard,
             int toShard,
@@ -57,26 +58,26 @@ final class LoadProtocol {
             MirrorProtocol.PULL,
             Codecs.of((joins, out) -> out.writeBoolean(joins), ByteBuf::readBoolean));
 
-    static final Method<Parcel, Receipt> DELIVER = new Method<>(
+    static final Method<RowChunk, Receipt> DELIVER = new Method<>(
             822,
             "loaded rows",
             Method.Lane.BULK,
-            Codecs.of(LoadProtocol::encodeParcel, LoadProtocol::decodeParcel),
+            Codecs.of(LoadProtocol::encodeChunk, LoadProtocol::decodeChunk),
             Codecs.of((receipt, out) -> out.writeByte(receipt.ordinal()), in -> Receipt.values()[in.readByte()]));
 
     private LoadProtocol() {}
 
-    private static void encodeParcel(Parcel parcel, ByteBuf out) {
-        out.writeLong(parcel.planId()).writeInt(parcel.fromShard()).writeInt(parcel.toShard());
-        Codecs.BYTES.encode(parcel.entries(), out);
-        out.writeBoolean(parcel.isLast());
-        if (parcel.failure() != null) {
-            Codecs.BYTES.encode(Records.toBytes(parcel.failure()), out);
+    private static void encodeChunk(RowChunk chunk, ByteBuf out) {
+        out.writeLong(chunk.planId()).writeInt(chunk.fromShard()).writeInt(chunk.toShard());
+        Codecs.BYTES.encode(chunk.entries(), out);
+        out.writeBoolean(chunk.isLast());
+        if (chunk.failure() != null) {
+            Codecs.BYTES.encode(Records.toBytes(chunk.failure()), out);
         }
     }
 
-    private static Parcel decodeParcel(ByteBuf in) {
-        return new Parcel(
+    private static RowChunk decodeChunk(ByteBuf in) {
+        return new RowChunk(
                 in.readLong(),
                 in.readInt(),
                 in.readInt(),

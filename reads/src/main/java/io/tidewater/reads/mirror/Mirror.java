@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * One subject's rows from a time on. A read waits for a round that began after it came, and is answered at that round's cut.
  * It follows the leaders from some positions at once, and serves when it is given the rows up to those. The mirrors' thread owns it.
  */
-final class Mirror implements Holding {
+final class Mirror implements MirrorMemory {
 
     private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
     private static final int MAX_FOUND_BYTES = 8 << 20;
@@ -50,17 +50,18 @@ final class Mirror implements Holding {
     private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    final Topic topic;
+    final EncodedSubject encodedSubject;
     final long incarnation;
 
-    private final Sources sources;
+    private final MirrorDependencies sources;
     private final Puller puller;
     private final BooleanSupplier hasRoom;
-    private final Rounds rounds;
+    private final PullRounds rounds;
     private final WaitingReads reads = new WaitingReads();
     private final Rate readRate = new Rate(System.nanoTime());
     private final Rate byteRate = new Rate(System.nanoTime());
-    private final Changes changes = new Changes(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
+    private final MirrorCopySource changes =
+            new MirrorCopySource(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
 
     /** What has come before it had the earlier rows. */
     private final Queue<byte[]> early = new ConcurrentLinkedQueue<>();
@@ -82,19 +83,19 @@ final class Mirror implements Holding {
 
     /** @param hasRoom whether the node's mirrors are within their budget now */
     Mirror(
-            Sources sources,
+            MirrorDependencies sources,
             Puller puller,
             BooleanSupplier hasRoom,
-            Topic topic,
+            EncodedSubject encodedSubject,
             long incarnation,
             long[] start,
             long since) {
         this.sources = sources;
         this.puller = puller;
         this.hasRoom = hasRoom;
-        this.topic = topic;
+        this.encodedSubject = encodedSubject;
         this.incarnation = incarnation;
-        this.rounds = new Rounds(start, puller.hubs);
+        this.rounds = new PullRounds(start, puller.hubs);
         this.since = since;
     }
 
@@ -115,7 +116,7 @@ final class Mirror implements Holding {
 
     /** Guesses the size of a table's rows from a time on, by the rate of its new ones. It is 0 for a view, whose rows merge. */
     long expectedBytes(long from) {
-        Subject subject = topic.subject;
+        Subject subject = encodedSubject.subject;
         if (subject.viewId() != 0 || from == Subject.ALWAYS) {
             return 0;
         }
@@ -124,7 +125,7 @@ final class Mirror implements Holding {
         return (long) (addedBytes * Math.min(spanMillis, ASSUMED_SPAN_MILLIS) / Math.max(1, weighedMillis()) * 2 / 3);
     }
 
-    /** For how long its new rows have been weighed. */
+    /** For how long it has measured the rate of its new rows. */
     long weighedMillis() {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - weighedFromNanos);
     }
@@ -165,8 +166,8 @@ final class Mirror implements Holding {
     }
 
     /** The next step of another node's copy. If this throws, the copy may start again later. */
-    MirrorProtocol.Step stepAfter(String node, Changes.Place place) {
-        Changes.Update update = rows == null ? null : changes.after(node, place, rows, System.nanoTime());
+    MirrorProtocol.Step stepAfter(String node, MirrorCopySource.Place place) {
+        MirrorCopySource.Update update = rows == null ? null : changes.after(node, place, rows, System.nanoTime());
         if (update == null) {
             throw new TidewaterException(
                     ErrorCode.OVERLOADED, "The mirror has too many copies, or this one is too far behind");
@@ -228,14 +229,14 @@ final class Mirror implements Holding {
     }
 
     private void ask() {
-        TablePlacement table = sources.cluster().state().tables().get(topic.subject.tableId());
+        TablePlacement table = sources.cluster().state().tables().get(encodedSubject.subject.tableId());
         if (table == null) {
             end(new TidewaterException(ErrorCode.NOT_FOUND, "The table has been dropped"));
         } else if (failure == null) {
             long now = System.nanoTime();
-            MirrorProtocol.Pull pull = new MirrorProtocol.Pull(topic, incarnation, since);
-            HubChoice.Team team = puller.teamFor(topic, isBusy(now));
-            for (Rounds.Ask ask : rounds.due(table.assignments(), team, now, puller.lateNanos())) {
+            MirrorProtocol.Pull pull = new MirrorProtocol.Pull(encodedSubject, incarnation, since);
+            HubChoice.Team team = puller.teamFor(encodedSubject, isBusy(now));
+            for (PullRounds.Ask ask : rounds.due(table.assignments(), team, now, puller.lateNanos())) {
                 puller.ask(ask.hub(), new PullProtocol.Question(pull, ask.span(), needsProof, team.has(ask.hub())))
                         .whenCompleteAsync((answer, problem) -> hear(ask, answer, problem), puller.loop);
             }
@@ -246,7 +247,7 @@ final class Mirror implements Holding {
         return readRate.perSecond(nowNanos) >= BUSY_READS_PER_SECOND;
     }
 
-    private void hear(Rounds.Ask ask, PullProtocol.@Nullable Answer answer, @Nullable Throwable problem) {
+    private void hear(PullRounds.Ask ask, PullProtocol.@Nullable Answer answer, @Nullable Throwable problem) {
         try {
             if (problem != null && !TidewaterException.from(problem).code().isTransient() && rounds.awaits(ask)) {
                 end(TidewaterException.from(problem));
@@ -307,8 +308,8 @@ final class Mirror implements Holding {
         Token at = answered.isEmpty() ? null : cutNow();
         long givenBytes = 0;
         for (WaitingReads.Read read : answered) {
-            Found found = at == null || rows == null ? null : find(rows, read.wanted(), at);
-            int bytes = found == null || found.sizeBytes() <= Found.FEW_BYTES ? 0 : found.sizeBytes();
+            LookupResult found = at == null || rows == null ? null : find(rows, read.wanted(), at);
+            int bytes = found == null || found.sizeBytes() <= LookupResult.FEW_BYTES ? 0 : found.sizeBytes();
             givenBytes += bytes;
             read.listener().accept(bytes > 0 && givenBytes > MAX_ROUND_BYTES ? null : found);
         }
@@ -316,7 +317,7 @@ final class Mirror implements Holding {
 
     /** Null if the retention floors are not known. The read may have come through another node, whose lease says nothing of this one. */
     private @Nullable Token cutNow() {
-        Subject subject = topic.subject;
+        Subject subject = encodedSubject.subject;
         TablePlacement table = sources.cluster().holdsLease()
                 ? sources.cluster().state().tables().get(subject.tableId())
                 : null;
@@ -334,7 +335,7 @@ final class Mirror implements Holding {
         return cut;
     }
 
-    private @Nullable Found find(RowsByKey all, Wanted wanted, Token at) {
+    private @Nullable LookupResult find(RowsByKey all, LookupKeys wanted, Token at) {
         List<KeyRows> found = new ArrayList<>(1);
         long bytes = 0;
         for (long key : wanted.keys()) {
@@ -344,6 +345,6 @@ final class Mirror implements Holding {
                 bytes += ofKey.sizeBytes();
             }
         }
-        return wanted.since() < since || bytes > MAX_FOUND_BYTES ? null : new Found(at, since, found);
+        return wanted.since() < since || bytes > MAX_FOUND_BYTES ? null : new LookupResult(at, since, found);
     }
 }

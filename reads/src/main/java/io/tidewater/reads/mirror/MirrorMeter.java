@@ -24,17 +24,17 @@ final class MirrorMeter {
 
     /** A read has found no mirror with all shards on this node. */
     void countRead(Subject subject) {
-        if (Owners.isDivisible(subject)) {
+        if (MirrorOwners.isDivisible(subject)) {
             byTable.computeIfAbsent(subject.tableId(), _ -> new Reads()).thisSecond++;
         }
     }
 
     /** Call it once a second. It lists every table that is read here, if only through a view. */
-    List<MirrorUsage.Table> measure(Map<Topic, Long> neededBytes) {
+    List<MirrorUsage.Table> measure(Map<EncodedSubject, Long> neededBytes) {
         Map<Long, Long> bytes = new TreeMap<>();
-        neededBytes.keySet().forEach(topic -> bytes.put(topic.subject.tableId(), 0L));
+        neededBytes.keySet().forEach(encodedSubject -> bytes.put(encodedSubject.subject.tableId(), 0L));
         neededBytes.entrySet().stream()
-                .filter(needed -> needed.getValue() > 0 && Owners.isDivisible(needed.getKey().subject))
+                .filter(needed -> needed.getValue() > 0 && MirrorOwners.isDivisible(needed.getKey().subject))
                 .collect(Collectors.groupingBy(
                         needed -> needed.getKey().whole(),
                         Collectors.averagingLong(needed ->

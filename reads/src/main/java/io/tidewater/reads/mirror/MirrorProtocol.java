@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** What other nodes ask of mirrors. */
 final class MirrorProtocol {
     /** The rows that a mirror wants: a subject's, from a time on. */
-    record Pull(Topic topic, long incarnation, long since) {}
+    record Pull(EncodedSubject encodedSubject, long incarnation, long since) {}
 
-    /** What a read that an owner has not answered can hope for, from least to most. */
+    /** Whether an owner that has not answered a read may soon be able to, from least to most likely. */
     enum Prospect {
         NONE,
         /** The owner is making a mirror. */
@@ -27,26 +27,27 @@ final class MirrorProtocol {
     }
 
     /** @param restMillis for how long the owner will have no mirror that could answer */
-    record Reply(@Nullable Found found, int restMillis, Prospect prospect) {}
+    record Reply(@Nullable LookupResult found, int restMillis, Prospect prospect) {}
 
     /** @param asksToBuild whether the donor is to make such a mirror if it has none */
-    record Copying(Pull wanted, Changes.Place place, boolean asksToBuild) {}
+    record Copying(Pull wanted, MirrorCopySource.Place place, boolean asksToBuild) {}
 
     /** Once it has all parts, a copy has the donor's rows from this time on and up to these positions. */
-    record Step(Changes.Update update, long[] positions, long since, long sizeBytes) {}
+    record Step(MirrorCopySource.Update update, long[] positions, long since, long sizeBytes) {}
 
     /** @param restMillis as in a {@link Reply} */
     record Given(@Nullable Step step, int restMillis) {}
 
-    private static final Codec<Changes.Place> PLACE = Codecs.of(
+    private static final Codec<MirrorCopySource.Place> PLACE = Codecs.of(
             (place, out) ->
                     out.writeLong(place.mirrorId()).writeLong(place.count()).writeInt(place.parts()),
-            in -> new Changes.Place(in.readLong(), in.readLong(), in.readInt()));
+            in -> new MirrorCopySource.Place(in.readLong(), in.readLong(), in.readInt()));
 
     static final Codec<List<byte[]>> ENTRIES = Codecs.listOf(Codecs.BYTES);
 
-    private static final Codec<Topic> TOPIC =
-            Codecs.of((topic, out) -> Codecs.BYTES.encode(topic.bytes, out), in -> Topic.of(Codecs.BYTES.decode(in)));
+    private static final Codec<EncodedSubject> ENCODED_SUBJECT = Codecs.of(
+            (encodedSubject, out) -> Codecs.BYTES.encode(encodedSubject.bytes, out),
+            in -> EncodedSubject.of(Codecs.BYTES.decode(in)));
 
     static final Codec<long[]> LONGS = Codecs.of(
             (values, out) -> {
@@ -69,10 +70,10 @@ final class MirrorProtocol {
 
     static final Codec<Pull> PULL = Codecs.of(
             (pull, out) -> {
-                TOPIC.encode(pull.topic(), out);
+                ENCODED_SUBJECT.encode(pull.encodedSubject(), out);
                 out.writeLong(pull.incarnation()).writeLong(pull.since());
             },
-            in -> new Pull(TOPIC.decode(in), in.readLong(), in.readLong()));
+            in -> new Pull(ENCODED_SUBJECT.decode(in), in.readLong(), in.readLong()));
 
     private static final Codec<List<KeyRows>> ROWS = Codecs.listOf(Codecs.of(
             (rows, out) -> out.writeLong(rows.key())
@@ -84,17 +85,17 @@ final class MirrorProtocol {
                 return new KeyRows(key, bytes, 0, bytes.length);
             }));
 
-    private static final Codec<Wanted> WANTED = Codecs.of(
+    private static final Codec<LookupKeys> WANTED = Codecs.of(
             (wanted, out) -> {
-                TOPIC.encode(wanted.topic(), out);
+                ENCODED_SUBJECT.encode(wanted.encodedSubject(), out);
                 LONGS.encode(wanted.keys(), out);
                 out.writeLong(wanted.since());
             },
-            in -> new Wanted(TOPIC.decode(in), LONGS.decode(in), in.readLong()));
+            in -> new LookupKeys(ENCODED_SUBJECT.decode(in), LONGS.decode(in), in.readLong()));
 
     private static final Codec<Reply> REPLY = Codecs.of(MirrorProtocol::encodeReply, MirrorProtocol::decodeReply);
 
-    static final Method<Wanted, Reply> FIND = new Method<>(802, "find", Method.Lane.READS, WANTED, REPLY);
+    static final Method<LookupKeys, Reply> FIND = new Method<>(802, "find", Method.Lane.READS, WANTED, REPLY);
 
     static final Method<Copying, Given> COPY = new Method<>(
             804,
@@ -110,8 +111,8 @@ final class MirrorProtocol {
             Codecs.of(MirrorProtocol::encodeGiven, MirrorProtocol::decodeGiven));
 
     /** The mirrors that a node owns and serves from. */
-    static final Method<Empty, List<Topic>> OWNED =
-            new Method<>(810, "owned mirrors", Method.Lane.READS, Codecs.NOTHING, Codecs.listOf(TOPIC));
+    static final Method<Empty, List<EncodedSubject>> OWNED =
+            new Method<>(810, "owned mirrors", Method.Lane.READS, Codecs.NOTHING, Codecs.listOf(ENCODED_SUBJECT));
 
     private MirrorProtocol() {}
 
@@ -132,12 +133,13 @@ final class MirrorProtocol {
         if (!in.isReadable()) {
             return new Given(null, restMillis);
         }
-        Changes.Update update = new Changes.Update(PLACE.decode(in), ENTRIES.decode(in), Codecs.BYTES.decode(in));
+        MirrorCopySource.Update update =
+                new MirrorCopySource.Update(PLACE.decode(in), ENTRIES.decode(in), Codecs.BYTES.decode(in));
         return new Given(new Step(update, LONGS.decode(in), in.readLong(), in.readLong()), restMillis);
     }
 
     private static void encodeReply(Reply reply, ByteBuf out) {
-        Found found = reply.found();
+        LookupResult found = reply.found();
         out.writeInt(reply.restMillis()).writeByte(reply.prospect().ordinal());
         if (found != null) {
             Codecs.BYTES.encode(found.cut().bytes(), out);
@@ -148,8 +150,8 @@ final class MirrorProtocol {
     private static Reply decodeReply(ByteBuf in) {
         int restMillis = in.readInt();
         Prospect prospect = Prospect.values()[in.readByte()];
-        Found found = in.isReadable()
-                ? new Found(Token.ofBytes(Codecs.BYTES.decode(in)), in.readLong(), ROWS.decode(in))
+        LookupResult found = in.isReadable()
+                ? new LookupResult(Token.ofBytes(Codecs.BYTES.decode(in)), in.readLong(), ROWS.decode(in))
                 : null;
         return new Reply(found, restMillis, prospect);
     }

@@ -27,27 +27,27 @@ public final class MirrorService implements AutoCloseable {
     /** Of the reads that a node coordinates. More would wait for over half a second even at its peak. */
     public static final int MAX_OPEN_READS = 1 << 15;
 
-    /** A node that wants a copy stands for so many reads that its owner builds a mirror at once. */
+    /** A request for a copy counts as this many reads, so that the owner builds a mirror at once. */
     private static final int COPY_WEIGHT = 1_000;
 
-    private final Sources sources;
+    private final MirrorDependencies sources;
     private final EventExecutor loop;
     private final Threads loaders = Threads.platform("mirror-load", 2);
     private final Mirrors mirrors;
-    private final Errands errands;
+    private final ReadForwarder forwarder;
 
     // Owned by the loop.
-    private final Map<Topic, List<Errands.Shard>> placements = new HashMap<>();
+    private final Map<EncodedSubject, List<ReadForwarder.Shard>> placements = new HashMap<>();
     private final MirrorMeter meter = new MirrorMeter();
     private ClusterState placedIn = ClusterState.UNKNOWN;
     private boolean reporting;
 
-    public MirrorService(Sources sources) {
+    public MirrorService(MirrorDependencies sources) {
         this.sources = sources;
         this.loop = sources.node().peers().loopOf(Method.Lane.READS);
         this.mirrors = new Mirrors(sources, new Puller(sources, loop), loaders);
-        this.errands = new Errands(sources, loop, this::route);
-        sources.cluster().prepareForQueriesBy(new Handover(sources, loop, mirrors)::copyAll);
+        this.forwarder = new ReadForwarder(sources, loop, this::route);
+        sources.cluster().prepareForQueriesBy(new MirrorHandover(sources, loop, mirrors)::copyAll);
         sources.node().peers().serve(MirrorProtocol.FIND, (wanted, _) -> findAsOwner(wanted));
         sources.node()
                 .peers()
@@ -55,21 +55,22 @@ public final class MirrorService implements AutoCloseable {
     }
 
     /** Any thread may call. */
-    public void find(Wanted wanted, int timeoutMillis, Found.Listener listener) {
+    public void find(LookupKeys wanted, int timeoutMillis, boolean suitsBatches, LookupResult.Listener listener) {
         // The other half is for the general path.
         long spareNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis / 2);
-        loop.execute(() -> route(new WaitingReads.Read(wanted, listener, System.nanoTime() + spareNanos)));
+        loop.execute(
+                () -> route(new WaitingReads.Read(wanted, listener, System.nanoTime() + spareNanos, suitsBatches)));
     }
 
     /** What was found was not enough, and a mirror from this time on would have been. Any thread may call. */
-    public void missed(Topic topic, long since) {
-        loop.execute(() -> mirrors.missed(topic, since));
+    public void missed(EncodedSubject encodedSubject, long since) {
+        loop.execute(() -> mirrors.missed(encodedSubject, since));
     }
 
     /** By shard, or none if the table is not divided. Any thread may call. */
-    public List<List<String>> ownerAddresses(Topic topic) {
+    public List<List<String>> ownerAddresses(EncodedSubject encodedSubject) {
         ClusterState state = sources.cluster().state();
-        return Owners.listed(state, topic.subject).stream()
+        return MirrorOwners.listed(state, encodedSubject.subject).stream()
                 .flatMap(shards -> shards.owners().stream())
                 .map(owners -> owners.stream()
                         .map(state.members()::get)
@@ -86,21 +87,21 @@ public final class MirrorService implements AutoCloseable {
 
     private void route(WaitingReads.Read read) {
         keepReporting();
-        Wanted wanted = read.wanted();
-        List<Errands.Shard> shards = shardsOf(wanted.topic());
+        LookupKeys wanted = read.wanted();
+        List<ReadForwarder.Shard> shards = shardsOf(wanted.encodedSubject());
         List<String> owners = shards.getFirst().owners;
         boolean ownsAll = shards.size() == 1 && owners.contains(sources.node().nodeId());
-        Mirror mirror = mirrors.having(wanted.topic(), wanted.since(), ownsAll ? owners.size() : 0);
+        Mirror mirror = mirrors.having(wanted.encodedSubject(), wanted.since(), ownsAll ? owners.size() : 0);
         if (mirror != null) {
             mirror.find(read);
             return;
         }
-        meter.countRead(wanted.topic().subject);
-        Errands.Shard shard = Errands.Shard.of(wanted.keys(), shards);
+        meter.countRead(wanted.encodedSubject().subject);
+        ReadForwarder.Shard shard = ReadForwarder.Shard.of(wanted.keys(), shards);
         if (shard == null || System.nanoTime() - shard.restUntilNanos < 0) {
             read.listener().accept(null);
         } else {
-            errands.run(shard, read);
+            forwarder.run(shard, read);
         }
     }
 
@@ -114,21 +115,21 @@ public final class MirrorService implements AutoCloseable {
     /** Also frees the shards that have gone to others, since the controller counts on their memory. */
     private void report() {
         ClusterState state = sources.cluster().state();
-        Map<Topic, Long> needed = new HashMap<>();
+        Map<EncodedSubject, Long> needed = new HashMap<>();
         LongSummaryStatistics hashed = new LongSummaryStatistics();
-        mirrors.neededBytes().forEach((topic, bytes) -> {
-            Mirror mirror = mirrors.serving(topic);
-            boolean isWhole = topic.subject.shardCount() == 1;
-            boolean isOwned =
-                    Owners.of(state, topic.subject).contains(sources.node().nodeId());
+        mirrors.neededBytes().forEach((encodedSubject, bytes) -> {
+            Mirror mirror = mirrors.serving(encodedSubject);
+            boolean isWhole = encodedSubject.subject.shardCount() == 1;
+            boolean isOwned = MirrorOwners.of(state, encodedSubject.subject)
+                    .contains(sources.node().nodeId());
             if (isWhole
                     && isOwned
                     && mirror != null
-                    && Owners.listed(state, topic.subject).isEmpty()) {
+                    && MirrorOwners.listed(state, encodedSubject.subject).isEmpty()) {
                 hashed.accept(bytes);
             }
             if (isWhole || isOwned) {
-                needed.put(topic, bytes);
+                needed.put(encodedSubject, bytes);
             } else if (mirror != null) {
                 mirror.end(new TidewaterException(ErrorCode.UNAVAILABLE, "Its shard has other owners"));
             }
@@ -147,23 +148,23 @@ public final class MirrorService implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<MirrorProtocol.Reply> findAsOwner(Wanted wanted) {
-        Topic topic = wanted.topic();
-        int shardCount = topic.subject.shardCount();
+    private CompletableFuture<MirrorProtocol.Reply> findAsOwner(LookupKeys wanted) {
+        EncodedSubject encodedSubject = wanted.encodedSubject();
+        int shardCount = encodedSubject.subject.shardCount();
         keepReporting();
-        if (mirrors.serving(topic) == null && !isWorthMaking(topic.subject)) {
+        if (mirrors.serving(encodedSubject) == null && !isWorthMaking(encodedSubject.subject)) {
             return CompletableFuture.completedFuture(new MirrorProtocol.Reply(null, 0, Prospect.BUILDING));
         }
-        Mirror mirror = mirrors.having(topic, wanted.since(), shardCount == 1 ? 1 : 2 * shardCount);
+        Mirror mirror = mirrors.having(encodedSubject, wanted.since(), shardCount == 1 ? 1 : 2 * shardCount);
         if (mirror == null) {
             // A mirror that starts too late for this read may still serve others.
-            int restMillis = mirrors.serving(topic) == null ? mirrors.restMillis(topic) : 0;
-            Prospect prospect = mirrors.isComing(topic) ? Prospect.BUILDING : Prospect.NONE;
+            int restMillis = mirrors.serving(encodedSubject) == null ? mirrors.restMillis(encodedSubject) : 0;
+            Prospect prospect = mirrors.isComing(encodedSubject) ? Prospect.BUILDING : Prospect.NONE;
             return CompletableFuture.completedFuture(new MirrorProtocol.Reply(null, restMillis, prospect));
         }
         CompletableFuture<MirrorProtocol.Reply> reply = new CompletableFuture<>();
-        long untilNanos = System.nanoTime() + Errands.WAIT_NANOS;
-        Found.Listener listener = found -> {
+        long untilNanos = System.nanoTime() + ReadForwarder.WAIT_NANOS;
+        LookupResult.Listener listener = found -> {
             long now = System.nanoTime();
             boolean isLate = found == null && now - untilNanos >= 0 && !mirror.isCutOff(now);
             reply.complete(new MirrorProtocol.Reply(found, 0, isLate ? Prospect.LATE : Prospect.NONE));
@@ -175,44 +176,46 @@ public final class MirrorService implements AutoCloseable {
     /** Not if the table is now divided otherwise, or the shard is others'. The asker is then about to hear so. */
     private boolean isWorthMaking(Subject subject) {
         ClusterState state = sources.cluster().state();
-        return subject.shardCount() == Owners.shardCount(state, subject)
+        return subject.shardCount() == MirrorOwners.shardCount(state, subject)
                 && (subject.shardCount() == 1
-                        || Owners.of(state, subject).contains(sources.node().nodeId()));
+                        || MirrorOwners.of(state, subject)
+                                .contains(sources.node().nodeId()));
     }
 
     private MirrorProtocol.Given give(MirrorProtocol.Copying copying, String node) {
         MirrorProtocol.Pull wanted = copying.wanted();
         boolean isNew = copying.place().parts() == 0;
         Mirror mirror = isNew && copying.asksToBuild()
-                ? mirrors.having(wanted.topic(), wanted.since(), COPY_WEIGHT)
-                : mirrors.serving(wanted.topic());
+                ? mirrors.having(wanted.encodedSubject(), wanted.since(), COPY_WEIGHT)
+                : mirrors.serving(wanted.encodedSubject());
         if (mirror == null
                 || mirror.incarnation != wanted.incarnation()
                 || (isNew && mirror.since() > wanted.since())) {
-            return new MirrorProtocol.Given(null, mirrors.restMillis(wanted.topic()));
+            return new MirrorProtocol.Given(null, mirrors.restMillis(wanted.encodedSubject()));
         }
         return new MirrorProtocol.Given(mirror.stepAfter(node, copying.place()), 0);
     }
 
     @SuppressWarnings("ReferenceEquality") // Unchanged parts are shared between states.
-    private List<Errands.Shard> shardsOf(Topic topic) {
+    private List<ReadForwarder.Shard> shardsOf(EncodedSubject encodedSubject) {
         ClusterState state = sources.cluster().state();
         if (state.members() != placedIn.members() || state.reads() != placedIn.reads() || placements.size() > 1_024) {
             placedIn = state;
             placements.values().forEach(shards -> shards.forEach(shard -> shard.isOutdated = true));
             placements.clear();
         }
-        return placements.computeIfAbsent(topic, whole -> {
-            List<Errands.Shard> former =
-                    divide(whole.subject, Owners.formerShardCount(state, whole.subject), List.of());
-            return divide(whole.subject, Owners.shardCount(state, whole.subject), former);
+        return placements.computeIfAbsent(encodedSubject, whole -> {
+            List<ReadForwarder.Shard> former =
+                    divide(whole.subject, MirrorOwners.formerShardCount(state, whole.subject), List.of());
+            return divide(whole.subject, MirrorOwners.shardCount(state, whole.subject), former);
         });
     }
 
-    private List<Errands.Shard> divide(Subject whole, int count, List<Errands.Shard> former) {
+    private List<ReadForwarder.Shard> divide(Subject whole, int count, List<ReadForwarder.Shard> former) {
         return IntStream.range(0, count)
                 .mapToObj(shard -> whole.inShard(shard, count))
-                .map(subject -> new Errands.Shard(Topic.of(subject), Owners.of(placedIn, subject), former))
+                .map(subject ->
+                        new ReadForwarder.Shard(EncodedSubject.of(subject), MirrorOwners.of(placedIn, subject), former))
                 .toList();
     }
 }

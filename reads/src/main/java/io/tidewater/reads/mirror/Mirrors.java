@@ -33,14 +33,14 @@ final class Mirrors {
     private static final long WEIGHING_MILLIS = 3_000;
 
     private static final class Slot {
-        final Demand demand = new Demand(Threads.nowMillis());
+        final MirrorDemand demand = new MirrorDemand(Threads.nowMillis());
 
         @Nullable
         Mirror serving;
 
         /** It replaces the other once it is loaded. */
         @Nullable
-        Builder building;
+        MirrorBuilder building;
 
         /** What the subject was last thought to need, and when. */
         long guessedBytes;
@@ -63,27 +63,27 @@ final class Mirrors {
             return Math.max(serving.sizeBytes(), isWeighed ? serving.expectedBytes(serving.since()) : guess);
         }
 
-        Stream<Holding> holdings() {
+        Stream<MirrorMemory> holdings() {
             return Stream.of(building, serving).filter(Objects::nonNull);
         }
 
         long sizeBytes() {
-            return holdings().mapToLong(Holding::sizeBytes).sum();
+            return holdings().mapToLong(MirrorMemory::sizeBytes).sum();
         }
     }
 
     private final EventExecutor loop;
-    private final Builder.Tools tools;
-    private final Sources sources;
-    private final Map<Topic, Slot> slots = new HashMap<>();
+    private final MirrorBuilder.Dependencies dependencies;
+    private final MirrorDependencies sources;
+    private final Map<EncodedSubject, Slot> slots = new HashMap<>();
     private volatile long usedBytes;
     private volatile long servingCount;
     private boolean ticking;
 
-    Mirrors(Sources sources, Puller puller, Executor loaders) {
+    Mirrors(MirrorDependencies sources, Puller puller, Executor loaders) {
         this.loop = puller.loop;
         this.sources = sources;
-        this.tools = new Builder.Tools(
+        this.dependencies = new MirrorBuilder.Dependencies(
                 sources,
                 puller,
                 loaders,
@@ -91,7 +91,7 @@ final class Mirrors {
                 this::hasRoom,
                 sources.node().metrics().counter("mirror_copies_total", "Mirrors that were copied from another node"),
                 new LoadPlanner(sources, loop),
-                new Loads(sources, loop, loaders));
+                new LoadRunner(sources, loop, loaders));
         sources.node()
                 .peers()
                 .serve(LoadProtocol.INVITE, (pull, _) -> CompletableFuture.completedFuture(joinScan(pull)));
@@ -102,18 +102,18 @@ final class Mirrors {
     /**
      * Counts a read of the rows from a time on, and gives the mirror that can answer it.
      *
-     * @param owners see {@link Demand#read}
+     * @param owners see {@link MirrorDemand#read}
      * @return null if no mirror has them
      */
     @Nullable
-    Mirror having(Topic topic, long since, int owners) {
-        Slot slot = slots.get(topic);
+    Mirror having(EncodedSubject encodedSubject, long since, int owners) {
+        Slot slot = slots.get(encodedSubject);
         if (slot == null) {
             if (slots.size() >= MAX_SUBJECTS) {
                 return null;
             }
             slot = new Slot();
-            slots.put(topic, slot);
+            slots.put(encodedSubject, slot);
             keepTicking();
         }
         Mirror mirror = slot.serving;
@@ -124,16 +124,16 @@ final class Mirrors {
 
     /** Its mirror from any time on, if there is one. No read is counted. */
     @Nullable
-    Mirror serving(Topic topic) {
-        Slot slot = slots.get(topic);
+    Mirror serving(EncodedSubject encodedSubject) {
+        Slot slot = slots.get(encodedSubject);
         Mirror mirror = slot == null ? null : slot.serving;
         return mirror != null && mirror.failure() == null ? mirror : null;
     }
 
     /** The memory that each subject's mirror takes or would take, as far as that is known. */
-    Map<Topic, Long> neededBytes() {
-        Map<Topic, Long> needed = new HashMap<>();
-        slots.forEach((topic, slot) -> needed.put(topic, slot.neededBytes()));
+    Map<EncodedSubject, Long> neededBytes() {
+        Map<EncodedSubject, Long> needed = new HashMap<>();
+        slots.forEach((encodedSubject, slot) -> needed.put(encodedSubject, slot.neededBytes()));
         return needed;
     }
 
@@ -141,42 +141,42 @@ final class Mirrors {
     long maxBytes() {
         Member self = sources.cluster().state().members().get(sources.node().nodeId());
         int shares = self == null || self.roles().contains(Member.Role.INGEST) ? 1 : 2;
-        return shares * sources.node().bytesFor(MemoryShare.MIRRORS) - Hub.bufferBytes(sources.node());
+        return shares * sources.node().bytesFor(MemoryShare.MIRRORS) - Hub.bufferBytes(sources);
     }
 
-    Stream<Topic> servedTopics() {
-        return slots.keySet().stream().filter(topic -> serving(topic) != null);
+    Stream<EncodedSubject> servedEncodedSubjects() {
+        return slots.keySet().stream().filter(encodedSubject -> serving(encodedSubject) != null);
     }
 
     /** Copies an owner's mirror before any read asks for it. It completes once that serves, or has failed. */
-    CompletableFuture<?> copyAhead(Topic topic) {
-        Slot slot = slots.computeIfAbsent(topic, _ -> new Slot());
+    CompletableFuture<?> copyAhead(EncodedSubject encodedSubject) {
+        Slot slot = slots.computeIfAbsent(encodedSubject, _ -> new Slot());
         keepTicking();
         // A copy goes back as far as its donor does, whatever time is asked for.
         return slot.holdings().findAny().isEmpty() && hasPlaceFor(slot)
-                ? build(topic, slot, Long.MAX_VALUE)
+                ? build(encodedSubject, slot, Long.MAX_VALUE)
                 : CompletableFuture.completedFuture(null);
     }
 
     /** What a mirror gave was not enough for a read, which needs the rows from this time on. */
-    void missed(Topic topic, long since) {
-        Slot slot = slots.get(topic);
+    void missed(EncodedSubject encodedSubject, long since) {
+        Slot slot = slots.get(encodedSubject);
         if (slot != null) {
             slot.demand.miss(since);
         }
     }
 
     /** Whether the subject has no mirror here, but is about to. */
-    boolean isComing(Topic topic) {
-        Slot slot = slots.get(topic);
+    boolean isComing(EncodedSubject encodedSubject) {
+        Slot slot = slots.get(encodedSubject);
         return slot != null
                 && slot.serving == null
                 && (slot.building != null || (slot.demand.wantsMirror(Threads.nowMillis()) && hasPlaceFor(slot)));
     }
 
     /** For how long no further mirror of the subject will be made here. */
-    int restMillis(Topic topic) {
-        Slot slot = slots.get(topic);
+    int restMillis(EncodedSubject encodedSubject) {
+        Slot slot = slots.get(encodedSubject);
         return slot == null ? 0 : slot.demand.restMillis(Threads.nowMillis());
     }
 
@@ -185,17 +185,17 @@ final class Mirrors {
         if (slots.size() >= MAX_SUBJECTS) {
             return false;
         }
-        Slot slot = slots.computeIfAbsent(pull.topic(), _ -> new Slot());
+        Slot slot = slots.computeIfAbsent(pull.encodedSubject(), _ -> new Slot());
         keepTicking();
         long now = Threads.nowMillis();
-        Mirror mirror = serving(pull.topic());
+        Mirror mirror = serving(pull.encodedSubject());
         boolean lacksRows = mirror == null || mirror.since() > pull.since();
         if (lacksRows
                 && slot.building == null
                 && slot.demand.restMillis(now) == 0
                 && (mirror != null || servingCount < MirrorUsage.MAX_MIRRORS)) {
             slot.demand.miss(pull.since());
-            build(pull.topic(), slot, slot.demand.beginAttempt(now));
+            build(pull.encodedSubject(), slot, slot.demand.beginAttempt(now));
         }
         return slot.building != null && !slot.building.isLoading();
     }
@@ -234,7 +234,7 @@ final class Mirrors {
     }
 
     /** Returns whether the subject is still read. */
-    private boolean tick(Topic topic, Slot slot, long now) {
+    private boolean tick(EncodedSubject encodedSubject, Slot slot, long now) {
         slot.demand.tick(now);
         if (slot.demand.isIdle(now)) {
             slot.holdings()
@@ -245,7 +245,7 @@ final class Mirrors {
         Mirror serving = slot.serving;
         TidewaterException failure = serving == null ? null : serving.failure();
         if (failure != null) {
-            end(topic, slot, failure, slot.sizeBytes());
+            end(encodedSubject, slot, failure, slot.sizeBytes());
             slot.serving = null;
         } else if (serving != null) {
             serving.tick(slot.building != null ? Subject.ALWAYS : slot.demand.oldestWanted());
@@ -253,7 +253,7 @@ final class Mirrors {
         if (slot.building != null) {
             slot.building.tick();
         } else if (slot.demand.wantsMirror(now) && hasPlaceFor(slot)) {
-            build(topic, slot, slot.demand.beginAttempt(now));
+            build(encodedSubject, slot, slot.demand.beginAttempt(now));
         }
         return true;
     }
@@ -263,8 +263,8 @@ final class Mirrors {
                 && slots.values().stream().filter(slot -> slot.building != null).count() < MAX_BUILDS;
     }
 
-    private CompletableFuture<?> build(Topic topic, Slot slot, long since) {
-        Builder builder = new Builder(tools, topic, since, maxBytes() - usedBytes);
+    private CompletableFuture<?> build(EncodedSubject encodedSubject, Slot slot, long since) {
+        MirrorBuilder builder = new MirrorBuilder(dependencies, encodedSubject, since, maxBytes() - usedBytes);
         slot.building = builder;
         return builder.start()
                 .whenCompleteAsync(
@@ -273,7 +273,7 @@ final class Mirrors {
                             slot.guess(builder.expectedBytes());
                             if (problem != null) {
                                 end(
-                                        topic,
+                                        encodedSubject,
                                         slot,
                                         TidewaterException.from(problem),
                                         Math.max(builder.sizeBytes(), builder.expectedBytes() / 2));
@@ -288,12 +288,12 @@ final class Mirrors {
                         loop);
     }
 
-    private static void end(Topic topic, Slot slot, TidewaterException failure, long sizeBytes) {
+    private static void end(EncodedSubject encodedSubject, Slot slot, TidewaterException failure, long sizeBytes) {
         slot.guess(failure.code() == ErrorCode.TOO_LARGE ? 2 * sizeBytes : 0);
         if (failure.code() == ErrorCode.INTERNAL) {
-            LOG.warn("A mirror of table {} has failed", topic.subject.tableId(), failure);
+            LOG.warn("A mirror of table {} has failed", encodedSubject.subject.tableId(), failure);
         } else {
-            LOG.info("A mirror of table {} has ended: {}", topic.subject.tableId(), failure.getMessage());
+            LOG.info("A mirror of table {} has ended: {}", encodedSubject.subject.tableId(), failure.getMessage());
         }
         slot.demand.endAttempt(Threads.nowMillis(), failure.code() == ErrorCode.TOO_LARGE);
     }

@@ -28,8 +28,8 @@ final class PullBuffer {
     static final class Budget {
         private record Kept(PullBuffer buffer, long sizeBytes, long atNanos) {}
 
-        private final long maxBytes;
         private final Queue<Kept> oldestFirst = new ArrayDeque<>();
+        private long maxBytes;
         private long usedBytes;
 
         Budget(long maxBytes) {
@@ -38,6 +38,10 @@ final class PullBuffer {
 
         long usedBytes() {
             return usedBytes;
+        }
+
+        void resize(long bytes) {
+            maxBytes = bytes;
         }
 
         void trim(long nowNanos) {
@@ -62,12 +66,12 @@ final class PullBuffer {
 
     private final Budget budget;
     private final Deque<Chunk> chunks = new ArrayDeque<>();
-    private final Cursor ends;
+    private final PullCursor ends;
     private final long[] pulledNanos;
 
     PullBuffer(int partitionCount, Budget budget) {
         this.budget = budget;
-        ends = new Cursor(new long[partitionCount]);
+        ends = new PullCursor(new long[partitionCount]);
         Arrays.fill(ends.positions, UNKNOWN);
         pulledNanos = new long[partitionCount];
     }

@@ -11,7 +11,7 @@ import io.tidewater.reads.mirror.PullProtocol.Answer;
 import io.tidewater.reads.mirror.PullProtocol.Part;
 import io.tidewater.reads.mirror.PullProtocol.Result;
 import io.tidewater.reads.mirror.PullProtocol.Span;
-import io.tidewater.reads.rows.Extractor;
+import io.tidewater.reads.rows.EntryExtractor;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.stage.PositionProver;
 import io.tidewater.spi.stage.ProvedPositions;
@@ -36,16 +36,16 @@ final class PullServer {
     private static final long SURVIVAL_MILLIS = 1_000;
     private static final byte[] NO_ENTRIES = new byte[0];
 
-    private final Sources sources;
+    private final MirrorDependencies sources;
     private final PositionProver prover;
     private final EventExecutor loop;
 
     // Owned by the loop.
 
     private final Bytes entries = new Bytes();
-    private final Extractor.Buffers buffers = new Extractor.Buffers();
+    private final EntryExtractor.Buffers buffers = new EntryExtractor.Buffers();
 
-    PullServer(Sources sources, EventExecutor loop) {
+    PullServer(MirrorDependencies sources, EventExecutor loop) {
         this.sources = sources;
         this.prover = new PositionProver(sources.node().nodeId(), sources.cluster(), sources.logs());
         this.loop = loop;
@@ -59,7 +59,7 @@ final class PullServer {
         List<CompletableFuture<Result>> results = new ArrayList<>(call.parts().size());
         for (Part part : call.parts()) {
             results.add(byTable.computeIfAbsent(
-                            part.pull().topic().subject.tableId(), table -> prover.prove(table, call.leader()))
+                            part.pull().encodedSubject().subject.tableId(), table -> prover.prove(table, call.leader()))
                     .thenComposeAsync(positions -> answer(part, positions, isLeader, replyBytes), this::runOnLoop)
                     .handle((answer, failure) -> failure == null ? Result.of(answer) : Result.failed(failure)));
         }
@@ -69,7 +69,8 @@ final class PullServer {
 
     private CompletableFuture<Answer> answer(
             Part part, ProvedPositions positions, boolean isLeader, AtomicLong replyBytes) {
-        Proof proof = Proof.of(part, positions, sources.cluster().state().incarnation(), isLeader);
+        PullLimit proof =
+                PullLimit.of(part, positions, sources.cluster().state().incarnation(), isLeader);
         return sources.logs()
                 .await(proof.mustHaveSurvived(), Level.REPLICATED, Deadline.afterMillis(SURVIVAL_MILLIS))
                 .thenApplyAsync(
@@ -81,7 +82,7 @@ final class PullServer {
                         this::runOnLoop);
     }
 
-    private Answer read(Part part, Proof proof, boolean isReplyFull) {
+    private Answer read(Part part, PullLimit proof, boolean isReplyFull) {
         Span span = part.span();
         long[] through = proof.through();
         PositionRanges.Builder ranges = new PositionRanges.Builder();
@@ -92,12 +93,14 @@ final class PullServer {
         if (wanted.isEmpty() || isReplyFull) {
             return answer(span.after(), proof, wanted.isEmpty(), Collections.nCopies(part.shardCount(), NO_ENTRIES));
         }
-        Topic topic = part.pull().topic();
-        // Most rows are of other shards and cost little, and a shard that is seldom read should not need several trips.
-        long stepBytes = STEP_BYTES * Math.min(topic.subject.shardCount() * part.shardCount(), MAX_STEPS_FOR_SHARD);
+        EncodedSubject encodedSubject = part.pull().encodedSubject();
+        // Most rows are of other shards and cost little, and a shard that is seldom read should not need several round
+        // trips.
+        long stepBytes =
+                STEP_BYTES * Math.min(encodedSubject.subject.shardCount() * part.shardCount(), MAX_STEPS_FOR_SHARD);
         entries.at = 0;
-        try (HotRows rows = sources.hotTier().pin(topic.subject.tableId(), wanted, stepBytes)) {
-            PositionRanges covered = new Extractor(topic.layout, buffers)
+        try (HotRows rows = sources.hotTier().pin(encodedSubject.subject.tableId(), wanted, stepBytes)) {
+            PositionRanges covered = new EntryExtractor(encodedSubject.layout, buffers)
                     .addHot(rows, part.pull().since(), entries, STEP_BYTES);
             int range = 0;
             for (int index = 0; index < through.length; index++) {
@@ -110,13 +113,16 @@ final class PullServer {
                 throw new TidewaterException(ErrorCode.CUT_EXPIRED, "The mirror's next rows have left the hot tier");
             }
             return answer(
-                    through, proof, covered.equals(wanted), Extractor.divide(topic.layout, entries, part.shardCount()));
+                    through,
+                    proof,
+                    covered.equals(wanted),
+                    EntryExtractor.divide(encodedSubject.layout, entries, part.shardCount()));
         } finally {
             buffers.trim();
         }
     }
 
-    private static Answer answer(long[] through, Proof proof, boolean isWhole, List<byte[]> byShard) {
+    private static Answer answer(long[] through, PullLimit proof, boolean isWhole, List<byte[]> byShard) {
         return new Answer(through, isWhole ? proof.proved() : new BitSet(), !isWhole, byShard);
     }
 

@@ -36,10 +36,10 @@ final class Puller {
     final EventExecutor loop;
     final HubChoice hubs;
 
-    private final Sources sources;
+    private final MirrorDependencies sources;
     private final Peers peers;
     private final Hub own;
-    private final Ticks starts;
+    private final TickBatcher starts;
     private final LongAdder rounds;
     private final LongAdder questions;
     private final HedgeDelay hedgeDelay = new HedgeDelay();
@@ -49,19 +49,19 @@ final class Puller {
     private Team neighbours = alone;
     private long heardNanos = System.nanoTime();
 
-    Puller(Sources sources, EventExecutor loop) {
+    Puller(MirrorDependencies sources, EventExecutor loop) {
         this.sources = sources;
         this.loop = loop;
         peers = sources.node().peers();
         own = new Hub(sources, loop, () -> heardNanos = System.nanoTime());
-        starts = new Ticks(loop);
+        starts = new TickBatcher(loop);
         Metrics metrics = sources.node().metrics();
         rounds = metrics.counter("mirror_rounds_total", "Times that a mirror has asked for new rows");
         questions =
                 metrics.counter("mirror_hub_asks_total", "Questions that this node's mirrors put to other nodes' hubs");
         LongAdder reroutes = metrics.counter(
                 "mirror_reroutes_total", "Times that a hub was passed by since it failed or was silent");
-        hubs = new HubChoice(sources.node().nodeId(), reroutes::increment);
+        hubs = new HubChoice(sources.node().nodeId(), reroutes::increment, System.nanoTime());
         peers.serve(PullProtocol.WAITING, (_, hub) -> {
             heardNanos = System.nanoTime();
             hubs.heard(hub, heardNanos);
@@ -101,8 +101,8 @@ final class Puller {
      * could not carry the rounds of every node, so busy mirrors have their neighbours for hubs.
      */
     @SuppressWarnings("ReferenceEquality") // What is unchanged is shared between states.
-    Team teamFor(Topic topic, boolean isBusy) {
-        if (topic.subject.shardCount() == 1
+    Team teamFor(EncodedSubject encodedSubject, boolean isBusy) {
+        if (encodedSubject.subject.shardCount() == 1
                 && peers.fanout().isDirect()
                 && (!isBusy || nodeCount() <= MAX_DIRECT_NODES_IF_BUSY)) {
             return alone;
@@ -110,8 +110,8 @@ final class Puller {
         ClusterState state = sources.cluster().state();
         if (state.members() != teamsState.members() || state.reads() != teamsState.reads()) {
             teamsState = state;
-            List<String> readers = Owners.readers(state);
-            List<String> chosen = Owners.hubs(state);
+            List<String> readers = MirrorOwners.readers(state);
+            List<String> chosen = MirrorOwners.hubs(state);
             int size = Math.clamp((int) Math.sqrt(nodeCount()), 1, MAX_TEAM);
             common = chosen.isEmpty() ? Team.around("", readers, size) : new Team(chosen);
             neighbours = Team.around(hubs.self, readers, size);

@@ -9,7 +9,12 @@ final class WaitingReads {
     /** Above what a node lets in, so that its own reads are refused there and do not overflow into a dearer path. */
     private static final int MAX_WAITING = 2 * MirrorService.MAX_OPEN_READS;
 
-    record Read(Wanted wanted, Found.Listener listener, long untilNanos) {}
+    /** @param suitsBatches whether, without a mirror, it would share the cost of its answer with others */
+    record Read(LookupKeys wanted, LookupResult.Listener listener, long untilNanos, boolean suitsBatches) {
+        Read(LookupKeys wanted, LookupResult.Listener listener, long untilNanos) {
+            this(wanted, listener, untilNanos, false);
+        }
+    }
 
     private List<Read> next = new ArrayList<>();
     private List<Read> current = new ArrayList<>();

@@ -1,7 +1,7 @@
 package io.tidewater.reads.rows;
 
 import io.tidewater.columns.vector.Bytes;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.schema.Column;
 import io.tidewater.sql.direct.Frame;
 import java.util.Arrays;
@@ -54,21 +54,21 @@ public final class RowLayout {
     }
 
     /** 0 if rows are not found by a key. */
-    long keyWord(List<Values> columns, int row) {
+    long keyWord(List<ColumnValues> columns, int row) {
         if (subject.keyIndex() < 0) {
             return 0;
         }
-        Values keys = columns.get(subject.keyIndex());
-        return Values.isBinary(keys.type) ? keys.hashOf(keys.words[row]) : keys.words[row];
+        ColumnValues keys = columns.get(subject.keyIndex());
+        return ColumnValues.isBinary(keys.type) ? keys.hashOf(keys.words[row]) : keys.words[row];
     }
 
-    void write(List<Values> columns, int row, Bytes out) {
+    void write(List<ColumnValues> columns, int row, Bytes out) {
         out.reserve(maskBytes + 16 * order.length);
         int mask = out.at;
         Arrays.fill(out.array, mask, mask + maskBytes, (byte) 0);
         out.at += maskBytes;
         for (int place = 0; place < order.length; place++) {
-            Values values = columns.get(order[place]);
+            ColumnValues values = columns.get(order[place]);
             boolean isNull = values.nulls[row];
             long word = isNull ? 0 : values.words[row];
             if (isNull) {
@@ -76,15 +76,15 @@ public final class RowLayout {
             }
             int width = widths[place];
             if (width == 0) {
-                out.writeInt(Values.lengthOf(word));
-                out.write(values.heap.array, Values.offsetOf(word), Values.lengthOf(word));
+                out.writeInt(ColumnValues.lengthOf(word));
+                out.write(values.heap.array, ColumnValues.offsetOf(word), ColumnValues.lengthOf(word));
                 out.reserve(16 * order.length);
                 continue;
             }
             if (width != 16) {
                 Bytes.LONG.set(out.array, out.at, word);
             } else if (!isNull) {
-                System.arraycopy(values.heap.array, Values.offsetOf(word), out.array, out.at, 16);
+                System.arraycopy(values.heap.array, ColumnValues.offsetOf(word), out.array, out.at, 16);
             }
             out.at += width;
         }
@@ -124,9 +124,10 @@ public final class RowLayout {
                 most++;
             }
         }
-        Values[] columns = new Values[subject.columns().size()];
+        ColumnValues[] columns = new ColumnValues[subject.columns().size()];
         for (int index = 0; index < columns.length; index++) {
-            columns[index] = new Values(true).reset(subject.columns().get(index).type());
+            columns[index] =
+                    new ColumnValues(true).reset(subject.columns().get(index).type());
             columns[index].grow(most);
         }
         int count = 0;
@@ -146,16 +147,16 @@ public final class RowLayout {
                 Arrays.fill(columns[subject.keyIndex()].words, first, count, rows.key());
             }
         }
-        for (Values column : columns) {
+        for (ColumnValues column : columns) {
             column.size = count;
         }
         return Frame.of(Arrays.asList(columns), count);
     }
 
-    private void read(byte[] bytes, int offset, Values[] columns, int row) {
+    private void read(byte[] bytes, int offset, ColumnValues[] columns, int row) {
         int at = offset + maskBytes;
         for (int place = 0; place < order.length; place++) {
-            Values values = columns[order[place]];
+            ColumnValues values = columns[order[place]];
             int width = widths[place];
             if (width == 0) {
                 width = (int) Bytes.INT.get(bytes, at);
@@ -171,7 +172,7 @@ public final class RowLayout {
                     case 1 -> bytes[at];
                     default -> {
                         values.heap.write(bytes, at, width);
-                        yield Values.span(values.heap.at - width, width);
+                        yield ColumnValues.span(values.heap.at - width, width);
                     }
                 };
             }

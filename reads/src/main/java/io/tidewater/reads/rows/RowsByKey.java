@@ -3,7 +3,7 @@ package io.tidewater.reads.rows;
 import io.netty.util.collection.LongObjectHashMap;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.vector.Bytes;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.sql.direct.Frame;
@@ -39,7 +39,7 @@ public final class RowsByKey {
     private static final int MOST_MERGED_BYTES = 1 << 20;
 
     /** Undoes {@link #mix}. */
-    private static final long UNMIX = BigInteger.valueOf(Values.GOLDEN_RATIO)
+    private static final long UNMIX = BigInteger.valueOf(ColumnValues.GOLDEN_RATIO)
             .modInverse(BigInteger.ONE.shiftLeft(64))
             .longValue();
 
@@ -54,14 +54,14 @@ public final class RowsByKey {
         Rollup rollup = layout.subject().rollup();
         this.merge = rollup == null
                 ? null
-                : Merging.ofPartials(rollup, layout.subject().columns());
+                : PartialRowMerger.ofPartials(rollup, layout.subject().columns());
     }
 
     public long sizeBytes() {
         return sizeBytes;
     }
 
-    /** Adds an {@link Extractor}'s entries, as far as their keys lie in the first parts. */
+    /** Adds an {@link EntryExtractor}'s entries, as far as their keys lie in the first parts. */
     public void add(byte[] entries, int length, int partCount) {
         for (int at = 0; at < length; ) {
             long key = (long) Bytes.LONG.get(entries, at);
@@ -132,7 +132,8 @@ public final class RowsByKey {
         addRow(rows, source, offset, size);
         if (merge != null && used(rows) > (int) Bytes.INT.get(rows, MERGE_AT)) {
             List<KeyRows> all = List.of(new KeyRows(key, rows, HEADER_BYTES, used(rows)));
-            Frame merged = Merging.run(merge, Objects.requireNonNull(layout.read(all, Subject.ALWAYS, Subject.ALWAYS)));
+            Frame merged = PartialRowMerger.run(
+                    merge, Objects.requireNonNull(layout.read(all, Subject.ALWAYS, Subject.ALWAYS)));
             Bytes fewer = new Bytes();
             for (int row = 0; row < merged.count(); row++) {
                 layout.write(merged.columns(), row, fewer);
@@ -186,6 +187,6 @@ public final class RowsByKey {
 
     /** One to one, since the factor is odd. */
     private static long mix(long key) {
-        return key * Values.GOLDEN_RATIO;
+        return key * ColumnValues.GOLDEN_RATIO;
     }
 }

@@ -1,7 +1,7 @@
 package io.tidewater.reads.rows;
 
 import io.tidewater.columns.rollup.Rollup;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.protocol.KeyOwners;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
@@ -65,7 +65,7 @@ public record Subject(
     }
 
     public boolean hasWholeKey() {
-        return keyIndex >= 0 && Values.isIntegral(columns.get(keyIndex).type());
+        return keyIndex >= 0 && ColumnValues.isIntegral(columns.get(keyIndex).type());
     }
 
     /** SQL for whether an INTEGER or BIGINT key is {@linkplain #shardOf of} one of these shards. */

@@ -6,9 +6,9 @@ import io.tidewater.columns.vector.Bytes;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.reads.mirror.LoadProtocol.Parcel;
 import io.tidewater.reads.mirror.LoadProtocol.Receipt;
-import io.tidewater.reads.rows.Extractor;
+import io.tidewater.reads.mirror.LoadProtocol.RowChunk;
+import io.tidewater.reads.rows.EntryExtractor;
 import io.tidewater.reads.rows.KeyRows;
 import io.tidewater.reads.rows.RowLayout;
 import io.tidewater.reads.rows.Subject;
@@ -39,9 +39,9 @@ class LoadExchangeTest {
 
     private final BitSet gone = new BitSet();
     private List<LoadExchange> exchanges = newExchanges();
-    private int parcels;
-    private int failingParcel = -1;
-    private boolean failingParcelArrives;
+    private int chunks;
+    private int failingChunk = -1;
+    private boolean failingChunkArrives;
     private int scannedBatches;
 
     @Test
@@ -79,14 +79,14 @@ class LoadExchangeTest {
     }
 
     @Test
-    void whicheverParcelOrReceiptIsLostEachShardIsWholeOrFails() {
+    void whicheverChunkOrReceiptIsLostEachShardIsWholeOrFails() {
         IntStream.range(0, JOINED).forEach(this::scan);
-        for (int fault = 2 * parcels - 1; fault >= 0; fault--) {
+        for (int fault = 2 * chunks - 1; fault >= 0; fault--) {
             exchanges = newExchanges();
             gone.clear();
-            parcels = 0;
-            failingParcel = fault / 2;
-            failingParcelArrives = fault % 2 == 0;
+            chunks = 0;
+            failingChunk = fault / 2;
+            failingChunkArrives = fault % 2 == 0;
             IntStream.range(0, JOINED).forEach(this::scan);
             IntStream.range(0, JOINED)
                     .forEach(
@@ -102,16 +102,16 @@ class LoadExchangeTest {
 
     private List<LoadExchange> newExchanges() {
         return IntStream.range(0, JOINED)
-                .mapToObj(shard -> new LoadExchange(
-                        PLAN, new RowLayout(WHOLE.inShard(shard, SHARDS)), (_, parcel) -> post(parcel)))
+                .mapToObj(shard ->
+                        new LoadExchange(PLAN, new RowLayout(WHOLE.inShard(shard, SHARDS)), (_, chunk) -> post(chunk)))
                 .toList();
     }
 
-    private CompletableFuture<Receipt> post(Parcel parcel) {
-        boolean fails = parcels++ == failingParcel;
-        Receipt receipt = gone.get(parcel.toShard()) || (fails && !failingParcelArrives)
+    private CompletableFuture<Receipt> post(RowChunk chunk) {
+        boolean fails = chunks++ == failingChunk;
+        Receipt receipt = gone.get(chunk.toShard()) || (fails && !failingChunkArrives)
                 ? Receipt.UNKNOWN
-                : exchanges.get(parcel.toShard()).receive(parcel);
+                : exchanges.get(chunk.toShard()).receive(chunk);
         return fails
                 ? CompletableFuture.failedFuture(new IllegalStateException("Lost"))
                 : CompletableFuture.completedFuture(receipt);
@@ -140,7 +140,7 @@ class LoadExchangeTest {
         BatchBuilder batch = new BatchBuilder(COLUMNS);
         LongStream.range(0, KEYS).forEach(key -> batch.addRow(key, key));
         Bytes entries = new Bytes();
-        new Extractor(new RowLayout(WHOLE)).addMade(batch.build(), Subject.ALWAYS, entries);
+        new EntryExtractor(new RowLayout(WHOLE)).addMade(batch.build(), Subject.ALWAYS, entries);
         return entries;
     }
 }

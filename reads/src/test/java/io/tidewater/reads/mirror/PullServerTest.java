@@ -37,14 +37,14 @@ class PullServerTest {
         });
         PartitionLogs logs = answering(PartitionLogs.class, () -> CompletableFuture.completedFuture(new long[1]));
         NodeContext node = new NodeContext("n1", 1, null, 1, 0, null, null, null, null, MemoryPool.ofNode(1L << 30));
-        Topic topic =
-                Topic.of(new Subject(1, 1, 0, null, List.of(new Column(3, "k", ColumnType.BIGINT, true)), 0, -1, 0, 1));
+        EncodedSubject encodedSubject = EncodedSubject.of(
+                new Subject(1, 1, 0, null, List.of(new Column(3, "k", ColumnType.BIGINT, true)), 0, -1, 0, 1));
         try {
             PullProtocol.Part part = new PullProtocol.Part(
-                    new MirrorProtocol.Pull(topic, 1, Subject.ALWAYS),
+                    new MirrorProtocol.Pull(encodedSubject, 1, Subject.ALWAYS),
                     new PullProtocol.Span(new int[1], new long[1]),
                     1);
-            assertThat(new PullServer(new Sources(node, cluster, logs, null, null, null), loop)
+            assertThat(new PullServer(new MirrorDependencies(node, cluster, logs, null, null, null), loop)
                             .pull(new PullProtocol.Parts("n1", List.of(part))))
                     .isCompletedWithValueMatching(results -> results.getFirst().problem() != null);
             assertThat(wasOnLoop).isTrue();

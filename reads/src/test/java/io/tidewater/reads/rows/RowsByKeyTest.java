@@ -63,7 +63,7 @@ class RowsByKeyTest {
         }
         RowLayout layout = new RowLayout(subject);
         Bytes entries = new Bytes();
-        new Extractor(layout).addMade(batch.build(), Subject.ALWAYS, entries);
+        new EntryExtractor(layout).addMade(batch.build(), Subject.ALWAYS, entries);
         RowsByKey rows = new RowsByKey(layout);
         rows.add(entries.array, entries.at, RowsByKey.PARTS);
         return rows;

@@ -73,7 +73,7 @@ final class BatchExecution<S, P> {
      * @param fetching a permit for each read that waits for the store after its batch has given up its place
      * @param retries counts the reads of every round but a batch's first
      */
-    record Tools(
+    record Dependencies(
             NodeContext node,
             Cluster cluster,
             Supplier<Cuts> cuts,
@@ -82,7 +82,7 @@ final class BatchExecution<S, P> {
             Semaphore fetching,
             LongAdder retries) {}
 
-    private final Tools tools;
+    private final Dependencies dependencies;
     private final LateNodes lateNodes;
     private final ReadBatcher.Batch<PendingRead<S, P>> batch;
     private final ReadRequest<S, P> first;
@@ -104,9 +104,12 @@ final class BatchExecution<S, P> {
 
     /** It owns the snapshot. */
     BatchExecution(
-            Tools tools, ReadBatcher.Batch<PendingRead<S, P>> batch, BaseSnapshot<P> snapshot, HedgeDelay hedgeDelay) {
-        this.tools = tools;
-        this.lateNodes = tools.node().peers().fanout().lateNodes();
+            Dependencies dependencies,
+            ReadBatcher.Batch<PendingRead<S, P>> batch,
+            BaseSnapshot<P> snapshot,
+            HedgeDelay hedgeDelay) {
+        this.dependencies = dependencies;
+        this.lateNodes = dependencies.node().peers().fanout().lateNodes();
         this.batch = batch;
         this.first = batch.reads.getFirst().request;
         this.snapshot = snapshot;
@@ -157,7 +160,9 @@ final class BatchExecution<S, P> {
             whenDone(chooseCut(), this::completeCut);
         } else {
             Runnable next = () -> new RoundTrip(Map.of()).send();
-            tools.loop().schedule(() -> guarded(next), RetryBackoff.pauseMillis(rounds - 2), TimeUnit.MILLISECONDS);
+            dependencies
+                    .loop()
+                    .schedule(() -> guarded(next), RetryBackoff.pauseMillis(rounds - 2), TimeUnit.MILLISECONDS);
         }
     }
 
@@ -178,7 +183,8 @@ final class BatchExecution<S, P> {
         if (read.hotAttempts() < (first.source().readsFromFollowers() ? 2 : 1)) {
             return false;
         }
-        CompletableFuture<List<ColumnBatch>> rest = tools.remainders()
+        CompletableFuture<List<ColumnBatch>> rest = dependencies
+                .remainders()
                 .tryStart(callers.getFirst().request, token.cuts().getFirst(), read.unread(), deadline);
         if (rest != null) {
             callers.forEach(PendingRead::declineWhenExpired);
@@ -187,7 +193,7 @@ final class BatchExecution<S, P> {
                                 read.rows().addAll(rows);
                                 answer(callers, token, read.rows());
                             },
-                            tools.loop())
+                            dependencies.loop())
                     .whenComplete((_, _) -> callers.forEach(PendingRead::decline));
         }
         return rest != null;
@@ -200,7 +206,7 @@ final class BatchExecution<S, P> {
         callers.forEach(caller -> caller.answer.complete(result));
     }
 
-    /** A batch goes on for its most patient read, and the others leave it when their own time is up. */
+    /** A batch runs until the latest deadline of its reads, and the others leave it at their own. */
     private void declineExpired() {
         long nowMillis = Deadline.nowMillis();
         unfinished.values().removeIf(callers -> {
@@ -218,7 +224,8 @@ final class BatchExecution<S, P> {
                     .min()
                     .orElse(0);
             Deadline limit = deadline.atMostMillis(Math.max(soonestMillis, PROBE_MILLIS));
-            chosen = tools.cuts()
+            chosen = dependencies
+                    .cuts()
                     .get()
                     .choose(first.open().tableId(), List.of(), List.of(), false, limit)
                     .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
@@ -248,14 +255,14 @@ final class BatchExecution<S, P> {
         if (!hasEnded) {
             hasEnded = true;
             snapshot.close();
-            tools.fetching().release(fetchPermits);
+            dependencies.fetching().release(fetchPermits);
             unfinished.values().forEach(callers -> callers.forEach(rest));
             placeFreed.complete(null);
         }
     }
 
     private <T> void whenDone(CompletableFuture<T> future, BiConsumer<@Nullable T, @Nullable Throwable> step) {
-        future.whenCompleteAsync((value, failure) -> guarded(() -> step.accept(value, failure)), tools.loop());
+        future.whenCompleteAsync((value, failure) -> guarded(() -> step.accept(value, failure)), dependencies.loop());
     }
 
     /** Every step runs through this, so that no failure can leave the batch's place taken. */
@@ -286,7 +293,7 @@ final class BatchExecution<S, P> {
             if (hot.isEmpty()) {
                 return Map.of();
             }
-            ClusterState state = tools.cluster().state();
+            ClusterState state = dependencies.cluster().state();
             TablePlacement table = state.table(first.open().tableId());
             if (first.source().readsFromFollowers()) {
                 return ReplicaSelector.assign(
@@ -307,7 +314,7 @@ final class BatchExecution<S, P> {
                 advance();
                 return;
             }
-            tools.retries().add(isFirst ? 0 : round.reads().size());
+            dependencies.retries().add(isFirst ? 0 : round.reads().size());
             List<ReadParameters> reads = new ArrayList<>(round.reads().size());
             round.reads()
                     .forEach(read -> reads.add(Objects.requireNonNull(unfinished.get(read))
@@ -323,13 +330,16 @@ final class BatchExecution<S, P> {
                     deadline.remainingMillis(),
                     round.fetches());
             watchSoon();
-            tools.node()
+            dependencies
+                    .node()
                     .peers()
                     .fanout()
                     .ask(first.source().method(), request, round.tasks(), deadline)
                     .forEach((node, response) -> whenDone(response, (given, failure) -> hear(node, given, failure)));
             // Waiting for the store takes no CPU, so other batches may run meanwhile.
-            if (round.fetches() && !placeFreed.isDone() && tools.fetching().tryAcquire(reads.size())) {
+            if (round.fetches()
+                    && !placeFreed.isDone()
+                    && dependencies.fetching().tryAcquire(reads.size())) {
                 fetchPermits = reads.size();
                 placeFreed.complete(null);
             }
@@ -350,7 +360,7 @@ final class BatchExecution<S, P> {
             ErrorCode code =
                     TidewaterException.from(Objects.requireNonNull(failure)).code();
             if (code == ErrorCode.OVERLOADED) {
-                end(PendingRead::refuse);
+                end(read -> read.refuse(0));
             } else if (code == ErrorCode.TIMEOUT || !code.isTransient()) {
                 end(PendingRead::decline);
             } else {
@@ -379,7 +389,7 @@ final class BatchExecution<S, P> {
         }
 
         private void watchSoon() {
-            alarm = tools.loop().schedule(() -> guarded(this::watch), hedgeDelay.nanos(), TimeUnit.NANOSECONDS);
+            alarm = dependencies.loop().schedule(() -> guarded(this::watch), hedgeDelay.nanos(), TimeUnit.NANOSECONDS);
         }
 
         private void watch() {
@@ -387,12 +397,12 @@ final class BatchExecution<S, P> {
             declineExpired();
             // A node that has not done its own part may be the slow one.
             if (round.awaited().size() > MAX_STRAGGLERS
-                    || round.awaited().contains(tools.node().nodeId())) {
+                    || round.awaited().contains(dependencies.node().nodeId())) {
                 return;
             }
             boolean probes = System.nanoTime() - startNanos >= TimeUnit.MILLISECONDS.toNanos(PROBE_MILLIS);
             for (String node : round.awaited()) {
-                if (probes && tools.node().peers().silentMillis(node) >= PROBE_MILLIS) {
+                if (probes && dependencies.node().peers().silentMillis(node) >= PROBE_MILLIS) {
                     lateNodes.missed(node, startNanos);
                 } else if (chosen == null && followersCanReplace(node)) {
                     whenDone(chooseCut(), (_, _) -> abandonLateNodes());

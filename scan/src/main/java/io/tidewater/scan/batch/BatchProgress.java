@@ -8,7 +8,7 @@ import io.tidewater.scan.batch.BatchProtocol.Rows;
 import io.tidewater.scan.batch.BatchProtocol.Skipped;
 import io.tidewater.scan.batch.BatchProtocol.Task;
 import io.tidewater.scan.batch.BatchProtocol.Work;
-import io.tidewater.scan.task.Tiling;
+import io.tidewater.scan.task.RangeCoverage;
 import io.tidewater.spi.stage.ProvedPositions;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,7 +38,7 @@ public final class BatchProgress<P> {
 
     /** One read of the batch. */
     public static final class Read<P> {
-        private final Tiling hot = new Tiling(PositionRanges.EMPTY);
+        private final RangeCoverage hot = new RangeCoverage(PositionRanges.EMPTY);
         private final List<ColumnBatch> rows = new ArrayList<>();
 
         /** Those that no node has been given, or that one has given back. */

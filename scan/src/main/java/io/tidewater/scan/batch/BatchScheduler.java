@@ -49,7 +49,7 @@ public final class BatchScheduler implements AutoCloseable {
     private final NodeContext node;
     private final Cluster cluster;
     private final EventExecutor loop;
-    private final BatchExecution.Tools tools;
+    private final BatchExecution.Dependencies dependencies;
     private final LongAdder batches;
 
     // Owned by the loop.
@@ -65,7 +65,7 @@ public final class BatchScheduler implements AutoCloseable {
         this.cluster = cluster;
         this.loop = node.peers().loopOf(Method.Lane.TRIPS);
         this.batches = node.metrics().counter("trips_total", "Batches of short reads that this node has run");
-        this.tools = new BatchExecution.Tools(
+        this.dependencies = new BatchExecution.Dependencies(
                 node,
                 cluster,
                 cuts,
@@ -96,7 +96,7 @@ public final class BatchScheduler implements AutoCloseable {
 
     @Override
     public void close() {
-        tools.remainders().close();
+        dependencies.remainders().close();
     }
 
     private void startBatches(long tableId) {
@@ -144,7 +144,7 @@ public final class BatchScheduler implements AutoCloseable {
             if (table != null && snapshot != null) {
                 batches.increment();
                 HedgeDelay delay = hedgeDelays.get(batch.queueKey, _ -> new HedgeDelay());
-                return new BatchExecution<>(tools, (Batch<PendingRead<S, P>>) (Batch<?>) batch, snapshot, delay)
+                return new BatchExecution<>(dependencies, (Batch<PendingRead<S, P>>) (Batch<?>) batch, snapshot, delay)
                         .start(leadersOf(table));
             }
         } catch (RuntimeException e) {

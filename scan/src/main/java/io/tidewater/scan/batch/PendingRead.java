@@ -63,14 +63,14 @@ final class PendingRead<S, P> implements ReadBatcher.Read {
         answer.complete(Optional.empty());
     }
 
-    /** For a wait that its batch does not watch, and that may last as long as the batch's most patient read allows. */
+    /** For a wait that its batch does not watch, and that may last until the latest deadline in the batch. */
     void declineWhenExpired() {
         answer.completeOnTimeout(Optional.empty(), untilMillis - Deadline.nowMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Running it by itself would cost the cluster more, so a read for which batches have no room fails. */
     @Override
-    public void refuse() {
-        answer.completeExceptionally(QueryErrors.overloaded("Too many reads of this table are waiting"));
+    public void refuse(long backoffMillis) {
+        answer.completeExceptionally(QueryErrors.overloaded("Too many reads of this table are waiting", backoffMillis));
     }
 }

@@ -39,8 +39,8 @@ final class ReadBatcher<R extends ReadBatcher.Read> {
         /** Has it run by itself. */
         void decline();
 
-        /** Fails it with OVERLOADED. */
-        void refuse();
+        /** Fails it with OVERLOADED, and asks that it stay away for at least so long. */
+        void refuse(long backoffMillis);
     }
 
     /** How many batches may run at once, for one queue and for all. */
@@ -75,6 +75,10 @@ final class ReadBatcher<R extends ReadBatcher.Read> {
             return running < limits.ofQueue() * (hasBacklog ? BACKLOG_FACTOR : 1);
         }
 
+        void refuse(Read read, long nowMillis) {
+            read.refuse(waiting.backoffMillis(nowMillis));
+        }
+
         boolean isIdle(long nowMillis) {
             return running == 0 && waiting.isIdle(nowMillis);
         }
@@ -99,11 +103,11 @@ final class ReadBatcher<R extends ReadBatcher.Read> {
             queue.waiting.add(read, read.caller(), nowMillis);
             waitingBytes += read.heapBytes();
         } else {
-            read.refuse();
+            queue.refuse(read, nowMillis);
         }
         while (waitingBytes > maxBytes) {
             Queue<R> longest = Collections.max(queues.values(), Comparator.comparingInt(some -> some.waiting.size()));
-            dequeued(longest.waiting.removeOldest()).refuse();
+            longest.refuse(dequeued(longest.waiting.removeOldest()), nowMillis);
         }
     }
 
@@ -163,7 +167,7 @@ final class ReadBatcher<R extends ReadBatcher.Read> {
     /** Gives up the reads whose time has run out, and the backlog of a queue that has begun to shed. */
     void expire(long nowMillis) {
         for (Queue<R> queue : queues.values()) {
-            queue.waiting.shed(nowMillis).forEach(read -> dequeued(read).refuse());
+            queue.waiting.shed(nowMillis).forEach(read -> queue.refuse(dequeued(read), nowMillis));
             queue.waiting
                     .removeAll(read -> nowMillis > read.untilMillis())
                     .forEach(read -> giveUp(queue, dequeued(read), nowMillis));
@@ -181,7 +185,7 @@ final class ReadBatcher<R extends ReadBatcher.Read> {
             read.decline();
         } else {
             queue.waiting.noteRefusal(nowMillis);
-            read.refuse();
+            queue.refuse(read, nowMillis);
         }
     }
 

@@ -1,11 +1,11 @@
 package io.tidewater.scan.coordinator;
 
 import io.tidewater.core.TidewaterException;
-import io.tidewater.scan.engine.Delivery;
-import io.tidewater.scan.engine.GivenRows;
-import io.tidewater.scan.engine.Holdback;
-import io.tidewater.scan.engine.Parcel;
+import io.tidewater.scan.engine.BufferedPage;
+import io.tidewater.scan.engine.DeliveredRows;
+import io.tidewater.scan.engine.OutputBuffer;
 import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.scan.engine.RetryBuffer;
 import io.tidewater.scan.task.ScanProtocol.End;
 import io.tidewater.scan.task.ScanProtocol.Task;
 import io.tidewater.scan.task.ScanProtocol.TaskId;
@@ -31,25 +31,25 @@ import org.slf4j.LoggerFactory;
 final class HedgedTask {
     private static final Logger LOG = LoggerFactory.getLogger(HedgedTask.class);
 
-    private record Finished(Holdback rows, End end) {}
+    private record Finished(RetryBuffer rows, End end) {}
 
-    private final Scan.Tools tools;
+    private final Scan.Dependencies dependencies;
     private final ScanResult result;
     private final Task task;
     private final RemoteTask original;
-    private final Consumer<Parcel> out;
+    private final Consumer<BufferedPage> out;
 
     // Guarded by this.
     private @Nullable RemoteTask hedge;
     private @Nullable Finished hedgeWin;
     private boolean decided;
 
-    private final GivenRows given = new GivenRows();
+    private final DeliveredRows given = new DeliveredRows();
     private volatile boolean delivered;
     private final LongAdder deliveredBytes = new LongAdder();
 
-    HedgedTask(Scan.Tools tools, ScanResult result, String node, Task task, Consumer<Parcel> out) {
-        this.tools = tools;
+    HedgedTask(Scan.Dependencies dependencies, ScanResult result, String node, Task task, Consumer<BufferedPage> out) {
+        this.dependencies = dependencies;
         this.result = result;
         this.task = task;
         this.original = remoteOn(node);
@@ -59,7 +59,7 @@ final class HedgedTask {
     /** Starts the originals of tasks for different nodes. Each must then be {@link #run}. */
     static void startTogether(List<HedgedTask> tasks) {
         tasks.forEach(one -> {
-            one.tools.tasks().add(one.original);
+            one.dependencies.tasks().add(one.original);
             one.result.enlist(one.original);
         });
         // A filter for files can be as long as a cut, so it is not sent to the nodes that have no use for it.
@@ -126,8 +126,8 @@ final class HedgedTask {
                     task.files(),
                     task.fileFilter(),
                     result.deadline().remainingMillis());
-            try (Holdback rows = new Holdback(0, this::deliver)) {
-                return read(new RemoteTask(tools.node().peers(), node, again, result.deadline()), rows, given);
+            try (RetryBuffer rows = new RetryBuffer(0, this::deliver)) {
+                return read(new RemoteTask(dependencies.node().peers(), node, again, result.deadline()), rows, given);
             } catch (TidewaterException e) {
                 if (!e.code().isTransient()) {
                     throw e;
@@ -144,10 +144,11 @@ final class HedgedTask {
         long patienceMillis = ReadPlanner.patienceMillis(task);
         Future<?> alarm = original.isOver()
                 ? CompletableFuture.completedFuture(null)
-                : tools.timer()
+                : dependencies
+                        .timer()
                         .scheduleWithFixedDelay(
                                 () -> startHedge(standIn.get()), patienceMillis, patienceMillis, TimeUnit.MILLISECONDS);
-        try (Holdback rows = new Holdback(Delivery.MAX_AHEAD_BYTES, this::passOnOriginal)) {
+        try (RetryBuffer rows = new RetryBuffer(OutputBuffer.MAX_AHEAD_BYTES, this::passOnOriginal)) {
             End end = read(original, rows, given);
             requireOriginalWins();
             rows.release();
@@ -157,7 +158,7 @@ final class HedgedTask {
             if (win == null) {
                 throw e;
             }
-            try (Holdback rows = win.rows()) {
+            try (RetryBuffer rows = win.rows()) {
                 delivered = true;
                 rows.release();
                 return win.end();
@@ -167,20 +168,20 @@ final class HedgedTask {
         }
     }
 
-    private void passOnOriginal(Parcel rows) {
+    private void passOnOriginal(BufferedPage rows) {
         requireOriginalWins();
         delivered = true;
         deliver(rows);
     }
 
-    private void passOnHedge(Parcel rows) {
+    private void passOnHedge(BufferedPage rows) {
         if (!hasHedgeWon()) {
             throw QueryErrors.cancelled();
         }
         deliver(rows);
     }
 
-    private void deliver(Parcel rows) {
+    private void deliver(BufferedPage rows) {
         deliveredBytes.add(rows.sizeBytes());
         out.accept(rows);
     }
@@ -206,7 +207,7 @@ final class HedgedTask {
 
     /** A node that is slow because all are overloaded gains nothing from a hedge, so only a few run at once. */
     private synchronized void startHedge(@Nullable String node) {
-        if (node != null && !decided && hedge == null && tools.hedges().tryAcquire()) {
+        if (node != null && !decided && hedge == null && dependencies.hedges().tryAcquire()) {
             RemoteTask remote = remoteOn(node);
             hedge = remote;
             Thread.startVirtualThread(() -> runHedge(remote));
@@ -214,17 +215,17 @@ final class HedgedTask {
     }
 
     private void runHedge(RemoteTask remote) {
-        Holdback rows = new Holdback(Delivery.MAX_AHEAD_BYTES, this::passOnHedge);
+        RetryBuffer rows = new RetryBuffer(OutputBuffer.MAX_AHEAD_BYTES, this::passOnHedge);
         boolean won = false;
         try {
             result.countReplan();
-            End end = read(remote, rows, new GivenRows());
+            End end = read(remote, rows, new DeliveredRows());
             // A stand-in that has none of the rows finishes first, and would only put the scan back.
             won = (!end.covered().isEmpty() || !task.files().isEmpty()) && win(new Finished(rows, end));
         } catch (TidewaterException e) {
             LOG.debug("A hedge on node {} came to nothing", remote.node(), e);
         } finally {
-            tools.hedges().release();
+            dependencies.hedges().release();
             if (!won) {
                 rows.close();
             }
@@ -241,16 +242,16 @@ final class HedgedTask {
         return true;
     }
 
-    private End read(RemoteTask remote, Holdback rows, GivenRows soFar) {
-        tools.tasks().add(remote);
+    private End read(RemoteTask remote, RetryBuffer rows, DeliveredRows soFar) {
+        dependencies.tasks().add(remote);
         try {
             return result.read(remote, rows, soFar);
         } finally {
-            tools.tasks().remove(remote);
+            dependencies.tasks().remove(remote);
         }
     }
 
     private RemoteTask remoteOn(String node) {
-        return new RemoteTask(tools.node().peers(), node, task, result.deadline());
+        return new RemoteTask(dependencies.node().peers(), node, task, result.deadline());
     }
 }

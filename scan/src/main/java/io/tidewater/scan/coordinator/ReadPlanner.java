@@ -7,10 +7,10 @@ import io.tidewater.core.Rendezvous;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.CutExpiry;
 import io.tidewater.scan.ScanRequest;
-import io.tidewater.scan.task.Job;
 import io.tidewater.scan.task.ReplicaSelector;
 import io.tidewater.scan.task.ScanProtocol.StoredFile;
 import io.tidewater.scan.task.ScanProtocol.Task;
+import io.tidewater.scan.task.ScanSpec;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.ColumnFilter;
@@ -150,7 +150,7 @@ final class ReadPlanner {
         return new FileQueue.Sizes(Math.clamp(mostBytes / 16, 1, leastBytes), Math.max(1, mostBytes), atOnce);
     }
 
-    static FileQueue.Use useOf(Job job, ScanRequest.@Nullable Fragment fragment) {
+    static FileQueue.Use useOf(ScanSpec job, ScanRequest.@Nullable Fragment fragment) {
         if (job.key() != null) {
             return FileQueue.Use.LOOKUP;
         }

@@ -11,10 +11,10 @@ import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.ScanStatistics;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.cache.Caches;
-import io.tidewater.scan.task.Job;
-import io.tidewater.scan.task.RollupQuestion;
-import io.tidewater.scan.task.RollupQuestion.Answer;
-import io.tidewater.scan.task.RollupQuestion.Shape;
+import io.tidewater.scan.task.RollupCacheKey;
+import io.tidewater.scan.task.RollupCacheKey.Answer;
+import io.tidewater.scan.task.RollupCacheKey.Shape;
+import io.tidewater.scan.task.ScanSpec;
 import io.tidewater.spi.cluster.Cluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,8 +51,8 @@ public final class RepeatedRollups implements Scans {
             return scans.scan(request, deadline);
         }
         Cut cut = request.cut();
-        RollupQuestion question =
-                RollupQuestion.of(Job.of(cluster.state().table(cut.tableId()).definition(), request), rollup);
+        RollupCacheKey question = RollupCacheKey.of(
+                ScanSpec.of(cluster.state().table(cut.tableId()).definition(), request), rollup);
         PositionRanges all = PositionRanges.upTo(cut.positions());
         Answer earlier = earlier(question);
         if (earlier == null || !earlier.isPartOf(all)) {
@@ -64,13 +64,13 @@ public final class RepeatedRollups implements Scans {
     }
 
     @Nullable
-    Answer earlier(RollupQuestion question) {
+    Answer earlier(RollupCacheKey question) {
         Answer earlier = answers.getIfPresent(question.shape());
         return earlier != null && question.isServedBy(earlier) ? earlier : null;
     }
 
     /** Keeps the partial rows of all rows up to a cut if they are few, and returns them, merged if it can. */
-    List<ColumnBatch> remember(RollupQuestion question, PositionRanges ranges, List<ColumnBatch> partials) {
+    List<ColumnBatch> remember(RollupCacheKey question, PositionRanges ranges, List<ColumnBatch> partials) {
         List<ColumnBatch> merged =
                 rowsIn(partials) <= MAX_PARTIAL_ROWS ? question.shape().rollup().merge(partials) : null;
         if (merged != null && rowsIn(merged) <= MAX_GROUPS) {
@@ -87,14 +87,14 @@ public final class RepeatedRollups implements Scans {
 
     /** Gives the known rows and then the scan's, and keeps their merge if the scan ends well. */
     private final class Remembered implements Result {
-        private final RollupQuestion question;
+        private final RollupCacheKey question;
         private final PositionRanges ranges;
         private final Iterator<ColumnBatch> known;
         private final Result rest;
         private final List<ColumnBatch> given = new ArrayList<>();
         private long givenRows;
 
-        Remembered(RollupQuestion question, PositionRanges ranges, List<ColumnBatch> known, Result rest) {
+        Remembered(RollupCacheKey question, PositionRanges ranges, List<ColumnBatch> known, Result rest) {
             this.question = question;
             this.ranges = ranges;
             this.known = known.iterator();

@@ -5,13 +5,13 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.scan.CutExpiry;
 import io.tidewater.scan.ScanRequest;
-import io.tidewater.scan.engine.Delivery;
-import io.tidewater.scan.engine.Holdback;
-import io.tidewater.scan.task.Job;
+import io.tidewater.scan.engine.OutputBuffer;
+import io.tidewater.scan.engine.RetryBuffer;
 import io.tidewater.scan.task.ReplicaSelector;
 import io.tidewater.scan.task.RetryBackoff;
 import io.tidewater.scan.task.ScanProtocol.Task;
 import io.tidewater.scan.task.ScanProtocol.TaskId;
+import io.tidewater.scan.task.ScanSpec;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
@@ -39,12 +39,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives one scan along its {@link Course}. A round reads its files to the end, and whatever hot ranges the nodes turn out to
+ * Drives one scan along its {@link ScanProgress}. A round reads its files to the end, and whatever hot ranges the nodes turn out to
  * hold. A round is thrown away only if none of its rows have been passed on.
  */
 final class Scan {
     /** Files are planned this many at a time, so a huge table never sits in memory. */
-    private static final int WAVE_FILES = 4096;
+    private static final int TASK_GROUP_FILES = 4096;
 
     private static final int MAX_FILE_ATTEMPTS = 6;
     /** The first choice of node, another, and the first again. */
@@ -58,7 +58,7 @@ final class Scan {
      * @param tasks those under way
      * @param hedges a permit for each task that may be run a second time at once
      */
-    record Tools(
+    record Dependencies(
             NodeContext node,
             Cluster cluster,
             Catalog catalog,
@@ -67,38 +67,38 @@ final class Scan {
             ScheduledExecutorService timer,
             Semaphore hedges) {}
 
-    private final Tools tools;
+    private final Dependencies dependencies;
     private final TableDefinition table;
     private final ScanRequest request;
-    private final Job job;
+    private final ScanSpec job;
     private final Deadline deadline;
     private final ScanResult result;
     private volatile @Nullable TidewaterException lastRefusal;
 
-    private final Course course;
+    private final ScanProgress progress;
 
     // Replaced only while no task runs.
-    private Holdback rows;
+    private RetryBuffer rows;
 
-    Scan(Tools tools, TableDefinition table, ScanRequest request, Job job, ScanResult result) {
-        this.tools = tools;
+    Scan(Dependencies dependencies, TableDefinition table, ScanRequest request, ScanSpec job, ScanResult result) {
+        this.dependencies = dependencies;
         this.table = table;
         this.request = request;
         this.job = job;
         this.deadline = result.deadline();
         this.result = result;
         // Given ranges are usually recent. And with no catalog at hand, the hot tier may still hold everything.
-        boolean hotFirst = request.only() != null || tools.catalog().knownBoundary(table.id()) == null;
-        this.course = new Course(
+        boolean hotFirst = request.only() != null || dependencies.catalog().knownBoundary(table.id()) == null;
+        this.progress = new ScanProgress(
                 ReadPlanner.wanted(request.cut(), request.only()),
                 hotFirst,
                 TimeUnit.NANOSECONDS.toMillis(deadline.nanos()));
-        this.rows = new Holdback(Delivery.MAX_HEAP_BYTES, result::put);
+        this.rows = new RetryBuffer(OutputBuffer.MAX_HEAP_BYTES, result::put);
     }
 
     void run() {
         try {
-            for (Course.Move move; (move = course.next(lastRefusal, Deadline.nowMillis())) != null; ) {
+            for (ScanProgress.Move move; (move = progress.next(lastRefusal, Deadline.nowMillis())) != null; ) {
                 make(move);
             }
             rows.release();
@@ -113,10 +113,11 @@ final class Scan {
         }
     }
 
-    private void make(Course.Move move) {
+    private void make(ScanProgress.Move move) {
         switch (move) {
-            case Course.ReadHot(int attempt) -> runWave(assignHot(course.unread(), attempt), List.of(), null);
-            case Course.ReadRound(int attempt, boolean current, long pauseMillis) -> {
+            case ScanProgress.ReadHot(int attempt) ->
+                runTaskGroup(assignHot(progress.unread(), attempt), List.of(), null);
+            case ScanProgress.ReadRound(int attempt, boolean current, long pauseMillis) -> {
                 if (attempt > 0) {
                     result.countReplan();
                     pause(pauseMillis);
@@ -126,8 +127,8 @@ final class Scan {
                     tryRound(version, attempt, startNanos);
                 }
             }
-            case Course.ReadOlder(PositionRanges durable) -> {
-                try (TableVersion older = tools.catalog().oldestVersionWith(table.id(), durable)) {
+            case ScanProgress.ReadOlder(PositionRanges durable) -> {
+                try (TableVersion older = dependencies.catalog().oldestVersionWith(table.id(), durable)) {
                     if (older != null) {
                         tryRound(older, 0, System.nanoTime());
                     }
@@ -140,14 +141,14 @@ final class Scan {
         if (current) {
             try {
                 Deadline soon = deadline.atMostMillis(CATALOG_MILLIS);
-                return await(tools.catalog().pinCurrent(table.id(), soon), soon);
+                return await(dependencies.catalog().pinCurrent(table.id(), soon), soon);
             } catch (TidewaterException e) {
                 if (!e.code().isTransient()) {
                     throw e;
                 }
             }
         }
-        return await(tools.catalog().pin(table.id(), deadline), deadline);
+        return await(dependencies.catalog().pin(table.id(), deadline), deadline);
     }
 
     private static TableVersion await(CompletableFuture<TableVersion> version, Deadline limit) {
@@ -160,12 +161,12 @@ final class Scan {
     }
 
     private void tryRound(TableVersion version, int attempt, long startNanos) {
-        ReadPlanner.Split split = course.beginRound(version.version(), version.boundary());
+        ReadPlanner.Split split = progress.beginRound(version.version(), version.boundary());
         rows.release();
-        rows = new Holdback(Delivery.MAX_HEAP_BYTES, result::put);
+        rows = new RetryBuffer(OutputBuffer.MAX_HEAP_BYTES, result::put);
         try {
             readRound(version, split, attempt, startNanos);
-            course.finishRound();
+            progress.finishRound();
         } catch (TidewaterException e) {
             if (rows.hasPassedOn()) {
                 throw e;
@@ -173,7 +174,7 @@ final class Scan {
             result.check();
             rows.close();
             result.countReplan();
-            course.abandonRound(e);
+            progress.abandonRound(e);
         }
     }
 
@@ -181,7 +182,7 @@ final class Scan {
         Map<String, PositionRanges> hot = assignHot(split.hot(), attempt);
         if (split.cold().isEmpty()) {
             result.countPlanning(startNanos);
-            runWave(hot, List.of(), null);
+            runTaskGroup(hot, List.of(), null);
             return;
         }
         CutExpiry.check(
@@ -193,42 +194,46 @@ final class Scan {
         try (Stream<DataFile> planned =
                 version.files(request.filters(), split.skippedThrough(version.boundary()), deadline)) {
             Iterator<DataFile> files = planned.iterator();
-            long waveNanos = startNanos;
+            long taskGroupNanos = startNanos;
             do {
-                List<DataFile> wave = new ArrayList<>();
-                while (wave.size() < WAVE_FILES && files.hasNext()) {
-                    wave.add(files.next());
+                List<DataFile> taskGroup = new ArrayList<>();
+                while (taskGroup.size() < TASK_GROUP_FILES && files.hasNext()) {
+                    taskGroup.add(files.next());
                 }
-                result.countPlanning(waveNanos);
-                if (files.hasNext() || (job.key() == null && !ReadPlanner.isBrief(wave))) {
+                result.countPlanning(taskGroupNanos);
+                if (files.hasNext() || (job.key() == null && !ReadPlanner.isBrief(taskGroup))) {
                     rows.release();
                 }
-                runWave(hot, wave, split.fileFilter());
+                runTaskGroup(hot, taskGroup, split.fileFilter());
                 hot = Map.of();
-                waveNanos = System.nanoTime();
+                taskGroupNanos = System.nanoTime();
             } while (files.hasNext());
         }
     }
 
     private Map<String, PositionRanges> assignHot(PositionRanges hot, int attempt) {
-        ClusterState state = tools.cluster().state();
+        ClusterState state = dependencies.cluster().state();
         Set<String> late = attempt == 0 ? lateNodes().late() : Set.of();
         return ReplicaSelector.assign(
                 table.erasures().hotPartOf(hot), state.table(table.id()).assignments(), state.members(), late, attempt);
     }
 
     private LateNodes lateNodes() {
-        return tools.node().peers().fanout().lateNodes();
+        return dependencies.node().peers().fanout().lateNodes();
     }
 
     /** Returns only if every file has been read. Hot ranges that could not be read stay unread. */
-    private void runWave(Map<String, PositionRanges> hot, List<DataFile> files, @Nullable PositionRanges fileFilter) {
+    private void runTaskGroup(
+            Map<String, PositionRanges> hot, List<DataFile> files, @Nullable PositionRanges fileFilter) {
         List<FilePart> unread = files.stream().map(FilePart::whole).toList();
         Set<String> failedNodes = ConcurrentHashMap.newKeySet();
         AtomicReference<@Nullable TidewaterException> fileFailure = new AtomicReference<>();
         for (int attempt = 0; attempt == 0 || !unread.isEmpty(); attempt++) {
             if (attempt > 0) {
-                if (attempt >= (tools.catalog().isStoreDown() ? MAX_FILE_ATTEMPTS_WITHOUT_STORE : MAX_FILE_ATTEMPTS)) {
+                if (attempt
+                        >= (dependencies.catalog().isStoreDown()
+                                ? MAX_FILE_ATTEMPTS_WITHOUT_STORE
+                                : MAX_FILE_ATTEMPTS)) {
                     throw Objects.requireNonNull(fileFailure.get());
                 }
                 result.countReplan();
@@ -237,14 +242,14 @@ final class Scan {
             // Every other attempt asks the first choice again, which may be the only node that has the file.
             Set<String> avoided = attempt % 2 == 0 ? Set.of() : Set.copyOf(failedNodes);
             FileQueue queue = queueOf(unread, attempt == 0 ? lateNodes().silent() : avoided, attempt == 0);
-            Wave wave = new Wave(tools, result, rows::add, this::nodesFor, (node, task, failure) -> {
+            TaskGroup group = new TaskGroup(dependencies, result, rows::add, this::nodesFor, (node, task, failure) -> {
                 lastRefusal = failure;
                 // A stand-in that could not fetch a file says more than a first choice that is dead.
                 if (!task.files().isEmpty() && failedNodes.add(node)) {
                     fileFailure.set(failure);
                 }
             });
-            course.coverHot(wave.run(
+            progress.coverHot(group.run(
                     attempt == 0 ? hot : Map.of(), queue, (ranges, parts) -> taskOf(ranges, parts, fileFilter)));
             result.check();
             unread = queue.unread();
@@ -252,11 +257,11 @@ final class Scan {
     }
 
     private FileQueue queueOf(List<FilePart> parts, Set<String> avoided, boolean first) {
-        String self = tools.node().nodeId();
-        Map<String, Member> members = tools.cluster().state().members();
+        String self = dependencies.node().nodeId();
+        Map<String, Member> members = dependencies.cluster().state().members();
         FileQueue.Use use = ReadPlanner.useOf(job, request.fragment());
         FileQueue.Sizes sizes = ReadPlanner.taskSizes(
-                use, tools.cache().capacityBytes(), tools.node().cores());
+                use, dependencies.cache().capacityBytes(), dependencies.node().cores());
         if (parts.isEmpty()) {
             return new FileQueue(Map.of(self, parts), use, sizes);
         }
@@ -266,7 +271,7 @@ final class Scan {
                 && use != FileQueue.Use.LOOKUP
                 && ReadPlanner.isWorthSharing(parts, sizes)
                 && !ReadPlanner.isRecent(table.timeColumn().orElse(null), request.filters(), nowMicros)
-                && !tools.catalog().isStoreDown()) {
+                && !dependencies.catalog().isStoreDown()) {
             queue.shareAmong(ReadPlanner.runningReaders(members).toList());
         }
         return queue;
@@ -283,7 +288,7 @@ final class Scan {
     }
 
     private List<String> nodesFor(String node, Task task) {
-        ClusterState state = tools.cluster().state();
+        ClusterState state = dependencies.cluster().state();
         return ReadPlanner.nodesFor(node, task, state.table(table.id()).assignments(), state.members());
     }
 

@@ -4,21 +4,21 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.scan.QueryWait;
 import io.tidewater.scan.ScanStatistics;
 import io.tidewater.scan.ScanStatistics.Tier;
 import io.tidewater.scan.Scans;
-import io.tidewater.scan.Wait;
 import io.tidewater.scan.engine.BatchStream;
-import io.tidewater.scan.engine.Delivery;
+import io.tidewater.scan.engine.BufferedPage;
+import io.tidewater.scan.engine.DeliveredRows;
 import io.tidewater.scan.engine.Engine;
-import io.tidewater.scan.engine.GivenRows;
-import io.tidewater.scan.engine.Holdback;
 import io.tidewater.scan.engine.Input;
-import io.tidewater.scan.engine.Parcel;
+import io.tidewater.scan.engine.OutputBuffer;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.engine.Results;
-import io.tidewater.scan.task.Job;
+import io.tidewater.scan.engine.RetryBuffer;
 import io.tidewater.scan.task.ScanProtocol;
+import io.tidewater.scan.task.ScanSpec;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -30,9 +30,9 @@ import org.jspecify.annotations.Nullable;
 /** Where the pages of a scan's tasks come together for its reader. */
 final class ScanResult implements Scans.Result {
     private final Engine engine;
-    private final Job job;
+    private final ScanSpec job;
     private final Deadline deadline;
-    private final Delivery delivery;
+    private final OutputBuffer buffer;
     private final Set<RemoteTask> tasks = ConcurrentHashMap.newKeySet();
     /** Empty if the scan has ended without running a fragment. */
     private final CompletableFuture<List<ResultColumn>> columns = new CompletableFuture<>();
@@ -41,11 +41,11 @@ final class ScanResult implements Scans.Result {
 
     private final CompletableFuture<Void> fetching = new CompletableFuture<>();
 
-    ScanResult(Engine engine, Job job, Deadline deadline) {
+    ScanResult(Engine engine, ScanSpec job, Deadline deadline) {
         this.engine = engine;
         this.job = job;
         this.deadline = deadline;
-        this.delivery = engine.newDelivery(deadline);
+        this.buffer = engine.newOutputBuffer(deadline);
         if (job.sql() == null) {
             columns.complete(Results.columnsOf(job.columns()));
         }
@@ -66,7 +66,7 @@ final class ScanResult implements Scans.Result {
     @Override
     public @Nullable ColumnBatch next() {
         try {
-            return delivery.take();
+            return buffer.take();
         } catch (TidewaterException e) {
             fail(e);
             throw e;
@@ -75,7 +75,7 @@ final class ScanResult implements Scans.Result {
 
     @Override
     public void letGo() {
-        delivery.letGo();
+        buffer.letGo();
     }
 
     @Override
@@ -103,9 +103,9 @@ final class ScanResult implements Scans.Result {
     }
 
     /** Reads a task to its end, unless the scan fails or is closed first. */
-    ScanProtocol.End read(RemoteTask task, Holdback rows, GivenRows given) {
+    ScanProtocol.End read(RemoteTask task, RetryBuffer rows, DeliveredRows given) {
         tasks.add(task);
-        try (Delivery.Arrivals arrivals = delivery.new Arrivals()) {
+        try (OutputBuffer.Arrivals arrivals = buffer.new Arrivals()) {
             check();
             ScanProtocol.End end = task.read(page -> {
                 if (page.fetching()) {
@@ -136,46 +136,47 @@ final class ScanResult implements Scans.Result {
         }
     }
 
-    void put(Parcel rows) {
-        delivery.put(rows);
+    void put(BufferedPage rows) {
+        buffer.put(rows);
     }
 
     /** Blocks while the reader is behind. The caller must have no task under way, since that holds its node's memory. */
     void awaitReader() {
-        delivery.awaitReader();
+        buffer.awaitReader();
     }
 
     void countTask(ScanProtocol.End end) {
-        count(new ScanStatistics(end.hot(), end.cold(), 0, 0, Wait.NONE));
+        count(new ScanStatistics(end.hot(), end.cold(), 0, 0, QueryWait.NONE));
     }
 
     void countPlanning(long startNanos) {
         long micros = (System.nanoTime() - startNanos) / 1_000;
-        count(new ScanStatistics(Tier.NONE, Tier.NONE, micros, 0, new Wait(Wait.Cause.FILE_LIST, "", micros)));
+        count(new ScanStatistics(
+                Tier.NONE, Tier.NONE, micros, 0, new QueryWait(QueryWait.Cause.FILE_LIST, "", micros)));
     }
 
     void countReplan() {
-        count(new ScanStatistics(Tier.NONE, Tier.NONE, 0, 1, Wait.NONE));
+        count(new ScanStatistics(Tier.NONE, Tier.NONE, 0, 1, QueryWait.NONE));
     }
 
     /** Throws if the scan has failed or been closed. */
     void check() {
-        delivery.check();
+        buffer.check();
     }
 
     /** Whether the scan has failed or been closed. */
     boolean hasFailed() {
-        return delivery.hasFailed();
+        return buffer.hasFailed();
     }
 
     void end() {
         columns.complete(List.of());
-        delivery.end();
+        buffer.end();
     }
 
     void fail(TidewaterException failure) {
         columns.completeExceptionally(failure);
-        delivery.fail(failure);
+        buffer.fail(failure);
         tasks.forEach(RemoteTask::cancel);
     }
 

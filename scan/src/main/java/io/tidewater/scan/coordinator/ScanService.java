@@ -4,8 +4,8 @@ import io.tidewater.core.Deadline;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.Engine;
-import io.tidewater.scan.task.Job;
-import io.tidewater.scan.worker.Worker;
+import io.tidewater.scan.task.ScanSpec;
+import io.tidewater.scan.worker.ScanWorker;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.lake.Catalog;
@@ -21,17 +21,17 @@ public final class ScanService implements Scans, AutoCloseable {
     private static final int MAX_HEDGES = 8;
 
     private final Engine engine;
-    private final Scan.Tools tools;
-    private final Worker worker;
+    private final Scan.Dependencies dependencies;
+    private final ScanWorker worker;
 
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("scan-timer-", 0).daemon().factory());
 
     public ScanService(
-            NodeContext node, Engine engine, Cluster cluster, Catalog catalog, FileCache cache, Worker worker) {
+            NodeContext node, Engine engine, Cluster cluster, Catalog catalog, FileCache cache, ScanWorker worker) {
         this.engine = engine;
         timer.setRemoveOnCancelPolicy(true);
-        this.tools = new Scan.Tools(
+        this.dependencies = new Scan.Dependencies(
                 node, cluster, catalog, cache, ConcurrentHashMap.newKeySet(), timer, new Semaphore(MAX_HEDGES));
         this.worker = worker;
         cluster.subscribe(this::abandonSilentNodes);
@@ -40,33 +40,33 @@ public final class ScanService implements Scans, AutoCloseable {
     @Override
     public Result scan(ScanRequest request, Deadline deadline) {
         TableDefinition table =
-                tools.cluster().state().table(request.cut().tableId()).definition();
+                dependencies.cluster().state().table(request.cut().tableId()).definition();
         if (table.schema().version() < request.cut().schemaVersion()) {
             // Another node chose the cut, whose version may be the one in which erased rows were removed.
-            table = deadline.await(tools.cluster().refresh(deadline))
+            table = deadline.await(dependencies.cluster().refresh(deadline))
                     .table(table.id())
                     .definition();
         }
-        Job job = Job.of(table, request);
+        ScanSpec job = ScanSpec.of(table, request);
         ScanResult result = new ScanResult(engine, job, deadline);
-        Thread.startVirtualThread(new Scan(tools, table, request, job, result)::run);
+        Thread.startVirtualThread(new Scan(dependencies, table, request, job, result)::run);
         return result;
     }
 
     @Override
     public void close() {
         timer.shutdownNow();
-        tools.tasks().forEach(RemoteTask::cancel);
+        dependencies.tasks().forEach(RemoteTask::cancel);
         worker.close();
     }
 
     private void abandonSilentNodes(ClusterState state) {
         state.members().values().stream()
                 .filter(member -> !member.state().isRunning()
-                        && !member.id().equals(tools.node().nodeId()))
+                        && !member.id().equals(dependencies.node().nodeId()))
                 .forEach(member -> {
                     worker.abandon(member.id());
-                    tools.tasks().stream()
+                    dependencies.tasks().stream()
                             .filter(task -> task.node().equals(member.id()))
                             .forEach(RemoteTask::abandon);
                 });

@@ -18,11 +18,11 @@ import io.tidewater.scan.batch.ReadParameters;
 import io.tidewater.scan.batch.ReadRequest;
 import io.tidewater.scan.batch.ReadSource;
 import io.tidewater.scan.batch.ReadSource.BaseSnapshot;
-import io.tidewater.scan.task.Job;
-import io.tidewater.scan.task.RollupQuestion;
+import io.tidewater.scan.task.RollupCacheKey;
 import io.tidewater.scan.task.ScanProtocol;
 import io.tidewater.scan.task.ScanProtocol.StoredFile;
-import io.tidewater.scan.worker.Worker;
+import io.tidewater.scan.task.ScanSpec;
+import io.tidewater.scan.worker.ScanWorker;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.DataFile;
@@ -42,7 +42,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Lets lookups and small rollups of a table run in batches. Their base snapshot is a catalog version, or the last answer to the same rollup. */
-public final class ScanSource implements ReadSource<Job, DataFile> {
+public final class ScanSource implements ReadSource<ScanSpec, DataFile> {
     private static final int MAX_FILES = 4_096;
     private static final int MAX_FILES_OF_NODE = 256;
 
@@ -59,16 +59,16 @@ public final class ScanSource implements ReadSource<Job, DataFile> {
             },
             in -> new DataFile(Codecs.TEXT.decode(in), in.readLong(), in.readLong(), 0, "", List.of())));
 
-    private final GroupMethod<Request<Job>, Task<DataFile>, Response> method =
-            BatchProtocol.method(403, "scan.batch", Job.class, FILES);
+    private final GroupMethod<Request<ScanSpec>, Task<DataFile>, Response> method =
+            BatchProtocol.method(403, "scan.batch", ScanSpec.class, FILES);
     private final String self;
     private final Cluster cluster;
     private final Catalog catalog;
     private final RepeatedRollups rollups;
-    private final Worker worker;
+    private final ScanWorker worker;
     private final HotFiles hotFiles;
 
-    public ScanSource(String self, Cluster cluster, Catalog catalog, RepeatedRollups rollups, Worker worker) {
+    public ScanSource(String self, Cluster cluster, Catalog catalog, RepeatedRollups rollups, ScanWorker worker) {
         this.self = self;
         this.cluster = cluster;
         this.catalog = catalog;
@@ -79,8 +79,8 @@ public final class ScanSource implements ReadSource<Job, DataFile> {
     }
 
     /** Null unless Java can do all that the request asks. Its cut has no positions yet. */
-    public @Nullable ReadRequest<Job, DataFile> request(TableDefinition table, ScanRequest request) {
-        Job job = Job.inJava(table, request);
+    public @Nullable ReadRequest<ScanSpec, DataFile> request(TableDefinition table, ScanRequest request) {
+        ScanSpec job = ScanSpec.inJava(table, request);
         ReadRequest.Remainder remainder = (cut, ranges, deadline) -> rollups.scan(
                 new ScanRequest(cut, ranges, request.columns(), request.filters(), request.fragment()), deadline);
         return job == null
@@ -94,26 +94,26 @@ public final class ScanSource implements ReadSource<Job, DataFile> {
                         remainder);
     }
 
-    private static boolean isRepeatable(Job job) {
+    private static boolean isRepeatable(ScanSpec job) {
         return job.rollup() != null && job.key() == null;
     }
 
     @Override
-    public boolean scans(Job shape) {
+    public boolean scans(ScanSpec shape) {
         return shape.key() == null;
     }
 
     @Override
-    public GroupMethod<Request<Job>, Task<DataFile>, Response> method() {
+    public GroupMethod<Request<ScanSpec>, Task<DataFile>, Response> method() {
         return method;
     }
 
     @Override
-    public @Nullable BaseSnapshot<DataFile> snapshotFor(ReadRequest<Job, DataFile> first) {
-        Job job = first.shape().with(first.parameters().filters());
-        RollupQuestion question =
-                isRepeatable(job) ? RollupQuestion.of(job, Objects.requireNonNull(job.rollup())) : null;
-        RollupQuestion.Answer earlier = question == null ? null : rollups.earlier(question);
+    public @Nullable BaseSnapshot<DataFile> snapshotFor(ReadRequest<ScanSpec, DataFile> first) {
+        ScanSpec job = first.shape().with(first.parameters().filters());
+        RollupCacheKey question =
+                isRepeatable(job) ? RollupCacheKey.of(job, Objects.requireNonNull(job.rollup())) : null;
+        RollupCacheKey.Answer earlier = question == null ? null : rollups.earlier(question);
         if (question != null && earlier != null) {
             int partitionCount =
                     cluster.state().table(job.tableId()).assignments().size();
@@ -134,7 +134,7 @@ public final class ScanSource implements ReadSource<Job, DataFile> {
     }
 
     @Override
-    public Result read(Request<Job> request, ReadParameters parameters, Work<DataFile> work, Deadline deadline) {
+    public Result read(Request<ScanSpec> request, ReadParameters parameters, Work<DataFile> work, Deadline deadline) {
         List<StoredFile> files = new ArrayList<>(work.splits().size());
         work.splits().forEach(file -> files.add(new StoredFile(file.key(), file.sizeBytes(), file.rowCount())));
         ScanProtocol.Page page = worker.readFirstPage(
@@ -152,9 +152,9 @@ public final class ScanSource implements ReadSource<Job, DataFile> {
         private final long tableId;
         private final TableVersion version;
         private final boolean isLookup;
-        private final @Nullable RollupQuestion question;
+        private final @Nullable RollupCacheKey question;
 
-        Files(long tableId, TableVersion version, boolean isLookup, @Nullable RollupQuestion question) {
+        Files(long tableId, TableVersion version, boolean isLookup, @Nullable RollupCacheKey question) {
             this.tableId = tableId;
             this.version = version;
             this.isLookup = isLookup;
@@ -225,11 +225,11 @@ public final class ScanSource implements ReadSource<Job, DataFile> {
     }
 
     private final class EarlierAnswer implements BaseSnapshot<DataFile> {
-        private final RollupQuestion question;
-        private final RollupQuestion.Answer earlier;
+        private final RollupCacheKey question;
+        private final RollupCacheKey.Answer earlier;
         private final long[] positions;
 
-        EarlierAnswer(RollupQuestion question, RollupQuestion.Answer earlier, int partitionCount) {
+        EarlierAnswer(RollupCacheKey question, RollupCacheKey.Answer earlier, int partitionCount) {
             this.question = question;
             this.earlier = earlier;
             this.positions = new long[partitionCount];

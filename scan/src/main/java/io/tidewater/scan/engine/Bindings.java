@@ -7,7 +7,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Identifiers;
-import io.tidewater.scan.engine.wire.Request;
+import io.tidewater.scan.engine.wire.EngineRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +26,9 @@ import java.util.stream.Stream;
 final class Bindings {
     private static final AtomicLong RANGE_HANDLES = new AtomicLong();
 
-    private final Map<String, Request.Relation> relations = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final Map<String, EngineRequest.Relation> relations = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final List<RowSource> sources = new ArrayList<>();
-    private final List<Request.Ranges> ranges = new ArrayList<>();
+    private final List<EngineRequest.Ranges> ranges = new ArrayList<>();
     private final Queue<BatchStream> streams = new ConcurrentLinkedQueue<>();
     private boolean readsFiles;
     private boolean hasSpentStream;
@@ -39,18 +39,19 @@ final class Bindings {
             int slot = sources.size();
             String select = select(name, input);
             boolean isPlain = sources.size() > slot && standsAlone(input, sources.get(slot));
-            relations.put(name, new Request.Relation(name, select, isPlain ? slot : -1));
+            relations.put(name, new EngineRequest.Relation(name, select, isPlain ? slot : -1));
         });
     }
 
-    Request request(boolean describes, Statement statement) {
-        return new Request(
+    EngineRequest request(boolean describes, EngineStatement statement) {
+        return new EngineRequest(
                 describes,
                 statement.sql(),
-                Parameters.toRow(statement.parameters()),
+                ParameterRow.toRow(statement.parameters()),
                 List.copyOf(relations.values()),
                 sources.stream()
-                        .map(source -> new Request.Source(source.columns(), source.estimatedRows(), source.isAtHand()))
+                        .map(source ->
+                                new EngineRequest.Source(source.columns(), source.estimatedRows(), source.isAtHand()))
                         .toList(),
                 ranges,
                 readsFiles,
@@ -90,7 +91,7 @@ final class Bindings {
         names.add("");
         return !(input instanceof Input.TableRows rows && !rows.files().isEmpty())
                 && source.columns().stream()
-                        .allMatch(column -> Carriers.isCarriedAsItself(column) && names.add(column.name()));
+                        .allMatch(column -> CarrierTypes.isCarriedAsItself(column) && names.add(column.name()));
     }
 
     private void closeStreams() {
@@ -134,10 +135,10 @@ final class Bindings {
         return "SELECT %s FROM %s(%d)"
                 .formatted(
                         IntStream.range(0, columns.size())
-                                .mapToObj(index -> Carriers.fromCarrier("c" + index, columns.get(index)) + " AS "
+                                .mapToObj(index -> CarrierTypes.fromCarrier("c" + index, columns.get(index)) + " AS "
                                         + Identifiers.quote(columns.get(index).name()))
                                 .collect(joining(", ")),
-                        Request.ROWS_FUNCTION,
+                        EngineRequest.ROWS_FUNCTION,
                         sources.size() - 1);
     }
 
@@ -158,11 +159,11 @@ final class Bindings {
         List<Column> read = columns;
         List<String> conditions = new ArrayList<>();
         if (files.only() != null) {
-            ranges.add(new Request.Ranges(RANGE_HANDLES.incrementAndGet(), files.only()));
+            ranges.add(new EngineRequest.Ranges(RANGE_HANDLES.incrementAndGet(), files.only()));
             read = with(with(columns, Column.PARTITION), Column.POSITION);
             conditions.add("%s(%d, %s, %s)"
                     .formatted(
-                            Request.RANGES_FUNCTION,
+                            EngineRequest.RANGES_FUNCTION,
                             ranges.getLast().handle(),
                             inFile(Column.PARTITION),
                             inFile(Column.POSITION)));

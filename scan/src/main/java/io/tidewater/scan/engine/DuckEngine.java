@@ -44,9 +44,9 @@ public final class DuckEngine implements Engine, AutoCloseable {
             1, Thread.ofPlatform().name("engine-timer").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
     private final ThreadPoolExecutor threads;
     private final FileSpool.Budget spoolBudget;
-    private final Delivery.Room room;
+    private final OutputBuffer.Room room;
     private final LongAdder statements;
-    private final Supervisor supervisor;
+    private final EngineSupervisor supervisor;
     private final AtomicBoolean isTickDue = new AtomicBoolean();
 
     public DuckEngine(NodeContext node) {
@@ -54,7 +54,7 @@ public final class DuckEngine implements Engine, AutoCloseable {
         long spillBytes = node.settings().get(SPILL_BYTES);
         spoolBudget = new FileSpool.Budget(
                 emptyFolder(directory.resolve("spools")), node.memory().newSpare(), new AtomicLong(spillBytes / 2));
-        room = Delivery.Room.of(node.memory(), () -> newSpool(List.of()));
+        room = OutputBuffer.Room.of(node.memory(), () -> newSpool(List.of()));
         timer.setRemoveOnCancelPolicy(true);
         threads = new GrowingPool(
                 node.settings().get(MAX_STATEMENTS),
@@ -63,7 +63,7 @@ public final class DuckEngine implements Engine, AutoCloseable {
         MemoryPlan plan = MemoryPlan.of(node.memoryBytes(), node.settings());
         int width = node.settings().get(THREADS);
         width = width == 0 ? Math.clamp(plan.sqlBytes() / BYTES_PER_THREAD, 1, Math.min(node.cores(), 16)) : width;
-        supervisor = new Supervisor(
+        supervisor = new EngineSupervisor(
                 new EngineLauncher(directory, plan.sqlBytes(), plan.engineBytes(), width, spillBytes / 2),
                 node.metrics());
         statements = node.metrics().counter("engine_statements_total", "Statements and fragments run in DuckDB");
@@ -71,26 +71,26 @@ public final class DuckEngine implements Engine, AutoCloseable {
     }
 
     @Override
-    public BatchStream run(Statement statement, Deadline deadline) {
-        return start(statement, false, new Delivery(null, deadline), 0, deadline)
+    public BatchStream run(EngineStatement statement, Deadline deadline) {
+        return start(statement, false, new OutputBuffer(null, deadline), 0, deadline)
                 .awaitBound();
     }
 
     @Override
-    public BatchStream runForClient(Statement statement, Deadline deadline) {
-        return start(statement, false, newDelivery(deadline), 0, deadline).awaitBound();
+    public BatchStream runForClient(EngineStatement statement, Deadline deadline) {
+        return start(statement, false, newOutputBuffer(deadline), 0, deadline).awaitBound();
     }
 
     @Override
-    public BatchStream runForWrite(Statement statement, Deadline deadline) {
+    public BatchStream runForWrite(EngineStatement statement, Deadline deadline) {
         // Its rows are larger than the write's, since each value comes with a flag and nulls have their full width.
-        return start(statement, false, newDelivery(deadline), 3L * ColumnBatch.MAX_WRITE_BYTES, deadline)
+        return start(statement, false, newOutputBuffer(deadline), 3L * ColumnBatch.MAX_WRITE_BYTES, deadline)
                 .awaitBound();
     }
 
     @Override
-    public Description describe(Statement statement, Deadline deadline) {
-        try (Execution execution = start(statement, true, new Delivery(null, deadline), 0, deadline)) {
+    public Description describe(EngineStatement statement, Deadline deadline) {
+        try (Execution execution = start(statement, true, new OutputBuffer(null, deadline), 0, deadline)) {
             // It has no rows, so this waits for its end or its failure.
             execution.next();
             return new Description(execution.parameterTypes(), execution.columns());
@@ -108,8 +108,8 @@ public final class DuckEngine implements Engine, AutoCloseable {
     }
 
     @Override
-    public Delivery newDelivery(Deadline deadline) {
-        return new Delivery(room, deadline);
+    public OutputBuffer newOutputBuffer(Deadline deadline) {
+        return new OutputBuffer(room, deadline);
     }
 
     @Override
@@ -130,7 +130,8 @@ public final class DuckEngine implements Engine, AutoCloseable {
         return supervisor.process(deadline).pid();
     }
 
-    private Execution start(Statement statement, boolean describes, Delivery rows, long heldBytes, Deadline deadline) {
+    private Execution start(
+            EngineStatement statement, boolean describes, OutputBuffer rows, long heldBytes, Deadline deadline) {
         Execution execution = new Execution(statement, describes, rows, heldBytes, deadline);
         statements.increment();
         running.add(execution);
@@ -165,7 +166,7 @@ public final class DuckEngine implements Engine, AutoCloseable {
     /** An idle engine cannot grow, so it is not watched. */
     private void tickSoon() {
         if (!isTickDue.getAndSet(true)) {
-            timer.schedule(this::tick, Supervisor.TICK_MILLIS, TimeUnit.MILLISECONDS);
+            timer.schedule(this::tick, EngineSupervisor.TICK_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 

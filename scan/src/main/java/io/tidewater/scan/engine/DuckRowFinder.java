@@ -32,7 +32,7 @@ record DuckRowFinder(Engine engine, int maxRows) implements ErasedRowFinder {
         PositionRanges.Builder found = new PositionRanges.Builder();
         long count = 0;
         try (BatchStream positions =
-                engine.run(new Statement(sql, List.of(), Map.of("file_rows", rows), true), deadline)) {
+                engine.run(new EngineStatement(sql, List.of(), Map.of("file_rows", rows), true), deadline)) {
             for (ColumnBatch batch = positions.next(); batch != null; batch = positions.next()) {
                 for (int row = 0; row < batch.rowCount(); row++) {
                     if (++count > maxRows) {

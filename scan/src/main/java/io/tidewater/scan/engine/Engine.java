@@ -39,16 +39,16 @@ public interface Engine {
      * Binds one statement and returns its result, which is computed as it is read. Lists and files among the inputs must stay
      * valid until the result is closed. Streams that it has begun to read are closed with it.
      */
-    BatchStream run(Statement statement, Deadline deadline);
+    BatchStream run(EngineStatement statement, Deadline deadline);
 
-    /** Like {@link #run}, for a reader that may stop for as long as it likes. The rows wait as {@link Delivery} says. */
-    BatchStream runForClient(Statement statement, Deadline deadline);
+    /** Like {@link #run}, for a reader that may stop for as long as it likes. The rows wait as {@link OutputBuffer} says. */
+    BatchStream runForClient(EngineStatement statement, Deadline deadline);
 
     /** Like {@link #runForClient}, but a result that could be one write comes only once it is whole, and its inputs hold no memory. */
-    BatchStream runForWrite(Statement statement, Deadline deadline);
+    BatchStream runForWrite(EngineStatement statement, Deadline deadline);
 
     /** Binds a statement without running it. Its inputs are not read, and its parameters may be left out. */
-    Description describe(Statement statement, Deadline deadline);
+    Description describe(EngineStatement statement, Deadline deadline);
 
     /** Reads a stream to its end and closes it. Small results stay in memory, and large ones spill to disk. */
     Spool materialize(BatchStream stream);
@@ -57,5 +57,5 @@ public interface Engine {
     Spool newSpool(List<ResultColumn> columns);
 
     /** An empty one, which shares its room with all others on this node. */
-    Delivery newDelivery(Deadline deadline);
+    OutputBuffer newOutputBuffer(Deadline deadline);
 }

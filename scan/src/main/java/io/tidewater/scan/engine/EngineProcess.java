@@ -35,11 +35,11 @@ final class EngineProcess {
     private final Process process;
     private final Path socket;
 
-    /** Those that were lost stay, so that each is judged against the same company. */
-    private final Set<Attempt> attempts = ConcurrentHashMap.newKeySet();
+    /** Those that were lost stay, so that each is judged against the same set of concurrent statements. */
+    private final Set<EngineAttempt> attempts = ConcurrentHashMap.newKeySet();
 
-    private final AtomicReference<Loss.@Nullable Cause> knownCause = new AtomicReference<>();
-    private final CompletableFuture<Loss.Cause> ended = new CompletableFuture<>();
+    private final AtomicReference<EngineFailure.@Nullable Cause> knownCause = new AtomicReference<>();
+    private final CompletableFuture<EngineFailure.Cause> ended = new CompletableFuture<>();
     private volatile long heavyGoneAtNanos = System.nanoTime();
 
     EngineProcess(Process process, Path socket) {
@@ -48,7 +48,7 @@ final class EngineProcess {
     }
 
     /** Passes on what the process prints until it has ended, and returns why it did. */
-    Loss.Cause follow(Runnable onReady) {
+    EngineFailure.Cause follow(Runnable onReady) {
         try (BufferedReader lines = process.inputReader()) {
             for (String line = lines.readLine(); line != null; line = lines.readLine()) {
                 if (line.equals(EngineLauncher.READY)) {
@@ -57,52 +57,52 @@ final class EngineProcess {
                 }
                 // An allocation that fails in a function of the C API aborts the process.
                 if (line.contains("OutOfMemory") || line.contains("bad_alloc")) {
-                    knownCause.compareAndSet(null, Loss.Cause.MEMORY);
+                    knownCause.compareAndSet(null, EngineFailure.Cause.MEMORY);
                 }
                 LOG.warn("The SQL engine says: {}", line);
             }
         } catch (IOException _) {
-            kill(Loss.Cause.STOPPED);
+            kill(EngineFailure.Cause.STOPPED);
         }
         int status = process.onExit().join().exitValue();
         EngineLauncher.removeSocket(socket);
-        Loss.Cause known = knownCause.get();
+        EngineFailure.Cause known = knownCause.get();
         if (known != null) {
             return known;
         }
         if (status == HEAP_FULL_STATUS) {
-            return Loss.Cause.MEMORY;
+            return EngineFailure.Cause.MEMORY;
         }
-        return STOPPED_STATUSES.contains(status) ? Loss.Cause.STOPPED : Loss.Cause.CRASH;
+        return STOPPED_STATUSES.contains(status) ? EngineFailure.Cause.STOPPED : EngineFailure.Cause.CRASH;
     }
 
     /** Tells its statements, once there is a successor for them to wait for. */
-    void announceEnd(Loss.Cause cause) {
+    void announceEnd(EngineFailure.Cause cause) {
         ended.complete(cause);
     }
 
-    void kill(Loss.Cause cause) {
+    void kill(EngineFailure.Cause cause) {
         knownCause.compareAndSet(null, cause);
         process.toHandle().destroyForcibly();
     }
 
     /** The attempt must then be released, refused or lost. */
-    EngineSocket connect(Attempt attempt) throws IOException {
+    EngineSocket connect(EngineAttempt attempt) throws IOException {
         EngineSocket connection = new EngineSocket(SocketChannel.open(UnixDomainSocketAddress.of(socket)));
         attempt.connected(connection);
         attempts.add(attempt);
         return connection;
     }
 
-    void release(Attempt attempt) {
+    void release(EngineAttempt attempt) {
         if (!attempt.isCancelled() || (knownCause.get() == null && process.isAlive())) {
             attempts.remove(attempt);
         }
     }
 
     /** DuckDB had no memory for the statement, and lives on. */
-    Loss refuse(Attempt attempt) {
-        Loss loss = lossOf(attempt, Loss.Cause.REFUSED);
+    EngineFailure refuse(EngineAttempt attempt) {
+        EngineFailure loss = lossOf(attempt, EngineFailure.Cause.REFUSED);
         if (attempt.isHeavy() && !loss.isToBlame()) {
             heavyGoneAtNanos = System.nanoTime() + HEAVY_LINGERS_NANOS;
         }
@@ -111,15 +111,15 @@ final class EngineProcess {
     }
 
     /** The connection broke. A process that does that and lives on cannot be reached, and is replaced too. */
-    Loss lose(Attempt attempt) {
+    EngineFailure lose(EngineAttempt attempt) {
         if (ended.copy()
                         .completeOnTimeout(null, DYING_MILLIS, TimeUnit.MILLISECONDS)
                         .join()
                 == null) {
-            kill(Loss.Cause.STOPPED);
+            kill(EngineFailure.Cause.STOPPED);
         }
-        Loss.Cause cause = ended.join();
-        return lossOf(attempt, attempts.contains(attempt) ? cause : Loss.Cause.STOPPED);
+        EngineFailure.Cause cause = ended.join();
+        return lossOf(attempt, attempts.contains(attempt) ? cause : EngineFailure.Cause.STOPPED);
     }
 
     /** Ends the process if it has outgrown its limit, or if a cancelled statement will not stop. */
@@ -127,13 +127,13 @@ final class EngineProcess {
         if (knownCause.get() != null) {
             return;
         }
-        attempts.forEach(Attempt::tick);
+        attempts.forEach(EngineAttempt::tick);
         if (residentBytes() > maxBytes) {
             LOG.warn("Ending the SQL engine, which has passed its limit of {} MiB", maxBytes >> 20);
-            kill(Loss.Cause.MEMORY);
-        } else if (attempts.stream().anyMatch(Attempt::isStuck)) {
+            kill(EngineFailure.Cause.MEMORY);
+        } else if (attempts.stream().anyMatch(EngineAttempt::isStuck)) {
             LOG.warn("Ending the SQL engine, since a cancelled statement does not stop");
-            kill(Loss.Cause.STOPPED);
+            kill(EngineFailure.Cause.STOPPED);
         }
     }
 
@@ -153,17 +153,17 @@ final class EngineProcess {
         return process.pid();
     }
 
-    private Loss lossOf(Attempt attempt, Loss.Cause cause) {
-        List<Attempt> others =
+    private EngineFailure lossOf(EngineAttempt attempt, EngineFailure.Cause cause) {
+        List<EngineAttempt> others =
                 attempts.stream().filter(other -> !other.equals(attempt)).toList();
-        Loss.Company company;
-        if (others.stream().anyMatch(Attempt::isSuspect) && cause != Loss.Cause.REFUSED) {
-            company = Loss.Company.SUSPECT;
-        } else if (heavyGoneAtNanos - System.nanoTime() > 0 || Attempt.areHeavy(others)) {
-            company = Loss.Company.HEAVY;
+        EngineFailure.Company company;
+        if (others.stream().anyMatch(EngineAttempt::isSuspect) && cause != EngineFailure.Cause.REFUSED) {
+            company = EngineFailure.Company.SUSPECT;
+        } else if (heavyGoneAtNanos - System.nanoTime() > 0 || EngineAttempt.areHeavy(others)) {
+            company = EngineFailure.Company.HEAVY;
         } else {
-            company = others.isEmpty() ? Loss.Company.NONE : Loss.Company.LIGHT;
+            company = others.isEmpty() ? EngineFailure.Company.NONE : EngineFailure.Company.LIGHT;
         }
-        return new Loss(cause, attempt.isHeavy(), company);
+        return new EngineFailure(cause, attempt.isHeavy(), company);
     }
 }

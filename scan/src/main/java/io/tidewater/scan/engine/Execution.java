@@ -5,10 +5,10 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.scan.engine.wire.EngineReply;
+import io.tidewater.scan.engine.wire.EngineRequest;
 import io.tidewater.scan.engine.wire.EngineSocket;
-import io.tidewater.scan.engine.wire.Portion;
-import io.tidewater.scan.engine.wire.Reply;
-import io.tidewater.scan.engine.wire.Request;
+import io.tidewater.scan.engine.wire.InputChunk;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -21,42 +21,42 @@ final class Execution implements BatchStream {
     private static final int MAX_ATTEMPTS = 3;
 
     private final Bindings bindings;
-    private final Request request;
+    private final EngineRequest request;
     private final Deadline deadline;
-    private final Delivery batches;
+    private final OutputBuffer batches;
     private final CompletableFuture<Boolean> bound = new CompletableFuture<>();
     private final CompletableFuture<List<ResultColumn>> parameterTypes = new CompletableFuture<>();
     private final CompletableFuture<List<ResultColumn>> columns = new CompletableFuture<>();
-    private volatile @Nullable Attempt current;
+    private volatile @Nullable EngineAttempt current;
     private final long fingerprint;
     private final long heldBytes;
-    private GivenRows given = new GivenRows();
-    private Holdback held;
+    private DeliveredRows given = new DeliveredRows();
+    private RetryBuffer held;
 
     /** @param heldBytes how much of the result is held back in any case */
-    Execution(Statement statement, boolean describes, Delivery batches, long heldBytes, Deadline deadline) {
+    Execution(EngineStatement statement, boolean describes, OutputBuffer batches, long heldBytes, Deadline deadline) {
         this.heldBytes = heldBytes;
         this.bindings = new Bindings(statement.inputs());
         this.request = bindings.request(describes, statement);
         this.deadline = deadline;
         this.batches = batches;
-        this.held = new Holdback(Delivery.MAX_AHEAD_BYTES, batches::put);
+        this.held = new RetryBuffer(OutputBuffer.MAX_AHEAD_BYTES, batches::put);
         this.fingerprint = statement.fingerprint() + (describes ? 1 : 0);
     }
 
     /** Runs the statement to its end, and again if it was lost through no fault of its own. */
-    void produce(Supervisor supervisor) {
-        try (Suspects.Seat seat = supervisor.suspects().admit(fingerprint, deadline, batches::check)) {
-            Loss loss = attempt(supervisor.process(deadline), request, seat);
+    void produce(EngineSupervisor supervisor) {
+        try (CrashQuarantine.Permit seat = supervisor.quarantine().admit(fingerprint, deadline, batches::check)) {
+            EngineFailure loss = attempt(supervisor.process(deadline), request, seat);
             for (int attempts = 1; loss != null; attempts++) {
-                boolean isVictim = loss.cause() != Loss.Cause.REFUSED && judge(loss, seat);
+                boolean isVictim = loss.cause() != EngineFailure.Cause.REFUSED && judge(loss, seat);
                 if (!(isVictim || loss.deservesRerun()) || attempts == MAX_ATTEMPTS || !bindings.rewind()) {
                     spillOrFail(loss, supervisor, seat);
                     break;
                 }
                 seat.shelter();
                 startOver();
-                try (Supervisor.Turn _ = supervisor.turnAfter(loss, deadline)) {
+                try (EngineSupervisor.Turn _ = supervisor.turnAfter(loss, deadline)) {
                     loss = attempt(supervisor.process(deadline), request, seat);
                 }
             }
@@ -69,13 +69,13 @@ final class Execution implements BatchStream {
     }
 
     /** The last try, for a statement that was refused memory and may have needed it for the first rows of an order. */
-    private void spillOrFail(Loss loss, Supervisor supervisor, Suspects.Seat seat) {
-        Request spilling = request.withSql(SqlText.withSpillingLimits(request.sql()));
-        if (loss.cause() != Loss.Cause.REFUSED || spilling.sql().equals(request.sql()) || !bindings.rewind()) {
+    private void spillOrFail(EngineFailure loss, EngineSupervisor supervisor, CrashQuarantine.Permit seat) {
+        EngineRequest spilling = request.withSql(SqlText.withSpillingLimits(request.sql()));
+        if (loss.cause() != EngineFailure.Cause.REFUSED || spilling.sql().equals(request.sql()) || !bindings.rewind()) {
             throw loss.toException();
         }
         startOver();
-        Loss again;
+        EngineFailure again;
         try {
             again = attempt(supervisor.process(deadline), spilling, seat);
         } catch (TidewaterException e) {
@@ -83,7 +83,7 @@ final class Execution implements BatchStream {
             throw e.code() == ErrorCode.INVALID_SQL || e.code() == ErrorCode.TOO_LARGE ? loss.toException() : e;
         }
         if (again != null) {
-            if (again.cause() != Loss.Cause.REFUSED) {
+            if (again.cause() != EngineFailure.Cause.REFUSED) {
                 judge(again, seat);
             }
             throw again.toException();
@@ -91,7 +91,7 @@ final class Execution implements BatchStream {
     }
 
     /** Returns whether another statement is likelier to have ended the process, as when this one had come as far as its rows. */
-    private boolean judge(Loss loss, Suspects.Seat seat) {
+    private boolean judge(EngineFailure loss, CrashQuarantine.Permit seat) {
         if (loss.isToBlame()) {
             seat.charge(true);
             return false;
@@ -110,8 +110,8 @@ final class Execution implements BatchStream {
             given.startOver();
         } else {
             held.close();
-            held = new Holdback(Delivery.MAX_AHEAD_BYTES, batches::put);
-            given = new GivenRows();
+            held = new RetryBuffer(OutputBuffer.MAX_AHEAD_BYTES, batches::put);
+            given = new DeliveredRows();
         }
     }
 
@@ -154,7 +154,7 @@ final class Execution implements BatchStream {
         bound.completeExceptionally(reason);
         parameterTypes.completeExceptionally(reason);
         columns.completeExceptionally(reason);
-        Attempt attempt = current;
+        EngineAttempt attempt = current;
         if (attempt != null) {
             attempt.cancel();
         }
@@ -162,9 +162,10 @@ final class Execution implements BatchStream {
     }
 
     /** Null if the statement has come to its end. */
-    private @Nullable Loss attempt(EngineProcess process, Request statement, Suspects.Seat seat) {
-        Attempt attempt = new Attempt(seat.hasTurn());
-        Reply last;
+    private @Nullable EngineFailure attempt(
+            EngineProcess process, EngineRequest statement, CrashQuarantine.Permit seat) {
+        EngineAttempt attempt = new EngineAttempt(seat.hasTurn());
+        EngineReply last;
         try (EngineSocket socket = process.connect(attempt)) {
             current = attempt;
             last = converse(attempt, socket, statement, seat);
@@ -179,27 +180,28 @@ final class Execution implements BatchStream {
         } finally {
             current = null;
         }
-        if (last instanceof Reply.Failed(ErrorCode code, String _) && code == ErrorCode.OVERLOADED) {
+        if (last instanceof EngineReply.Failed(ErrorCode code, String _) && code == ErrorCode.OVERLOADED) {
             return process.refuse(attempt);
         }
         process.release(attempt);
-        if (last instanceof Reply.Failed(ErrorCode code, String message)) {
+        if (last instanceof EngineReply.Failed(ErrorCode code, String message)) {
             throw QueryErrors.of(code, message);
         }
         return null;
     }
 
     /** Returns the last reply. Whatever happens, the engine has stopped working on the statement by then. */
-    private Reply converse(Attempt attempt, EngineSocket socket, Request statement, Suspects.Seat seat)
+    private EngineReply converse(
+            EngineAttempt attempt, EngineSocket socket, EngineRequest statement, CrashQuarantine.Permit seat)
             throws IOException {
-        Map<Integer, Feed> feeds = new HashMap<>();
+        Map<Integer, InputFeed> feeds = new HashMap<>();
         try {
             batches.check();
             attempt.await(() -> {
                 socket.send(statement);
                 return statement;
             });
-            Reply last;
+            EngineReply last;
             while ((last = follow(attempt.await(socket::readReply), feeds, attempt, socket)) == null) {
                 passOn(seat);
             }
@@ -218,12 +220,13 @@ final class Execution implements BatchStream {
     }
 
     /** Returns the reply if it is the last. No frame refers to its rows afterwards, while the reader is awaited. */
-    private @Nullable Reply follow(Reply reply, Map<Integer, Feed> feeds, Attempt attempt, EngineSocket socket) {
+    private @Nullable EngineReply follow(
+            EngineReply reply, Map<Integer, InputFeed> feeds, EngineAttempt attempt, EngineSocket socket) {
         switch (reply) {
-            case Reply.Bound _ -> bound.complete(true);
-            case Reply.ParameterTypes(var types) -> parameterTypes.complete(types);
-            case Reply.Columns(var list) -> columns.complete(list);
-            case Reply.Rows(var batch) -> {
+            case EngineReply.Bound _ -> bound.complete(true);
+            case EngineReply.ParameterTypes(var types) -> parameterTypes.complete(types);
+            case EngineReply.Columns(var list) -> columns.complete(list);
+            case EngineReply.Rows(var batch) -> {
                 attempt.count(batch);
                 List<ColumnBatch> fresh = given.newOf(List.of(batch));
                 if (!fresh.isEmpty()) {
@@ -231,8 +234,8 @@ final class Execution implements BatchStream {
                     given.add(fresh);
                 }
             }
-            case Reply.Wanted wanted -> feed(wanted, feeds, attempt, socket);
-            case Reply.Done _, Reply.Failed _ -> {
+            case EngineReply.Wanted wanted -> feed(wanted, feeds, attempt, socket);
+            case EngineReply.Done _, EngineReply.Failed _ -> {
                 return reply;
             }
         }
@@ -240,7 +243,7 @@ final class Execution implements BatchStream {
     }
 
     /** Once rows have left, the next stay with the engine until the reader is ready for them. */
-    private void passOn(Suspects.Seat seat) {
+    private void passOn(CrashQuarantine.Permit seat) {
         if (given.rowCount() > 0
                 && (held.hasPassedOn() || (held.addedBytes() > heldBytes && !seat.isBesideSuspect()))) {
             // Scans, views and indexes do their lost work again.
@@ -253,18 +256,19 @@ final class Execution implements BatchStream {
         batches.check();
     }
 
-    private void feed(Reply.Wanted wanted, Map<Integer, Feed> feeds, Attempt attempt, EngineSocket socket) {
-        Portion portion = attempt.awaitInput(() -> bindings.whileValid(() -> feeds.computeIfAbsent(
-                        wanted.scan(), _ -> new Feed(wanted, bindings.source(wanted.slot())))
+    private void feed(
+            EngineReply.Wanted wanted, Map<Integer, InputFeed> feeds, EngineAttempt attempt, EngineSocket socket) {
+        InputChunk inputChunk = attempt.awaitInput(() -> bindings.whileValid(() -> feeds.computeIfAbsent(
+                        wanted.scan(), _ -> new InputFeed(wanted, bindings.source(wanted.slot())))
                 .next()));
-        attempt.count(portion.batch());
-        if (portion.isLast()) {
+        attempt.count(inputChunk.batch());
+        if (inputChunk.isLast()) {
             feeds.remove(wanted.scan());
         }
         try {
             attempt.await(() -> {
-                socket.send(portion);
-                return portion;
+                socket.send(inputChunk);
+                return inputChunk;
             });
         } catch (IOException _) {
             // The next read tells why.

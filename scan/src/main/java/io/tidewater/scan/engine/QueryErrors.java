@@ -41,8 +41,14 @@ public final class QueryErrors {
 
     /** Callers who were refused together are told to come back at different times. */
     public static TidewaterException overloaded(String message) {
+        return overloaded(message, 0);
+    }
+
+    /** Its hint is from once to twice the backoff, and about a second more. */
+    public static TidewaterException overloaded(String message, long backoffMillis) {
         return Problem.of(ErrorCode.OVERLOADED, message)
-                .withRetryAfterMillis(ThreadLocalRandom.current().nextLong(500, 1_500))
+                .withRetryAfterMillis(
+                        ThreadLocalRandom.current().nextLong(500 + backoffMillis, 1_500 + 2 * backoffMillis))
                 .toException();
     }
 

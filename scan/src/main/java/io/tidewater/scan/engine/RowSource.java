@@ -1,6 +1,6 @@
 package io.tidewater.scan.engine;
 
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ResultColumn;
@@ -91,7 +91,7 @@ record RowSource(
             if (index < 0) {
                 out.addNulls(count);
             } else if (!piece.batch().column(index).type().fitsIn(out.column().type())) {
-                throw Values.laterSchema(out.column().type());
+                throw ColumnValues.laterSchema(out.column().type());
             } else {
                 out.addRows(piece.batch().column(index), from, from + count);
             }

@@ -7,9 +7,9 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
-import io.tidewater.scan.engine.Parameters;
+import io.tidewater.scan.engine.EngineStatement;
+import io.tidewater.scan.engine.ParameterRow;
 import io.tidewater.scan.engine.QueryErrors;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.scan.split.PartProtocol.Page;
 import io.tidewater.scan.split.PartProtocol.Task;
 import io.tidewater.scan.worker.LocalInputs;
@@ -129,8 +129,8 @@ final class PartWorker implements AutoCloseable {
                 check();
                 started.increment();
                 task.tables().forEach((name, read) -> inputs.add(name, read, task.part()));
-                Statement statement =
-                        new Statement(task.sql(), Parameters.fromRow(task.parameters()), inputs.byName(), true);
+                EngineStatement statement =
+                        new EngineStatement(task.sql(), ParameterRow.fromRow(task.parameters()), inputs.byName(), true);
                 try (BatchStream rows = engine.run(statement, deadline)) {
                     setResult(rows);
                     for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {

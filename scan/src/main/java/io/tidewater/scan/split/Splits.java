@@ -6,8 +6,8 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.Engine;
-import io.tidewater.scan.engine.Parameters;
-import io.tidewater.scan.engine.Statement;
+import io.tidewater.scan.engine.EngineStatement;
+import io.tidewater.scan.engine.ParameterRow;
 import io.tidewater.scan.task.Part;
 import io.tidewater.scan.task.TableRead;
 import io.tidewater.scan.worker.LocalTables;
@@ -72,7 +72,7 @@ public final class Splits implements AutoCloseable {
 
     /** Runs the statement once for each part. It has no inputs but the tables, and has begun when this returns. */
     public SplitResult run(
-            Statement statement,
+            EngineStatement statement,
             Map<String, TableRead> reads,
             List<ResultColumn> columns,
             List<Part> parts,
@@ -91,7 +91,7 @@ public final class Splits implements AutoCloseable {
                         Stream.of(node.nodeId()).filter(nodes()::contains))
                 .distinct()
                 .toList();
-        ColumnBatch parameters = Parameters.toRow(statement.parameters());
+        ColumnBatch parameters = ParameterRow.toRow(statement.parameters());
         SplitResult result = new SplitResult(
                 engine,
                 columns,

@@ -8,9 +8,9 @@ import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import io.tidewater.core.wire.Records;
+import io.tidewater.scan.QueryWait;
+import io.tidewater.scan.QueryWait.Cause;
 import io.tidewater.scan.ScanStatistics.Tier;
-import io.tidewater.scan.Wait;
-import io.tidewater.scan.Wait.Cause;
 import io.tidewater.spi.node.Codecs;
 import io.tidewater.spi.node.GroupMethod;
 import java.util.List;
@@ -38,14 +38,14 @@ public final class ScanProtocol {
      */
     public record Task(
             TaskId id,
-            Job job,
+            ScanSpec job,
             PositionRanges hot,
             List<StoredFile> files,
             @Nullable PositionRanges fileFilter,
             int timeoutMillis) {}
 
     /** What tasks that start together have in common. */
-    public record Order(Job job, @Nullable PositionRanges fileFilter, int timeoutMillis) {
+    public record Order(ScanSpec job, @Nullable PositionRanges fileFilter, int timeoutMillis) {
         public Task with(Share share) {
             return new Task(share.id(), job, share.hot(), share.files(), fileFilter, timeoutMillis);
         }
@@ -94,11 +94,12 @@ public final class ScanProtocol {
      */
     public record End(PositionRanges covered, Tier hot, Tier cold, long indexMicros) {
         /** The largest part of the time that the task took, as its coordinator saw it. */
-        public Wait longestWait(String node, long elapsedMicros) {
-            return new Wait(Cause.MESSAGES, node, elapsedMicros - hot.micros() - cold.micros())
-                    .longer(new Wait(Cause.KEY_INDEX, node, indexMicros))
-                    .longer(new Wait(Cause.HOT_ROWS, node, hot.micros() - indexMicros))
-                    .longer(new Wait(cold.fetchedBytes() > 0 ? Cause.STORE : Cause.CACHED_FILES, node, cold.micros()));
+        public QueryWait longestWait(String node, long elapsedMicros) {
+            return new QueryWait(Cause.MESSAGES, node, elapsedMicros - hot.micros() - cold.micros())
+                    .longer(new QueryWait(Cause.KEY_INDEX, node, indexMicros))
+                    .longer(new QueryWait(Cause.HOT_ROWS, node, hot.micros() - indexMicros))
+                    .longer(new QueryWait(
+                            cold.fetchedBytes() > 0 ? Cause.STORE : Cause.CACHED_FILES, node, cold.micros()));
         }
     }
 

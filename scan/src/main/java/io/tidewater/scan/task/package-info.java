@@ -1,2 +1,5 @@
-/** What a scan's coordinator and its workers share: the job, their messages, and the check that ranges tile. */
+/**
+ * What a scan's coordinator and its workers share: its specification, their messages, and the check that every range is
+ * read once.
+ */
 package io.tidewater.scan.task;

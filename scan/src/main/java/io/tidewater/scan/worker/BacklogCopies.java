@@ -1,5 +1,6 @@
 package io.tidewater.scan.worker;
 
+import io.tidewater.core.PartitionId;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
@@ -87,19 +88,24 @@ final class BacklogCopies {
         return tables.computeIfAbsent(tableId, _ -> new Watch(new TableCopies(parts.hotTier(), tableId)));
     }
 
-    /** Takes up an earlier run's copies, as soon as this run knows its history. Another's positions may name other rows. */
+    /**
+     * Takes up an earlier run's copies, as soon as this run knows its history and its log. Positions of another history may
+     * name other rows, and so may those beyond the log that was found on the disk, if that was put back from a snapshot.
+     */
     private void loadOnce() {
         if (isLoaded) {
             return;
         }
         synchronized (loading) {
             ClusterState state = parts.cluster().state();
-            if (isLoaded || state.incarnation() == 0) {
+            Map<PartitionId, Long> logEnds = parts.hotTier().replayedEnds();
+            if (isLoaded || state.incarnation() == 0 || logEnds == null) {
                 return;
             }
             try {
                 for (CopyFolder.Saved copy : folder.load()) {
-                    if (copy.label().historyId() == state.history().id()) {
+                    if (copy.label().historyId() == state.history().id()
+                            && copy.label().liesWithin(logEnds)) {
                         watchOf(copy.label().tableId()).copies.add(copy);
                     } else {
                         CopyFolder.delete(copy.path());
@@ -136,6 +142,9 @@ final class BacklogCopies {
     /** Deletes copies of durable rows, and makes new ones. It may take long. */
     synchronized void sweep() {
         loadOnce();
+        if (!isLoaded) {
+            return;
+        }
         tables.forEach((tableId, table) -> {
             try {
                 sweep(tableId, table);

@@ -1,5 +1,6 @@
 package io.tidewater.scan.worker;
 
+import io.tidewater.core.PartitionId;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.wire.Records;
 import io.tidewater.scan.task.ScanProtocol.StoredFile;
@@ -37,7 +38,13 @@ record CopyFolder(Path path) {
             long sizeBytes,
             long rowCount,
             PositionRanges ranges,
-            Map<Integer, Long> lastRows) {}
+            Map<Integer, Long> lastRows) {
+        boolean liesWithin(Map<PartitionId, Long> ends) {
+            return lastRows.entrySet().stream()
+                    .allMatch(
+                            last -> last.getValue() <= ends.getOrDefault(new PartitionId(tableId, last.getKey()), 0L));
+        }
+    }
 
     record Saved(Path path, Label label) {
         StoredFile file() {

@@ -5,7 +5,7 @@ import io.tidewater.columns.filter.Removal;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.parquet.FileRead;
 import io.tidewater.columns.parquet.FileSource;
-import io.tidewater.columns.parquet.FileSurvey;
+import io.tidewater.columns.parquet.FileStatistics;
 import io.tidewater.columns.parquet.Footer;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
@@ -17,8 +17,8 @@ import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.engine.RangeLookup;
 import io.tidewater.scan.engine.Results;
-import io.tidewater.scan.task.Job;
 import io.tidewater.scan.task.Part;
+import io.tidewater.scan.task.ScanSpec;
 import io.tidewater.scan.task.TableRead;
 import io.tidewater.scan.worker.LocalInputs.Rows;
 import io.tidewater.spi.lake.ColumnFilter;
@@ -64,7 +64,7 @@ final class LocalFiles implements AutoCloseable {
 
     private record Ready(Kind kind, Path path, long rows) {}
 
-    private final LocalTables.Tools tools;
+    private final LocalTables.Dependencies dependencies;
     private final TableRead read;
     private final Part part;
     private final @Nullable PositionRanges only;
@@ -78,13 +78,17 @@ final class LocalFiles implements AutoCloseable {
 
     /** @param only the positions to read, or null for all */
     LocalFiles(
-            LocalTables.Tools tools, TableDefinition table, TableRead read, Part part, @Nullable PositionRanges only) {
-        this.tools = tools;
+            LocalTables.Dependencies dependencies,
+            TableDefinition table,
+            TableRead read,
+            Part part,
+            @Nullable PositionRanges only) {
+        this.dependencies = dependencies;
         this.read = read;
         this.part = part;
         this.only = only;
         removal = Removal.of(table.timeColumn().orElse(null), read.cut().floors());
-        picked = tools.engine().newSpool(Results.columnsOf(read.columns()));
+        picked = dependencies.engine().newSpool(Results.columnsOf(read.columns()));
         inRange = newFilter(table, false);
         withNulls = newFilter(table, true);
         fields = inRange.fieldsRead(only != null);
@@ -92,7 +96,7 @@ final class LocalFiles implements AutoCloseable {
 
     /** Fails with a transient error if there is no room for the files. */
     List<Rows> open(List<DataFile> listed, Deadline deadline, Runnable check) {
-        try (OpenLists lists = new OpenLists(tools.files().cache(), deadline)) {
+        try (OpenLists lists = new OpenLists(dependencies.files().cache(), deadline)) {
             if (read.mask() != null) {
                 PositionLookup live = lists.open(read.mask());
                 inRange.keepOnly(live);
@@ -103,7 +107,7 @@ final class LocalFiles implements AutoCloseable {
     }
 
     private List<Rows> fetchAndPick(List<DataFile> listed, Deadline deadline, Runnable check) {
-        OpenFiles files = tools.open(listed, deadline);
+        OpenFiles files = dependencies.open(listed, deadline);
         opened = files;
         Map<FileSource, Way> ways = new ConcurrentHashMap<>();
         lease(files.prepare((file, footer) -> {
@@ -130,7 +134,7 @@ final class LocalFiles implements AutoCloseable {
             FileRead pick = picks.get(index).orElse(null);
             if (pick != null) {
                 long bytes = PICKING_BYTES + 4 * pick.rowBytes();
-                try (MemoryPool.Reservation _ = tools.memory().forRequest(bytes, deadline, check)) {
+                try (MemoryPool.Reservation _ = dependencies.memory().forRequest(bytes, deadline, check)) {
                     pick.run(check);
                 } catch (IOException | IndexOutOfBoundsException e) {
                     throw files.unreadable(index, e);
@@ -151,7 +155,7 @@ final class LocalFiles implements AutoCloseable {
 
     @Override
     public void close() {
-        tools.leasableBytes().addAndGet(leasedBytes);
+        dependencies.leasableBytes().addAndGet(leasedBytes);
         if (opened != null) {
             opened.close();
         }
@@ -160,13 +164,13 @@ final class LocalFiles implements AutoCloseable {
 
     private Way wayFor(FileSource file, Footer footer) throws IOException {
         Column key = read.splitBy();
-        boolean mayHaveNulls = key != null && part.mayHaveNulls() && FileSurvey.mayHaveNulls(footer, key.fieldId());
+        boolean mayHaveNulls = key != null && part.mayHaveNulls() && FileStatistics.mayHaveNulls(footer, key.fieldId());
         RowFilter filter = mayHaveNulls ? withNulls : inRange;
-        long rowsInPages = FileSurvey.rowsInPages(file, footer, filter);
+        long rowsInPages = FileStatistics.rowsInPages(file, footer, filter);
         if (rowsInPages == 0) {
             return new Skipped();
         }
-        List<Column> stored = FileSurvey.columnsOf(footer);
+        List<Column> stored = FileStatistics.columnsOf(footer);
         // DuckDB skips row groups by a plain range of a column that needs no cast.
         boolean skips = key != null
                 && !mayHaveNulls
@@ -174,7 +178,7 @@ final class LocalFiles implements AutoCloseable {
                         .anyMatch(column -> column.fieldId() == key.fieldId()
                                 && column.type().equals(key.type()));
         List<Footer> runs = key != null && skips
-                ? FileSurvey.runsFor(footer, new RowFilter(List.of(key), part.filtersOn(key), List.of(), _ -> {}))
+                ? FileStatistics.runsFor(footer, new RowFilter(List.of(key), part.filtersOn(key), List.of(), _ -> {}))
                 : List.of(footer);
         if (!footer.fitsIn(read.columns())
                 || (read.mask() != null && !read.mask().effectOn(footer).keepsAll())
@@ -190,7 +194,7 @@ final class LocalFiles implements AutoCloseable {
 
     private RowFilter newFilter(TableDefinition table, boolean mayHaveNullKeys) {
         List<ColumnFilter> filters = LocalInputs.filtersOf(read, part, mayHaveNullKeys);
-        return Job.of(table, new ScanRequest(read.cut(), null, read.columns(), filters, null))
+        return ScanSpec.of(table, new ScanRequest(read.cut(), null, read.columns(), filters, null))
                 .filter(batch -> {
                     if (!picked.add(batch)) {
                         throw QueryErrors.overloaded("The spill folder is full");
@@ -203,7 +207,7 @@ final class LocalFiles implements AutoCloseable {
                 .flatMap(way -> way instanceof InEngine wanted ? wanted.pieces().stream() : Stream.empty())
                 .mapToLong(Piece::length)
                 .sum();
-        if (tools.leasableBytes().addAndGet(-leasedBytes) < 0) {
+        if (dependencies.leasableBytes().addAndGet(-leasedBytes) < 0) {
             throw QueryErrors.overloaded("The file cache has no room for the table");
         }
     }

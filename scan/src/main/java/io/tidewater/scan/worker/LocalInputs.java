@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalInputs implements AutoCloseable {
     private static final int MAX_FILES = 2_048;
 
-    private final LocalTables.Tools tools;
+    private final LocalTables.Dependencies dependencies;
     private final Deadline deadline;
     private final Runnable check;
     private final Map<String, Input> inputs = new HashMap<>();
@@ -42,8 +42,8 @@ public final class LocalInputs implements AutoCloseable {
     /** Rows of a table, among which may be some of other parts. */
     record Rows(Input input, boolean mayHaveNullKeys) {}
 
-    LocalInputs(LocalTables.Tools tools, Deadline deadline, Runnable check) {
-        this.tools = tools;
+    LocalInputs(LocalTables.Dependencies dependencies, Deadline deadline, Runnable check) {
+        this.dependencies = dependencies;
         this.deadline = deadline;
         this.check = check;
     }
@@ -80,19 +80,20 @@ public final class LocalInputs implements AutoCloseable {
 
     private List<Rows> rowsOf(TableRead read, Part part) {
         if (read.generation() > 0
-                && tools.cluster()
+                && dependencies
+                                .cluster()
                                 .state()
                                 .table(read.cut().tableId())
                                 .definition()
                                 .erasures()
                                 .generation()
                         < read.generation()) {
-            deadline.await(tools.cluster().refresh(deadline));
+            deadline.await(dependencies.cluster().refresh(deadline));
         }
         long fileRows = 0;
-        try (TableVersion version = tools.pin(read, deadline)) {
+        try (TableVersion version = dependencies.pin(read, deadline)) {
             TableDefinition table =
-                    tools.cluster().state().table(read.cut().tableId()).definition();
+                    dependencies.cluster().state().table(read.cut().tableId()).definition();
             PositionRanges hot = read.hotRanges(version.boundary());
             PositionRanges cold = PositionRanges.upTo(read.cut().positions()).minus(hot);
             CutExpiry.check(
@@ -105,7 +106,8 @@ public final class LocalInputs implements AutoCloseable {
             fileRows = listed.stream().mapToLong(DataFile::rowCount).sum();
             if (listed.size() <= MAX_FILES) {
                 boolean hasLaterRows = !cold.equals(PositionRanges.upTo(version.boundary()));
-                List<Rows> rows = fetch(new LocalFiles(tools, table, read, part, hasLaterRows ? cold : null), listed);
+                List<Rows> rows =
+                        fetch(new LocalFiles(dependencies, table, read, part, hasLaterRows ? cold : null), listed);
                 if (!hot.isEmpty()) {
                     rows.add(scanned(read, part, hot, read.hotRows(version.boundary())));
                 }
@@ -141,7 +143,9 @@ public final class LocalInputs implements AutoCloseable {
                 .with(read.mask());
         return new Rows(
                 new Input.Reopened(
-                        Results.columnsOf(read.columns()), () -> tools.scans().scan(request, deadline), rows),
+                        Results.columnsOf(read.columns()),
+                        () -> dependencies.scans().scan(request, deadline),
+                        rows),
                 true);
     }
 

@@ -1,6 +1,6 @@
 package io.tidewater.scan.worker;
 
-import io.tidewater.columns.parquet.FileSurvey;
+import io.tidewater.columns.parquet.FileStatistics;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
@@ -42,7 +42,7 @@ public final class LocalTables {
     public record Sample(long lower, long upper, double rows) {}
 
     /** @param leasableBytes what statements may still hold of the cache, so that short reads find room */
-    record Tools(
+    record Dependencies(
             Engine engine,
             Cluster cluster,
             Catalog catalog,
@@ -70,11 +70,11 @@ public final class LocalTables {
         }
     }
 
-    private final Tools tools;
+    private final Dependencies dependencies;
 
     public LocalTables(
             NodeContext node, Engine engine, Cluster cluster, Catalog catalog, FileCache cache, Scans scans) {
-        tools = new Tools(
+        dependencies = new Dependencies(
                 engine,
                 cluster,
                 catalog,
@@ -86,11 +86,11 @@ public final class LocalTables {
 
     /** The caller must close it. {@code check} runs now and then, and throws to stop. */
     public LocalInputs newInputs(Deadline deadline, Runnable check) {
-        return new LocalInputs(tools, deadline, check);
+        return new LocalInputs(dependencies, deadline, check);
     }
 
     public Size sizeOf(TableRead read, Deadline deadline) {
-        try (TableVersion version = tools.pin(read, deadline);
+        try (TableVersion version = dependencies.pin(read, deadline);
                 Stream<DataFile> files = version.files(read.filters(), null, deadline)) {
             long rows = 0;
             double matching = 0;
@@ -106,7 +106,7 @@ public final class LocalTables {
     /** The pages of a column in some of a read's files, which have {@code fileRows} in all. A file's chance grows with its rows. */
     public List<Sample> sample(TableRead read, Column column, long fileRows, Deadline deadline) {
         long stride = Math.max(1, fileRows / SAMPLED_FILES);
-        try (TableVersion version = tools.pin(read, deadline);
+        try (TableVersion version = dependencies.pin(read, deadline);
                 Stream<DataFile> all = version.files(read.filters(), null, deadline)) {
             List<DataFile> chosen = new ArrayList<>();
             long passed = 0;
@@ -117,9 +117,9 @@ public final class LocalTables {
                 }
                 passed += file.rowCount();
             }
-            try (OpenFiles files = tools.open(chosen, deadline)) {
-                List<List<FileSurvey.PageBounds>> pages =
-                        files.prepare((file, footer) -> FileSurvey.boundsOf(file, footer, column.fieldId()));
+            try (OpenFiles files = dependencies.open(chosen, deadline)) {
+                List<List<FileStatistics.PageBounds>> pages =
+                        files.prepare((file, footer) -> FileStatistics.boundsOf(file, footer, column.fieldId()));
                 List<Sample> samples = new ArrayList<>();
                 for (int index = 0; index < chosen.size(); index++) {
                     double weight =

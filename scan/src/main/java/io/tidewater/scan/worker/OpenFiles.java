@@ -22,12 +22,12 @@ import java.util.concurrent.Executors;
 /** A task's files, leased from the cache until this is closed. */
 final class OpenFiles implements AutoCloseable {
     /** What a node's tasks share. */
-    record Shared(FileCache cache, Cache<String, Footer> footers, HeldFiles held) {
+    record Shared(FileCache cache, Cache<String, Footer> footers, OpenFileCache held) {
         static Shared of(FileCache cache, long footerBytes) {
             return new Shared(
                     cache,
                     Caches.ofBytes(footerBytes, Duration.ofMinutes(5), (_, footer) -> footer.weightBytes()),
-                    new HeldFiles());
+                    new OpenFileCache());
         }
     }
 
@@ -44,7 +44,7 @@ final class OpenFiles implements AutoCloseable {
         void discard(StoredFile file);
     }
 
-    private record Cached(FileCache cache, HeldFiles held, boolean isLookup, Deadline deadline) implements Origin {
+    private record Cached(FileCache cache, OpenFileCache held, boolean isLookup, Deadline deadline) implements Origin {
         @Override
         public FileSource open(StoredFile file) {
             return isLookup

@@ -89,7 +89,7 @@ final class TaskMemory implements AutoCloseable {
                         && (pools.part().hasWaitingRequests() || pools.node().hasWaitingRequests()));
     }
 
-    /** For a task that stands still. If others wait for what it holds, it borrows that instead. True if it cannot. */
+    /** For a task that is stalled. If others wait for what it holds, it borrows that instead. True if it cannot. */
     boolean staysInTheWay() {
         long bytes = heldBytes;
         if (!isAwaited()) {

@@ -2,9 +2,9 @@ package io.tidewater.scan.worker;
 
 import io.tidewater.columns.filter.Removal;
 import io.tidewater.columns.filter.RowFilter;
-import io.tidewater.columns.filter.Top;
+import io.tidewater.columns.filter.TopN;
 import io.tidewater.columns.parquet.FileRead;
-import io.tidewater.columns.parquet.FileSurvey;
+import io.tidewater.columns.parquet.FileStatistics;
 import io.tidewater.columns.parquet.Footer;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Position;
@@ -20,15 +20,15 @@ import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.engine.RangeLookup;
 import io.tidewater.scan.engine.Results;
-import io.tidewater.scan.task.Job;
+import io.tidewater.scan.task.RangeCoverage;
 import io.tidewater.scan.task.ScanProtocol;
 import io.tidewater.scan.task.ScanProtocol.StoredFile;
 import io.tidewater.scan.task.ScanProtocol.Task;
-import io.tidewater.scan.task.Tiling;
+import io.tidewater.scan.task.ScanSpec;
 import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.log.HotRowChunker;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
-import io.tidewater.spi.log.Steps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -72,13 +72,13 @@ final class TaskRun {
      * @param maxRollupRows a rollup runs on one thread, so beyond this DuckDB is quicker with its many
      * @param fetching a permit for each task that may wait for files, so that those cannot take all threads
      */
-    record Tools(
+    record Dependencies(
             Engine engine,
             HotTier hotTier,
             HotKeys hotKeys,
             BacklogCopies copies,
             OpenFiles.Shared files,
-            KeptRollups rollups,
+            RollupCache rollups,
             DeletionVectors vectors,
             long maxRollupRows,
             Semaphore pinning,
@@ -86,15 +86,15 @@ final class TaskRun {
             TaskMemory.Pools memory,
             LongAdder rowsRead) {}
 
-    private final Tools tools;
+    private final Dependencies dependencies;
     private final Task task;
-    private final Job job;
-    private final Exchange exchange;
+    private final ScanSpec job;
+    private final TaskOutput exchange;
     private final TaskMemory memory;
     private final RowFilter filter;
     private final boolean picksRows;
     /** Null unless the task is a rollup that reads more than a few keys. */
-    private final KeptRollups.@Nullable Use kept;
+    private final RollupCache.@Nullable Use kept;
 
     private List<ColumnBatch> picked = new ArrayList<>();
     private long pickedBytes;
@@ -105,12 +105,12 @@ final class TaskRun {
     private long indexMicros;
     private boolean fetching;
 
-    TaskRun(Tools tools, Task task, Exchange exchange) {
-        this.tools = tools;
+    TaskRun(Dependencies dependencies, Task task, TaskOutput exchange) {
+        this.dependencies = dependencies;
         this.task = task;
         this.job = task.job();
         this.exchange = exchange;
-        this.memory = new TaskMemory(tools.memory(), job.isLong(), exchange.deadline(), exchange::check);
+        this.memory = new TaskMemory(dependencies.memory(), job.isLong(), exchange.deadline(), exchange::check);
         exchange.giveWayWhile(memory::staysInTheWay);
         RowFilter rollup = job.rollup(exchange::add);
         Removal removal = job.removal();
@@ -122,7 +122,7 @@ final class TaskRun {
         this.filter = direct != null ? direct : job.filter(job.sql() == null ? this::send : this::pick);
         this.kept = rollup == null || job.key() != null || job.keys() != null
                 ? null
-                : tools.rollups().useFor(job, Objects.requireNonNull(job.rollup()), exchange::add);
+                : dependencies.rollups().useFor(job, Objects.requireNonNull(job.rollup()), exchange::add);
     }
 
     /**
@@ -133,21 +133,21 @@ final class TaskRun {
         try {
             do {
                 exchange.check();
-            } while (!tools.pinning().tryAcquire(PIN_CHECK_MILLIS, TimeUnit.MILLISECONDS));
+            } while (!dependencies.pinning().tryAcquire(PIN_CHECK_MILLIS, TimeUnit.MILLISECONDS));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "The node is stopping", e);
         }
         try {
-            return tools.hotTier().pin(job.tableId(), ranges, PIN_STEP_BYTES);
+            return dependencies.hotTier().pin(job.tableId(), ranges, PIN_STEP_BYTES);
         } finally {
-            tools.pinning().release();
+            dependencies.pinning().release();
         }
     }
 
     void run() {
         try (memory;
-                OpenLists lists = new OpenLists(tools.files().cache(), exchange.deadline())) {
+                OpenLists lists = new OpenLists(dependencies.files().cache(), exchange.deadline())) {
             if (job.mask() != null) {
                 filter.keepOnly(lists.open(job.mask()));
             }
@@ -160,7 +160,7 @@ final class TaskRun {
         Tier copied = Tier.NONE;
         PositionRanges inLog = task.hot();
         if (!inLog.isEmpty()) {
-            try (TableCopies.Reading copies = tools.copies().open(job.tableId(), inLog)) {
+            try (TableCopies.Reading copies = dependencies.copies().open(job.tableId(), inLog)) {
                 if (!copies.files().isEmpty()) {
                     copied = readFiles(copies.files(), copies.fileFilter(), copies);
                     inLog = inLog.minus(copies.ranges());
@@ -176,16 +176,16 @@ final class TaskRun {
                 hotRows + copied.rows(),
                 microsSince(startNanos));
         Tier cold = task.files().isEmpty() ? Tier.NONE : readCold();
-        tools.rowsRead().add(hot.rows() + cold.rows());
+        dependencies.rowsRead().add(hot.rows() + cold.rows());
         exchange.send(new ScanProtocol.End(task.hot().minus(missing), hot, cold, indexMicros));
     }
 
     private Tier readCold() {
         Supplier<Tier> read = () -> {
             exchange.check();
-            OpenFiles.Origin origin =
-                    OpenFiles.inStore(tools.files(), job.key() != null, exchange.deadline(), this::beforeFetching);
-            Top top = filter.top();
+            OpenFiles.Origin origin = OpenFiles.inStore(
+                    dependencies.files(), job.key() != null, exchange.deadline(), this::beforeFetching);
+            TopN top = filter.top();
             return top == null ? readFiles(task.files(), task.fileFilter(), origin) : readBestFirst(top, origin);
         };
         try {
@@ -198,11 +198,11 @@ final class TaskRun {
     }
 
     /** The rows of the first few files usually rule out the rest, whose pages are then never fetched. */
-    private Tier readBestFirst(Top top, OpenFiles.Origin origin) {
+    private Tier readBestFirst(TopN top, OpenFiles.Origin origin) {
         long startNanos = System.nanoTime();
         List<StoredFile> ordered;
         Tier read;
-        try (OpenFiles files = new OpenFiles(tools.files(), task.files(), origin)) {
+        try (OpenFiles files = new OpenFiles(dependencies.files(), task.files(), origin)) {
             List<Long> ranks = files.prepare(
                     (_, footer) -> top.bestRankIn(footer.extentOf(top.by().fieldId())));
             ordered = IntStream.range(0, ranks.size())
@@ -222,7 +222,7 @@ final class TaskRun {
     /** Files are prepared on several threads. A task for DuckDB says nothing, since it has heavy work still to come. */
     private synchronized void beforeFetching() {
         if (!fetching) {
-            if (!tools.fetching().tryAcquire()) {
+            if (!dependencies.fetching().tryAcquire()) {
                 throw QueryErrors.of(ErrorCode.OVERLOADED, "Too many scans are waiting for the object store");
             }
             fetching = true;
@@ -235,7 +235,7 @@ final class TaskRun {
 
     private synchronized void endFetching() {
         if (fetching) {
-            tools.fetching().release();
+            dependencies.fetching().release();
         }
     }
 
@@ -243,7 +243,7 @@ final class TaskRun {
         if (job.key() != null) {
             long startNanos = System.nanoTime();
             PositionRanges candidates =
-                    tools.hotKeys().candidates(job.tableId(), job.key(), filter, ranges, exchange::check);
+                    dependencies.hotKeys().candidates(job.tableId(), job.key(), filter, ranges, exchange::check);
             indexMicros = microsSince(startNanos);
             return candidates;
         }
@@ -263,7 +263,7 @@ final class TaskRun {
         PositionRanges unread = wanted;
         for (boolean found = true; found && !unread.isEmpty(); ) {
             try (HotRows rows = pinInTurn(unread)) {
-                new Tiling(unread).cover(rows.covered());
+                new RangeCoverage(unread).cover(rows.covered());
                 unread = unread.minus(rows.covered());
                 found = !rows.covered().isEmpty();
                 readHot(rows.batches(), wantedRows);
@@ -302,7 +302,7 @@ final class TaskRun {
     private void readHot(List<HotBatch> batches, long wantedRows) {
         long largestBytes = 0;
         int steps = 0;
-        for (Steps.Step step : Steps.cut(batches, job.columns(), 0, FEW_BYTES)) {
+        for (HotRowChunker.Step step : HotRowChunker.cut(batches, job.columns(), 0, FEW_BYTES)) {
             largestBytes = Math.max(largestBytes, step.sizeBytes());
             steps++;
         }
@@ -330,7 +330,7 @@ final class TaskRun {
                 unread.add(file);
             }
         }
-        try (OpenFiles files = new OpenFiles(tools.files(), unread, origin)) {
+        try (OpenFiles files = new OpenFiles(dependencies.files(), unread, origin)) {
             OptionalLong scanned = picksRows ? OptionalLong.empty() : scanInEngine(files, only);
             long rows = scanned.orElseGet(() -> pickFrom(files, unread, only));
             long begun = stored.stream().filter(file -> file.fromByte() == 0).count();
@@ -367,14 +367,14 @@ final class TaskRun {
             if (file.path() == null && footer.rowCount() > 0) {
                 return OptionalLong.empty();
             } else if (file.path() != null && footer.isWhole()) {
-                whole.computeIfAbsent(FileSurvey.columnsOf(footer), _ -> new ArrayList<>())
+                whole.computeIfAbsent(FileStatistics.columnsOf(footer), _ -> new ArrayList<>())
                         .add(file.path());
             } else if (file.path() != null) {
                 inputs.add(new Input.Files(
                         List.of(file.path()),
                         only,
                         new Input.RowSpan(footer.firstRow(), footer.rowCount()),
-                        FileSurvey.columnsOf(footer)));
+                        FileStatistics.columnsOf(footer)));
             }
         }
         whole.forEach((stored, paths) -> inputs.add(new Input.Files(paths, only, null, stored)));
@@ -391,7 +391,7 @@ final class TaskRun {
         RowFilter.Positions only = ranges == null ? null : new RangeLookup(ranges)::contains;
         List<FileRead> reads = files.prepare((file, footer) -> new FileRead(file, footer, filter, only));
         long rows = reads.stream().mapToLong(FileRead::rowCount).sum();
-        if (picksRows && !job.picksRows() && job.mask() == null && rows > tools.maxRollupRows()) {
+        if (picksRows && !job.picksRows() && job.mask() == null && rows > dependencies.maxRollupRows()) {
             OptionalLong scanned = scanInEngine(files, ranges);
             if (scanned.isPresent()) {
                 return scanned.getAsLong();
@@ -411,7 +411,7 @@ final class TaskRun {
                 reads.get(index)
                         .run(
                                 exchange::check,
-                                tools.vectors().of(stored.get(index).key(), effect));
+                                dependencies.vectors().of(stored.get(index).key(), effect));
             } catch (IOException | IndexOutOfBoundsException e) {
                 throw files.unreadable(index, e);
             }
@@ -447,8 +447,9 @@ final class TaskRun {
 
     private void runFragment(Input rows) {
         fragments++;
-        Job.Sql sql = Objects.requireNonNull(job.sql());
-        fragmentRows += exchange.addAll(tools.engine().run(sql.over(rows).asLong(job.isLong()), exchange.deadline()));
+        ScanSpec.Sql sql = Objects.requireNonNull(job.sql());
+        fragmentRows +=
+                exchange.addAll(dependencies.engine().run(sql.over(rows).asLong(job.isLong()), exchange.deadline()));
         if (sql.enoughRows() > 0 && fragmentRows >= sql.enoughRows()) {
             filter.takeNoMore();
         }

@@ -3,8 +3,8 @@ package io.tidewater.columns.parquet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.columns.vector.Bytes;
-import io.tidewater.columns.vector.Extent;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
+import io.tidewater.columns.vector.ValueRange;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
@@ -143,10 +143,10 @@ class LeastHeapTest {
             Footer footer = Footer.read(file);
             assertThat(footer.groups.size() * footer.columns.size()).isLessThanOrEqualTo(OutputFile.MAX_CHUNKS);
             if (day.equals("null")) {
-                assertThat(footer.extentOf(4)).isEqualTo(Extent.Special.EMPTY);
+                assertThat(footer.extentOf(4)).isEqualTo(ValueRange.Special.EMPTY);
             } else if (Integer.parseInt(day) != ParquetFiles.OTHER_DAYS) {
                 long micros = Integer.parseInt(day) * Shape.MICROS_PER_DAY;
-                assertThat(footer.extentOf(4)).isEqualTo(new Extent.Numbers(micros, micros));
+                assertThat(footer.extentOf(4)).isEqualTo(new ValueRange.Numbers(micros, micros));
             }
             for (Footer.Group group : footer.groups) {
                 Footer.Pages pages = footer.pagesOf(group, file);
@@ -167,29 +167,29 @@ class LeastHeapTest {
 
     /** A sum over the rows, and over each value with its row and column. */
     private static long fingerprintOf(List<Column> columns, Slice.Loader rows) throws IOException {
-        Values partitions = load(Column.PARTITION, rows);
-        Values positions = load(Column.POSITION, rows);
+        ColumnValues partitions = load(Column.PARTITION, rows);
+        ColumnValues positions = load(Column.POSITION, rows);
         long[] names = new long[positions.size];
         Arrays.setAll(names, row -> mix(partitions.words[row] << 40 | positions.words[row]));
         long sum = Arrays.stream(names).sum();
         for (Column column : columns) {
-            Values values = load(column, rows);
+            ColumnValues values = load(column, rows);
             for (int row = 0; row < names.length; row++) {
-                long word = Values.isBinary(column.type()) ? values.hashOf(values.words[row]) : values.words[row];
+                long word = ColumnValues.isBinary(column.type()) ? values.hashOf(values.words[row]) : values.words[row];
                 sum += values.nulls[row] ? 0 : mix(mix(names[row] + column.fieldId()) + word);
             }
         }
         return sum;
     }
 
-    private static Values load(Column column, Slice.Loader rows) throws IOException {
-        Values values = new Values(false).reset(column.type());
+    private static ColumnValues load(Column column, Slice.Loader rows) throws IOException {
+        ColumnValues values = new ColumnValues(false).reset(column.type());
         rows.load(column.fieldId(), values, () -> {});
         return values;
     }
 
     private static long mix(long value) {
-        long mixed = (value ^ value >>> 31) * Values.GOLDEN_RATIO;
+        long mixed = (value ^ value >>> 31) * ColumnValues.GOLDEN_RATIO;
         return mixed ^ mixed >>> 29;
     }
 

@@ -18,7 +18,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.vector.Bytes;
-import io.tidewater.columns.vector.Extent;
+import io.tidewater.columns.vector.ValueRange;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
@@ -28,9 +28,9 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.scan.engine.DuckEngine;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.ParquetFiles.Merge;
@@ -365,11 +365,11 @@ class TableFilesTest {
 
         assertThat(file.bounds()).extracting(ColumnBounds::fieldId).containsExactly(1, 2);
         ColumnMetaData chunk = new ColumnMetaData().setNum_values(2).setStatistics(new Statistics());
-        ChunkBounds.write(UUID, new Extent.Strings(new byte[] {1}, new byte[] {-1}), chunk);
+        ChunkBounds.write(UUID, new ValueRange.Strings(new byte[] {1}, new byte[] {-1}), chunk);
         assertThat(chunk.getStatistics()).isEqualTo(new Statistics());
         assertThat(ChunkBounds.read(UUID, chunk))
                 .usingRecursiveComparison()
-                .isEqualTo(new Extent.Strings(new byte[] {1}, new byte[] {-1}));
+                .isEqualTo(new ValueRange.Strings(new byte[] {1}, new byte[] {-1}));
     }
 
     @Test
@@ -486,7 +486,7 @@ class TableFilesTest {
     }
 
     private static List<List<Object>> query(String sql, Map<String, Input> inputs) {
-        return Results.rowsOf(engine.run(new Statement(sql, List.of(), inputs), Deadline.afterMillis(60_000))
+        return Results.rowsOf(engine.run(new EngineStatement(sql, List.of(), inputs), Deadline.afterMillis(60_000))
                 .drain());
     }
 }

@@ -60,7 +60,7 @@ class ReadBatcherTest {
         }
 
         @Override
-        public void refuse() {
+        public void refuse(long backoffMillis) {
             refused.add(number);
         }
     }

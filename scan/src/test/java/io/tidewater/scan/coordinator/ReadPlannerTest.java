@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.scan.task.RangeCoverage;
 import io.tidewater.scan.task.ScanProtocol.Task;
-import io.tidewater.scan.task.Tiling;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.DataFile;
@@ -22,20 +22,20 @@ import org.junit.jupiter.api.Test;
 class ReadPlannerTest {
     @Test
     void theTilingCatchesAGap() {
-        Tiling tiling = new Tiling(PositionRanges.of(3, 10, 20));
-        tiling.cover(PositionRanges.of(3, 10, 14));
-        tiling.cover(PositionRanges.of(3, 15, 20));
-        assertThatThrownBy(tiling::checkWhole).hasMessageContaining("3:(14, 15]");
-        tiling.cover(PositionRanges.of(3, 14, 15));
-        tiling.checkWhole();
+        RangeCoverage coverage = new RangeCoverage(PositionRanges.of(3, 10, 20));
+        coverage.cover(PositionRanges.of(3, 10, 14));
+        coverage.cover(PositionRanges.of(3, 15, 20));
+        assertThatThrownBy(coverage::checkWhole).hasMessageContaining("3:(14, 15]");
+        coverage.cover(PositionRanges.of(3, 14, 15));
+        coverage.checkWhole();
     }
 
     @Test
     void theTilingCatchesAnOverlapAndRowsBeyondTheCut() {
-        Tiling tiling = new Tiling(PositionRanges.of(3, 10, 20));
-        tiling.cover(PositionRanges.of(3, 10, 15));
-        assertThatThrownBy(() -> tiling.cover(PositionRanges.of(3, 14, 20))).hasMessageContaining("3:(14, 15]");
-        assertThatThrownBy(() -> tiling.cover(PositionRanges.of(3, 15, 21))).hasMessageContaining("3:(20, 21]");
+        RangeCoverage coverage = new RangeCoverage(PositionRanges.of(3, 10, 20));
+        coverage.cover(PositionRanges.of(3, 10, 15));
+        assertThatThrownBy(() -> coverage.cover(PositionRanges.of(3, 14, 20))).hasMessageContaining("3:(14, 15]");
+        assertThatThrownBy(() -> coverage.cover(PositionRanges.of(3, 15, 21))).hasMessageContaining("3:(20, 21]");
     }
 
     @Test

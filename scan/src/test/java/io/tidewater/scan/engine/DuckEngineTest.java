@@ -70,7 +70,7 @@ class DuckEngineTest {
                 UUID.fromString("f0000000-0000-0001-8000-000000000002"),
                 null);
         String sql = "SELECT $1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15";
-        try (Engine.Spool spool = engine.materialize(engine.run(new Statement(sql, values, Map.of()), soon()))) {
+        try (Engine.Spool spool = engine.materialize(engine.run(new EngineStatement(sql, values, Map.of()), soon()))) {
             assertThat(rows("FROM t", Map.of("T", spool.input()))).containsExactly(values);
         }
     }
@@ -93,7 +93,7 @@ class DuckEngineTest {
 
     @Test
     void unusedParametersAreIgnoredAndTextIsALiteral() {
-        Statement statement = new Statement(
+        EngineStatement statement = new EngineStatement(
                 "SELECT length('$1') = 2 AND DATE '2020-01-02' > $3", List.of(1, 2, "2020-01-01"), Map.of());
         assertThat(Results.rowsOf(engine.run(statement, soon()).drain())).containsExactly(List.of(true));
     }
@@ -117,7 +117,7 @@ class DuckEngineTest {
                         "null",
                         "2020-01-01T00:00",
                         "101");
-        try (Engine.Spool spool = engine.materialize(engine.run(Statement.of(UNSTORED_TYPES), soon()))) {
+        try (Engine.Spool spool = engine.materialize(engine.run(EngineStatement.of(UNSTORED_TYPES), soon()))) {
             assertThat(rows("FROM t EXCEPT " + UNSTORED_TYPES, Map.of("t", spool.input())))
                     .isEmpty();
         }
@@ -126,7 +126,7 @@ class DuckEngineTest {
     @Test
     void castsKeepOrderAndRepeatedNames() {
         BatchStream result =
-                engine.run(Statement.of("SELECT range a, [range] a FROM range(300000) ORDER BY 1 DESC"), soon());
+                engine.run(EngineStatement.of("SELECT range a, [range] a FROM range(300000) ORDER BY 1 DESC"), soon());
         assertThat(result.columns()).map(ResultColumn::name).containsExactly("a", "a");
         assertThat(Results.rowsOf(result.drain()).stream()
                         .map(row -> -(Long) row.getFirst())
@@ -139,7 +139,8 @@ class DuckEngineTest {
     void describesParametersAndColumns() {
         Input stub = new Input.Batches(List.of(ResultColumn.of("id", ColumnType.BIGINT)), List.of());
         Engine.Description description = engine.describe(
-                new Statement("SELECT id, list(id) FROM t WHERE id = $2 GROUP BY 1", List.of(), Map.of("t", stub)),
+                new EngineStatement(
+                        "SELECT id, list(id) FROM t WHERE id = $2 GROUP BY 1", List.of(), Map.of("t", stub)),
                 soon());
         assertThat(description.parameters())
                 .map(ResultColumn::sqlType)
@@ -166,10 +167,10 @@ class DuckEngineTest {
     }
 
     @Test
-    void rowsThatSpanManyPortionsArriveWhole() {
+    void rowsThatSpanManyInputChunksArriveWhole() {
         String rows =
                 "SELECT range id, repeat('x', range % 40) || range note, nullif(range % 7, 0)::TEXT gap FROM range(200000)";
-        BatchStream made = engine.run(Statement.of(rows), soon());
+        BatchStream made = engine.run(EngineStatement.of(rows), soon());
         Input input = new Input.Batches(made.columns(), made.drain());
         String digest = "SELECT count(*), sum(hash(id, note, gap)) FROM ";
         assertThat(rows(digest + "t", Map.of("t", input))).isEqualTo(rows(digest + "(" + rows + ")", Map.of()));
@@ -179,7 +180,7 @@ class DuckEngineTest {
     void aReusedPlanReadsTheNewRows() {
         for (int rows = 0; rows < 5; rows++) {
             try (Engine.Spool spool =
-                    engine.materialize(engine.run(Statement.of("FROM range(" + rows + ")"), soon()))) {
+                    engine.materialize(engine.run(EngineStatement.of("FROM range(" + rows + ")"), soon()))) {
                 assertThat(rows("SELECT count(*) FROM t a JOIN t b USING (range)", Map.of("t", spool.input())))
                         .containsExactly(List.of((long) rows));
             }
@@ -188,7 +189,7 @@ class DuckEngineTest {
 
     @Test
     void aSpilledStreamCanBeReadTwice() {
-        try (Engine.Spool spool = engine.materialize(engine.run(Statement.of("FROM range(4000000)"), soon()))) {
+        try (Engine.Spool spool = engine.materialize(engine.run(EngineStatement.of("FROM range(4000000)"), soon()))) {
             assertThat(spool.input()).isInstanceOf(Input.Reopened.class);
             assertThat(rows(
                             "SELECT count(*) FROM t WHERE range < (SELECT avg(range) FROM t)",
@@ -199,7 +200,8 @@ class DuckEngineTest {
 
     @Test
     void aFailureInMidStreamIsNeverTakenForTheEnd() {
-        Statement failing = Statement.of("SELECT if(range < 5000000, range, error('late')) FROM range(6000000)");
+        EngineStatement failing =
+                EngineStatement.of("SELECT if(range < 5000000, range, error('late')) FROM range(6000000)");
         Input input = new Input.Stream(engine.run(failing, soon()));
         TidewaterException failure = failureOf(() -> rows("SELECT count(#1) FROM t", Map.of("t", input)));
         assertThat(failure.code()).isEqualTo(ErrorCode.INVALID_SQL);
@@ -215,11 +217,11 @@ class DuckEngineTest {
 
     @Test
     void deadlinesAndClosingStopTheWork() {
-        assertThat(failureOf(() -> engine.run(Statement.of(ENDLESS), Deadline.afterMillis(100))
+        assertThat(failureOf(() -> engine.run(EngineStatement.of(ENDLESS), Deadline.afterMillis(100))
                                 .drain())
                         .code())
                 .isEqualTo(ErrorCode.TIMEOUT);
-        BatchStream endless = engine.run(Statement.of(ENDLESS), soon());
+        BatchStream endless = engine.run(EngineStatement.of(ENDLESS), soon());
         CompletableFuture.runAsync(endless::close);
         assertThat(failureOf(endless::next)).hasMessageContaining("cancelled");
         Deadline deadline = soon();
@@ -264,7 +266,7 @@ class DuckEngineTest {
 
     private static List<List<Object>> rows(String sql, Map<String, Input> inputs) {
         return Results.rowsOf(
-                engine.run(new Statement(sql, List.of(), inputs), soon()).drain());
+                engine.run(new EngineStatement(sql, List.of(), inputs), soon()).drain());
     }
 
     private static Deadline soon() {

@@ -96,7 +96,7 @@ class EngineLimitsTest {
     /** A statement that is running keeps its connection, so the next gets another. */
     @Test
     void everyConnectionHasTheTimeZoneAndTheOtherSettings() {
-        try (BatchStream _ = engine.run(Statement.of("SELECT count(*) FROM range(1000000000000)"), soon())) {
+        try (BatchStream _ = engine.run(EngineStatement.of("SELECT count(*) FROM range(1000000000000)"), soon())) {
             assertThat(row("""
                             SELECT TIMESTAMPTZ '2027-01-05 10:00+02'::TEXT, current_setting('Calendar'), current_setting('threads')::TEXT,
                               current_setting('autoinstall_known_extensions') OR current_setting('allow_community_extensions')""")).containsExactly("2027-01-05 08:00:00+00", "gregorian", "2", false);
@@ -137,6 +137,7 @@ class EngineLimitsTest {
     }
 
     private static List<@Nullable Object> row(String sql) {
-        return Results.rowsOf(engine.run(Statement.of(sql), soon()).drain()).getFirst();
+        return Results.rowsOf(engine.run(EngineStatement.of(sql), soon()).drain())
+                .getFirst();
     }
 }

@@ -37,7 +37,7 @@ public final class EngineMeasurements {
                 new NodeContext("n1", 1, directory, 2, 8L << 30, new Settings(Map.of()), new Metrics(), null);
         long startNanos = System.nanoTime();
         try (DuckEngine engine = new DuckEngine(node)) {
-            run(engine, Statement.of("SELECT 1"));
+            run(engine, EngineStatement.of("SELECT 1"));
             System.out.printf("first statement: %d ms%n", (System.nanoTime() - startNanos) / 1_000_000);
             Input hot = hotRows(ROWS);
             Path file = directory.resolve("rows.parquet");
@@ -45,7 +45,7 @@ public final class EngineMeasurements {
             Input cold = new Input.TableRows(COLUMNS, List.of(), List.of(new Input.Files(List.of(file), null)));
             String sums = "SELECT meter % 100, sum(wh) FROM t GROUP BY 1";
 
-            measure(engine, "constant", new Statement("SELECT $1 + 1", List.of(1), Map.of()));
+            measure(engine, "constant", new EngineStatement("SELECT $1 + 1", List.of(1), Map.of()));
             measure(engine, "30 rows", over(hotRows(30), "SELECT meter, sum(wh) FROM t GROUP BY 1 ORDER BY 2"));
             measure(engine, "hot numbers", over(hot, sums));
             measure(engine, "hot text", over(hot, "SELECT count(*) FROM t WHERE note LIKE '%77%'"));
@@ -56,7 +56,7 @@ public final class EngineMeasurements {
         }
     }
 
-    private static void measure(Engine engine, String name, Statement statement) {
+    private static void measure(Engine engine, String name, EngineStatement statement) {
         repeat(engine, statement, WARM_UP_MILLIS);
         long startNanos = System.nanoTime();
         long startCpuNanos = cpuNanos();
@@ -66,7 +66,7 @@ public final class EngineMeasurements {
                 name, (System.nanoTime() - startNanos) / 1e6 / runs, (cpuNanos() - startCpuNanos) / 1e6 / runs);
     }
 
-    private static int repeat(Engine engine, Statement statement, long millis) {
+    private static int repeat(Engine engine, EngineStatement statement, long millis) {
         int runs = 0;
         for (Deadline end = Deadline.afterMillis(millis); !end.hasPassed(); runs++) {
             run(engine, statement);
@@ -74,7 +74,7 @@ public final class EngineMeasurements {
         return runs;
     }
 
-    private static void run(Engine engine, Statement statement) {
+    private static void run(Engine engine, EngineStatement statement) {
         try (BatchStream result = engine.run(statement, Deadline.afterMillis(60_000))) {
             while (result.next() != null) {
                 // Only its cost matters.
@@ -91,8 +91,8 @@ public final class EngineMeasurements {
                 .sum();
     }
 
-    private static Statement over(Input rows, String sql) {
-        return new Statement(sql, List.of(), Map.of("t", rows));
+    private static EngineStatement over(Input rows, String sql) {
+        return new EngineStatement(sql, List.of(), Map.of("t", rows));
     }
 
     private static Input hotRows(int count) {

@@ -96,7 +96,7 @@ class EngineProcessTest {
     void theFirstOfFewWideRowsAreFound() {
         String columns =
                 IntStream.range(0, 400).mapToObj("'x' || i AS c%d"::formatted).collect(joining(", "));
-        Statement first = new Statement(
+        EngineStatement first = new EngineStatement(
                 "SELECT i, 'LIMIT 1', %s FROM range(100) r(i) ORDER BY i DESC LIMIT ($1) OFFSET 1".formatted(columns),
                 List.of(2),
                 Map.of());
@@ -141,7 +141,7 @@ class EngineProcessTest {
     /** A known issue: the result should go on, but only a process of its own could let it. */
     @Test
     void expectedFailureOfAResultWhoseRowsComeOtherwiseTheSecondTime() {
-        BatchStream result = engine.run(Statement.of("SELECT random() FROM range(100000000)"), soon());
+        BatchStream result = engine.run(EngineStatement.of("SELECT random() FROM range(100000000)"), soon());
         assertThat(result.next()).isNotNull();
 
         process().destroyForcibly();
@@ -155,7 +155,7 @@ class EngineProcessTest {
     @EnabledOnOs(OS.LINUX)
     void aResultGoesOnBesideAQueryThatNeverFits() {
         ProcessHandle shared = process();
-        BatchStream innocent = engine.runForClient(Statement.of("FROM range(3000000)"), soon());
+        BatchStream innocent = engine.runForClient(EngineStatement.of("FROM range(3000000)"), soon());
         ColumnBatch first = innocent.next();
 
         TidewaterException ofCulprit = failureOf("SELECT len(repeat(repeat('y', 40000), 40000))", Map.of());
@@ -173,9 +173,9 @@ class EngineProcessTest {
     @Test
     @EnabledOnOs(OS.LINUX)
     void aQueryThatHasEndedTheProcessIsKeptAwayFromResultsUnderWay() {
-        Statement bomb = Statement.of("SELECT len(repeat(repeat('z', 40000), 40000))");
+        EngineStatement bomb = EngineStatement.of("SELECT len(repeat(repeat('z', 40000), 40000))");
         assertThat(failureOf(bomb.sql(), Map.of()).code()).isEqualTo(ErrorCode.TOO_LARGE);
-        BatchStream innocent = engine.runForClient(Statement.of("SELECT random() FROM range(3000000)"), soon());
+        BatchStream innocent = engine.runForClient(EngineStatement.of("SELECT random() FROM range(3000000)"), soon());
         int rows = innocent.next().rowCount();
         ProcessHandle shared = process();
 
@@ -197,30 +197,30 @@ class EngineProcessTest {
 
     @Test
     void manyLightStatementsWithLargeRowsAreRivalsToo() {
-        List<Attempt> light =
-                Stream.generate(() -> new Attempt(false)).limit(20).toList();
-        assertThat(Attempt.areHeavy(light)).isFalse();
+        List<EngineAttempt> light =
+                Stream.generate(() -> new EngineAttempt(false)).limit(20).toList();
+        assertThat(EngineAttempt.areHeavy(light)).isFalse();
 
         light.forEach(attempt -> attempt.count(textRow("x".repeat(1 << 20))));
 
-        assertThat(Attempt.areHeavy(light)).isTrue();
+        assertThat(EngineAttempt.areHeavy(light)).isTrue();
     }
 
     @Test
     void aStatementThatWasSlowToPlanIsNoRivalWhileItWaitsForItsFirstRows() throws IOException {
-        Attempt slow = new Attempt(false);
+        EngineAttempt slow = new EngineAttempt(false);
         slow.await(() -> {
             while (!slow.isHeavy()) {
                 slow.tick();
             }
             return slow;
         });
-        assertThat(Attempt.areHeavy(List.of(slow))).isTrue();
+        assertThat(EngineAttempt.areHeavy(List.of(slow))).isTrue();
 
-        assertThat(slow.awaitInput(() -> Attempt.areHeavy(List.of(slow)))).isFalse();
+        assertThat(slow.awaitInput(() -> EngineAttempt.areHeavy(List.of(slow)))).isFalse();
 
         slow.count(textRow("x"));
-        assertThat(slow.awaitInput(() -> Attempt.areHeavy(List.of(slow)))).isTrue();
+        assertThat(slow.awaitInput(() -> EngineAttempt.areHeavy(List.of(slow)))).isTrue();
     }
 
     @Test
@@ -229,7 +229,8 @@ class EngineProcessTest {
         try (Engine.Spool spool = engine.newSpool(TEXT)) {
             spool.add(textRow(file.toString()));
             Map<String, Input> inputs = Map.of("t", new Input.Stream(spool.read()));
-            BatchStream result = engine.run(new Statement("SELECT hang_once(text) FROM t", List.of(), inputs), soon());
+            BatchStream result =
+                    engine.run(new EngineStatement("SELECT hang_once(text) FROM t", List.of(), inputs), soon());
             await(() -> Files.exists(file));
 
             process().destroyForcibly();
@@ -267,17 +268,19 @@ class EngineProcessTest {
 
     @Test
     void onlyAStatementWithoutRivalsIsBlamedForMemory() {
-        assertThat(codeOf(true, Loss.Company.LIGHT)).isEqualTo(ErrorCode.TOO_LARGE);
-        assertThat(codeOf(false, Loss.Company.NONE)).isEqualTo(ErrorCode.TOO_LARGE);
-        assertThat(codeOf(true, Loss.Company.HEAVY)).isEqualTo(ErrorCode.OVERLOADED);
-        assertThat(new Loss(Loss.Cause.MEMORY, true, Loss.Company.HEAVY).deservesRerun())
+        assertThat(codeOf(true, EngineFailure.Company.LIGHT)).isEqualTo(ErrorCode.TOO_LARGE);
+        assertThat(codeOf(false, EngineFailure.Company.NONE)).isEqualTo(ErrorCode.TOO_LARGE);
+        assertThat(codeOf(true, EngineFailure.Company.HEAVY)).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(new EngineFailure(EngineFailure.Cause.MEMORY, true, EngineFailure.Company.HEAVY).deservesRerun())
                 .isFalse();
-        assertThat(new Loss(Loss.Cause.MEMORY, false, Loss.Company.HEAVY).deservesRerun())
+        assertThat(new EngineFailure(EngineFailure.Cause.MEMORY, false, EngineFailure.Company.HEAVY).deservesRerun())
                 .isTrue();
     }
 
-    private static ErrorCode codeOf(boolean isHeavy, Loss.Company company) {
-        return new Loss(Loss.Cause.MEMORY, isHeavy, company).toException().code();
+    private static ErrorCode codeOf(boolean isHeavy, EngineFailure.Company company) {
+        return new EngineFailure(EngineFailure.Cause.MEMORY, isHeavy, company)
+                .toException()
+                .code();
     }
 
     /** A statement that is stuck in the engine, and that will finish if it is run again. */
@@ -285,7 +288,7 @@ class EngineProcessTest {
         Path file = directory.resolve(name);
         Input input = new Input.Batches(TEXT, List.of(textRow(file.toString())));
         BatchStream result =
-                engine.run(new Statement("SELECT hang_once(text) FROM t", List.of(), Map.of("t", input)), soon());
+                engine.run(new EngineStatement("SELECT hang_once(text) FROM t", List.of(), Map.of("t", input)), soon());
         await(() -> Files.exists(file));
         return result;
     }
@@ -304,7 +307,7 @@ class EngineProcessTest {
 
     private static List<List<Object>> rows(String sql, Map<String, Input> inputs) {
         return Results.rowsOf(
-                engine.run(new Statement(sql, List.of(), inputs), soon()).drain());
+                engine.run(new EngineStatement(sql, List.of(), inputs), soon()).drain());
     }
 
     private static void await(BooleanSupplier condition) {

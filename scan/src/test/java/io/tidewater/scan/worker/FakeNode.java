@@ -1,8 +1,10 @@
 package io.tidewater.scan.worker;
 
+import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
+import io.tidewater.core.PartitionId;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.peers.testing.LoopbackNode;
@@ -25,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -33,7 +36,7 @@ final class FakeNode implements HotTier, Catalog, AutoCloseable {
     final LoopbackNode network;
     final DuckEngine engine;
     final SparseCache cache;
-    final Worker worker;
+    final ScanWorker worker;
     final ScanService scans;
     final Scans remembering;
     /** Hot rows and catalog versions that have not been closed. */
@@ -52,13 +55,16 @@ final class FakeNode implements HotTier, Catalog, AutoCloseable {
 
     private final FakeTable table;
 
+    /** Null if a restart finds the whole log. */
+    Cut logAtStart;
+
     FakeNode(String id, Path directory, Path store, FakeTable table, Cluster cluster, Map<String, String> settings) {
         this.table = table;
 
         network = new LoopbackNode(id, directory, settings);
         engine = new DuckEngine(network.context());
         cache = new SparseCache(store, directory);
-        worker = new Worker(network.context(), engine, cluster, this, this, cache);
+        worker = new ScanWorker(network.context(), engine, cluster, this, this, cache);
         scans = new ScanService(network.context(), engine, cluster, this, cache, worker);
         remembering = new RepeatedRollups(scans, cluster, 1 << 20);
     }
@@ -171,6 +177,16 @@ final class FakeNode implements HotTier, Catalog, AutoCloseable {
         scans.close();
         engine.close();
         network.close();
+    }
+
+    @Override
+    public Map<PartitionId, Long> replayedEnds() {
+        Cut ends = logAtStart == null ? table.cut() : logAtStart;
+        return IntStream.range(0, ends.positions().length)
+                .boxed()
+                .collect(Collectors.toMap(
+                        partition -> new PartitionId(ends.tableId(), partition),
+                        partition -> ends.positions()[partition]));
     }
 
     @Override

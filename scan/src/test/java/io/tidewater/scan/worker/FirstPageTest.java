@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.PositionRanges;
 import io.tidewater.scan.ScanRequest;
-import io.tidewater.scan.task.Job;
 import io.tidewater.scan.task.ScanProtocol;
+import io.tidewater.scan.task.ScanSpec;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,7 +18,7 @@ class FirstPageTest extends ScanFixture {
         FakeNode node = nodes.get(1);
         node.cache.announcesWaits = true;
         ColumnFilter key = new ColumnFilter(KEY.fieldId(), 7L, 7L, List.of());
-        Job job = Job.of(table.definition, new ScanRequest(table.cut(), null, COLUMNS, List.of(key), null));
+        ScanSpec job = ScanSpec.of(table.definition, new ScanRequest(table.cut(), null, COLUMNS, List.of(key), null));
         List<ScanProtocol.StoredFile> files = table.version(0).files().stream()
                 .map(file -> new ScanProtocol.StoredFile(file.key(), file.sizeBytes(), file.rowCount()))
                 .toList();

@@ -3,18 +3,18 @@ package io.tidewater.scan.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.columns.filter.RowFilter;
-import io.tidewater.columns.filter.Top;
+import io.tidewater.columns.filter.TopN;
 import io.tidewater.columns.parquet.TableFiles;
 import io.tidewater.core.Cut;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.scan.QueryWait;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.ScanStatistics;
 import io.tidewater.scan.Scans;
-import io.tidewater.scan.Wait;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Results;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.scan.task.ScanProtocol;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.log.HotBatch;
@@ -68,7 +68,7 @@ class LookupScanTest extends ScanFixture {
         ScanStatistics.Tier slow = new ScanStatistics.Tier(0, 1, 1, 1, 1, 900);
         assertThat(new ScanProtocol.End(PositionRanges.EMPTY, ScanStatistics.Tier.NONE, slow, 0)
                         .longestWait("n1", 1_000))
-                .isEqualTo(new Wait(Wait.Cause.STORE, "n1", 900));
+                .isEqualTo(new QueryWait(QueryWait.Cause.STORE, "n1", 900));
     }
 
     @Test
@@ -84,10 +84,10 @@ class LookupScanTest extends ScanFixture {
         ColumnFilter key = new ColumnFilter(KEY.fieldId(), 7L, 7L, List.of());
         ScanRequest.Fragment latest = new ScanRequest.Fragment(
                 "r",
-                Statement.of("SELECT error('unused')"),
+                EngineStatement.of("SELECT error('unused')"),
                 null,
                 false,
-                new Top(TIME, true, false, 11, List.of(AMOUNT)));
+                new TopN(TIME, true, false, 11, List.of(AMOUNT)));
         Scans.Result result =
                 scan(new ScanRequest(table.cut(), null, List.of(AMOUNT, KEY, TIME), List.of(key), latest));
 
@@ -111,10 +111,10 @@ class LookupScanTest extends ScanFixture {
         ColumnFilter key = new ColumnFilter(KEY.fieldId(), 7L, 7L, List.of());
         ScanRequest.Fragment latest = new ScanRequest.Fragment(
                 "r",
-                Statement.of("SELECT error('unused')"),
+                EngineStatement.of("SELECT error('unused')"),
                 null,
                 false,
-                new Top(TIME, true, true, 3, List.of(AMOUNT)));
+                new TopN(TIME, true, true, 3, List.of(AMOUNT)));
         Scans.Result result =
                 scan(new ScanRequest(table.cut(), null, List.of(AMOUNT, KEY, TIME), List.of(key), latest));
 
@@ -197,11 +197,9 @@ class LookupScanTest extends ScanFixture {
         copyBacklog();
         FakeNode node = nodes.getFirst();
         Path disk = node.network.context().directory();
-        BacklogCopies.Parts parts = new BacklogCopies.Parts(
-                cluster.controller, node, node, new TableFiles(node.cache::scratchFile, 1 << 20), disk, 1 << 20);
         PositionRanges before = copiedBy(node.worker.copies);
         assertThat(before.size()).isGreaterThan(1);
-        assertThat(copiedBy(new BacklogCopies(parts))).isEqualTo(before);
+        assertThat(copiedBy(restarted(node))).isEqualTo(before);
 
         try (Stream<Path> files = Files.list(disk.resolve("backlog-copies"))) {
             Path label = files.filter(file -> file.toString().contains(".label"))
@@ -209,11 +207,29 @@ class LookupScanTest extends ScanFixture {
                     .orElseThrow();
             Files.write(label, new byte[] {0}, StandardOpenOption.APPEND);
         }
-        assertThat(copiedBy(new BacklogCopies(parts)).size()).isEqualTo(before.size() - 1);
+        assertThat(copiedBy(restarted(node)).size()).isEqualTo(before.size() - 1);
 
-        table.loseBacklog(copiedBy(new BacklogCopies(parts)).partition(0));
+        table.loseBacklog(copiedBy(restarted(node)).partition(0));
         write(50, 30);
-        assertThat(copiedBy(new BacklogCopies(parts))).isEqualTo(PositionRanges.EMPTY);
+        assertThat(copiedBy(restarted(node))).isEqualTo(PositionRanges.EMPTY);
+    }
+
+    @Test
+    void copiesAreNotReadIfTheLogCameBackWithoutTheirRowsAndHasUsedTheirPositionsAgain() {
+        FakeNode node = nodes.getFirst();
+        node.logAtStart = table.cut();
+        write(50, 30);
+        assertExact(table.cut());
+        copyBacklog();
+
+        assertThat(copiedBy(node.worker.copies)).isNotEqualTo(PositionRanges.EMPTY);
+        assertThat(copiedBy(restarted(node))).isEqualTo(PositionRanges.EMPTY);
+    }
+
+    private BacklogCopies restarted(FakeNode node) {
+        TableFiles files = new TableFiles(node.cache::scratchFile, 1 << 20);
+        Path disk = node.network.context().directory();
+        return new BacklogCopies(new BacklogCopies.Parts(cluster.controller, node, node, files, disk, 1 << 20));
     }
 
     private PositionRanges copiedBy(BacklogCopies copies) {
@@ -242,7 +258,7 @@ class LookupScanTest extends ScanFixture {
         write(60, 300);
         Cut cut = table.cut();
         List<ColumnFilter> filters = List.of(new ColumnFilter(NAME.fieldId(), null, null, List.of(nameOf(7))));
-        ScanRequest.Fragment keys = new ScanRequest.Fragment("r", Statement.of("SELECT c3 FROM r"));
+        ScanRequest.Fragment keys = new ScanRequest.Fragment("r", EngineStatement.of("SELECT c3 FROM r"));
         ScanRequest request =
                 new ScanRequest(cut, PositionRanges.upTo(cut.positions()), SCHEMA.columns(), filters, keys);
         long named = expected(cut, null).stream()

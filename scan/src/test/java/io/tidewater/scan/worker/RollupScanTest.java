@@ -8,8 +8,8 @@ import io.tidewater.core.Floors;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Results;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.node.MemoryShare;
 import java.math.BigDecimal;
@@ -32,8 +32,8 @@ class RollupScanTest extends ScanFixture {
         Rollup rollup = new Rollup(
                 List.of(new Rollup.Key(TIME, 3_600_000_000L)),
                 List.of(new Rollup.Measure(Rollup.Function.SUM, AMOUNT)));
-        Statement sums =
-                Statement.of("SELECT date_trunc('hour', c4), sum(c5)::DECIMAL(38,0) FROM r WHERE c3 >= 100 GROUP BY 1");
+        EngineStatement sums = EngineStatement.of(
+                "SELECT date_trunc('hour', c4), sum(c5)::DECIMAL(38,0) FROM r WHERE c3 >= 100 GROUP BY 1");
         List<Map<Object, BigDecimal>> totals = new ArrayList<>();
         for (ScanRequest.Fragment fragment :
                 List.of(new ScanRequest.Fragment("r", sums, rollup), new ScanRequest.Fragment("r", sums))) {
@@ -71,8 +71,9 @@ class RollupScanTest extends ScanFixture {
             long lower =
                     (round / 4 + random.nextInt(2)) * 3_600_000_000L + (random.nextInt(8) == 0 ? 1_800_000_000 : 0);
             List<ColumnFilter> filters = List.of(new ColumnFilter(TIME.fieldId(), lower, null, List.of()));
-            Statement sums = Statement.of("SELECT %s, sum(c5)::DECIMAL(38,0) FROM r WHERE epoch_us(c4) >= %d GROUP BY 1"
-                    .formatted(step == 1 ? "c4" : "date_trunc('hour', c4)", lower));
+            EngineStatement sums =
+                    EngineStatement.of("SELECT %s, sum(c5)::DECIMAL(38,0) FROM r WHERE epoch_us(c4) >= %d GROUP BY 1"
+                            .formatted(step == 1 ? "c4" : "date_trunc('hour', c4)", lower));
             assertThat(totalsOf(cut, filters, new ScanRequest.Fragment("r", sums, rollup)))
                     .isNotEmpty()
                     .isEqualTo(totalsOf(cut, filters, new ScanRequest.Fragment("r", sums)));
@@ -84,7 +85,7 @@ class RollupScanTest extends ScanFixture {
         write(60, 300);
         Rollup rollup = new Rollup(List.of(), List.of(new Rollup.Measure(Rollup.Function.SUM, AMOUNT)));
         ScanRequest.Fragment fragment =
-                new ScanRequest.Fragment("r", Statement.of("SELECT sum(c5)::DECIMAL(38,0) FROM r"), rollup);
+                new ScanRequest.Fragment("r", EngineStatement.of("SELECT sum(c5)::DECIMAL(38,0) FROM r"), rollup);
         List<Long> rowsRead = new ArrayList<>();
         for (int round = 0; round < 2; round++) {
             Scans.Result result = scan(new ScanRequest(table.cut(), null, SCHEMA.columns(), List.of(), fragment));
@@ -100,7 +101,8 @@ class RollupScanTest extends ScanFixture {
     void aRepeatedRollupReadsNothingAgainAfterCompactionButAllAfterANewEpoch() {
         write(60, 300);
         Rollup rollup = new Rollup(List.of(), List.of(new Rollup.Measure(Rollup.Function.COUNT, Column.POSITION)));
-        ScanRequest.Fragment fragment = new ScanRequest.Fragment("r", Statement.of("SELECT count(*) FROM r"), rollup);
+        ScanRequest.Fragment fragment =
+                new ScanRequest.Fragment("r", EngineStatement.of("SELECT count(*) FROM r"), rollup);
         List<Long> counts = new ArrayList<>();
         List<Long> files = new ArrayList<>();
         for (int round = 0; round < 3; round++) {
@@ -122,7 +124,8 @@ class RollupScanTest extends ScanFixture {
     @Test
     void aKeptRollupDoesNotCountRowsThatARecoveryLost() {
         Rollup rollup = new Rollup(List.of(), List.of(new Rollup.Measure(Rollup.Function.COUNT, Column.POSITION)));
-        ScanRequest.Fragment fragment = new ScanRequest.Fragment("r", Statement.of("SELECT count(*) FROM r"), rollup);
+        ScanRequest.Fragment fragment =
+                new ScanRequest.Fragment("r", EngineStatement.of("SELECT count(*) FROM r"), rollup);
         for (int round = 0; round < 2; round++) {
             write(50, 30);
             Scans.Result result = scan(new ScanRequest(table.cut(), null, SCHEMA.columns(), List.of(), fragment));
@@ -155,7 +158,8 @@ class RollupScanTest extends ScanFixture {
         List<Object> names = List.of(nameOf(1), nameOf(2), "x".repeat((int) roomBytes / 2));
         List<ColumnFilter> filters = List.of(new ColumnFilter(NAME.fieldId(), null, null, names));
         Rollup rollup = new Rollup(List.of(), List.of(new Rollup.Measure(Rollup.Function.COUNT, Column.POSITION)));
-        ScanRequest.Fragment fragment = new ScanRequest.Fragment("r", Statement.of("SELECT count(*) FROM r"), rollup);
+        ScanRequest.Fragment fragment =
+                new ScanRequest.Fragment("r", EngineStatement.of("SELECT count(*) FROM r"), rollup);
         List<List<Long>> rowsRead = new ArrayList<>();
         for (int round = 0; round < 2; round++) {
             Scans.Result result = scan(new ScanRequest(table.cut(), null, SCHEMA.columns(), filters, fragment));

@@ -16,8 +16,8 @@ import io.tidewater.core.schema.Schema;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Results;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.log.HotBatch;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -139,7 +139,7 @@ abstract class ScanFixture {
     }
 
     static ScanRequest.Fragment fragment(String sql) {
-        return new ScanRequest.Fragment("r", Statement.of(sql));
+        return new ScanRequest.Fragment("r", EngineStatement.of(sql));
     }
 
     static void await(BooleanSupplier condition) {

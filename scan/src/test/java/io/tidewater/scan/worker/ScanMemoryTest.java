@@ -12,9 +12,9 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.node.MemoryPool;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -83,7 +83,7 @@ class ScanMemoryTest extends ScanFixture {
         String sql = String.join(
                 " UNION ALL ", Collections.nCopies(12, "(SELECT length(%s) FROM r LIMIT 1)".formatted(NAME.name())));
 
-        BatchStream result = node.engine.run(new Statement(sql, List.of(), Map.of("r", rows)), soon());
+        BatchStream result = node.engine.run(new EngineStatement(sql, List.of(), Map.of("r", rows)), soon());
 
         assertThat(Results.rowsOf(result.drain())).hasSize(12).containsOnly(List.of(5_000_000L));
     }

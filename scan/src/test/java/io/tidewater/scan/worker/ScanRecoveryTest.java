@@ -19,9 +19,9 @@ import io.tidewater.core.schema.Schema;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.BatchStream;
-import io.tidewater.scan.engine.Statement;
-import io.tidewater.scan.task.Job;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.task.ScanProtocol;
+import io.tidewater.scan.task.ScanSpec;
 import io.tidewater.spi.node.Peers;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -235,7 +235,7 @@ class ScanRecoveryTest {
     @ValueSource(strings = {"count(*), sum(c3)::BIGINT", "count(*), 0::BIGINT"})
     void allNodesShareOneLargeFileAndReadEachRowOnce(String totals) {
         writeOneFileOfManyRowGroups();
-        var fragment = new ScanRequest.Fragment("r", Statement.of("SELECT %s FROM r".formatted(totals)));
+        var fragment = new ScanRequest.Fragment("r", EngineStatement.of("SELECT %s FROM r".formatted(totals)));
         ScanRequest request = new ScanRequest(table.cut(), null, SCHEMA.columns(), List.of(), fragment);
         Scans.Result result = nodes.getFirst().scans.scan(request, Deadline.afterMillis(30_000));
         List<ColumnBatch> partials = result.drain();
@@ -291,7 +291,8 @@ class ScanRecoveryTest {
     void aTaskThatIsStartedTwiceGivesThePagesOfOneRunAndStopsTheOther() {
         write(4, 400_000);
         Peers peers = nodes.getFirst().network.context().peers();
-        Job job = Job.of(table.definition, new ScanRequest(table.cut(), null, SCHEMA.columns(), List.of(), null));
+        ScanSpec job =
+                ScanSpec.of(table.definition, new ScanRequest(table.cut(), null, SCHEMA.columns(), List.of(), null));
         var order = new ScanProtocol.Order(job, null, 30_000);
         var share = new ScanProtocol.Share(
                 new ScanProtocol.TaskId(7), PositionRanges.upTo(table.cut().positions()), List.of());

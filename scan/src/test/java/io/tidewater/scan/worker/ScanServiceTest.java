@@ -18,9 +18,9 @@ import io.tidewater.core.schema.Schema;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.io.IOException;
 import java.time.Instant;
@@ -88,8 +88,8 @@ class ScanServiceTest extends ScanFixture {
         Input keys = new Input.Batches(
                 Results.columnsOf(wanted),
                 List.of(new BatchBuilder(wanted).addRow(3L).addRow(9L).build()));
-        Statement count =
-                new Statement("SELECT count(*) FROM r JOIN w ON c3 = k WHERE k > $1", List.of(5), Map.of("w", keys));
+        EngineStatement count = new EngineStatement(
+                "SELECT count(*) FROM r JOIN w ON c3 = k WHERE k > $1", List.of(5), Map.of("w", keys));
         Scans.Result result =
                 scan(new ScanRequest(table.cut(), null, List.of(KEY), List.of(), new ScanRequest.Fragment("r", count)));
         assertThat(Results.rowsOf(result.drain()).stream()

@@ -15,7 +15,7 @@ class TaskMemoryTest {
     /** Its coordinator has frozen, or has no room for its rows. */
     @Test
     void aTaskThatStandsStillGivesWayOnlyToOneThatWaits() {
-        Exchange exchange = new Exchange("n1", Deadline.afterMillis(120_000));
+        TaskOutput exchange = new TaskOutput("n1", Deadline.afterMillis(120_000));
         TaskMemory first = new TaskMemory(pools, exchange.deadline(), exchange::check);
         first.await(1_000_000, 0);
         new TaskMemory(pools, exchange.deadline(), () -> {}).await(1_000_000, 0);

@@ -7,8 +7,8 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
-import io.tidewater.server.http.Arguments;
 import io.tidewater.server.http.Json;
+import io.tidewater.server.http.RequestArguments;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -33,7 +33,7 @@ record BlobColumns(List<String> names) {
     }
 
     private static TidewaterException malformed() {
-        return Arguments.invalid("'blobs' must be a JSON array of columns' names");
+        return RequestArguments.invalid("'blobs' must be a JSON array of columns' names");
     }
 
     /** Fails with INVALID_ROW unless these are exactly the BLOB columns for which the batch has values. */

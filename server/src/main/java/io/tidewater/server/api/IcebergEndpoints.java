@@ -114,7 +114,7 @@ public final class IcebergEndpoints {
         if (exchange.method().equals("HEAD")) {
             return Json.object();
         }
-        LakePart.Metadata metadata = lake.lend(table.id(), deadline);
+        LakePart.Metadata metadata = lake.lease(table.id(), deadline);
         ObjectNode body = Json.object()
                 .put("metadata-location", metadata.location())
                 .putRawValue("metadata", new RawValue(metadata.json()));

@@ -9,7 +9,7 @@ import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.StoredTypes;
-import io.tidewater.server.http.Arguments;
+import io.tidewater.server.http.RequestArguments;
 import io.tidewater.server.parameters.ClientParameters.Cast;
 import java.math.BigDecimal;
 import java.time.LocalTime;
@@ -67,7 +67,7 @@ final class JsonParameters {
         return switch (value.getNodeType()) {
             case NULL -> null;
             case BOOLEAN -> value.booleanValue();
-            case STRING -> Arguments.whole(value.textValue());
+            case STRING -> RequestArguments.whole(value.textValue());
             case NUMBER -> value.numberValue();
             default ->
                 isTyped(value) ? Type.named(value.path("type").textValue()).read(value.path("value")) : bytes(value);

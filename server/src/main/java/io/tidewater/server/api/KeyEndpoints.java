@@ -5,13 +5,13 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.core.Deadline;
 import io.tidewater.server.auth.ApiKey;
-import io.tidewater.server.auth.Gatekeeper;
+import io.tidewater.server.auth.Authenticator;
 import io.tidewater.server.auth.Grants;
 import io.tidewater.server.auth.KeyRing;
-import io.tidewater.server.http.Arguments;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.http.Json;
+import io.tidewater.server.http.RequestArguments;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.sql.Access;
@@ -31,12 +31,12 @@ public final class KeyEndpoints {
     private static final String CONCURRENCY = "concurrent_queries";
 
     private final Services services;
-    private final Gatekeeper gatekeeper;
+    private final Authenticator authenticator;
     private final KeyRing ring;
 
-    public KeyEndpoints(Services services, Gatekeeper gatekeeper, KeyRing ring, HttpRoutes routes) {
+    public KeyEndpoints(Services services, Authenticator authenticator, KeyRing ring, HttpRoutes routes) {
         this.services = services;
-        this.gatekeeper = gatekeeper;
+        this.authenticator = authenticator;
         this.ring = ring;
         routes.add("POST", "/v1/keys", (exchange, _) -> create(exchange));
         routes.add("GET", "/v1/keys", (exchange, _) -> list(exchange));
@@ -45,12 +45,12 @@ public final class KeyEndpoints {
 
     private void create(Exchange exchange) throws IOException {
         exchange.access().require(Access.Right.ADMIN, "");
-        if (!gatekeeper.required()) {
-            throw Arguments.invalid("This cluster lets everyone in, so a key would limit nobody. "
+        if (!authenticator.required()) {
+            throw RequestArguments.invalid("This cluster lets everyone in, so a key would limit nobody. "
                     + "Set auth.admin_key and cluster.secret, or start it with 'up --secure'");
         }
-        Arguments arguments =
-                Arguments.ofBody(exchange, "principal", "read", "write", "delete", "erase", "admin", RATE, CONCURRENCY);
+        RequestArguments arguments = RequestArguments.ofBody(
+                exchange, "principal", "read", "write", "delete", "erase", "admin", RATE, CONCURRENCY);
         Deadline deadline = arguments.deadline();
         // A name must mean the table that has it now.
         services.cluster().refresh(deadline).join();
@@ -61,7 +61,8 @@ public final class KeyEndpoints {
                 tableIds(arguments, "erase", deadline),
                 tableIds(arguments, "admin", deadline));
         if (Stream.of(Access.Right.values()).map(grants::tablesWith).allMatch(Set::isEmpty)) {
-            throw Arguments.invalid("Give the key a right: name tables, or *, for read, write, delete, erase or admin");
+            throw RequestArguments.invalid(
+                    "Give the key a right: name tables, or *, for read, write, delete, erase or admin");
         }
         QueryQuota.Limits limits = new QueryQuota.Limits(limit(arguments, RATE), limit(arguments, CONCURRENCY));
         KeyRing.Issued issued = ring.create(arguments.text("principal"), grants, limits, exchange.access(), deadline);
@@ -79,24 +80,24 @@ public final class KeyEndpoints {
 
     private void revoke(Exchange exchange) throws IOException {
         exchange.access().require(Access.Right.ADMIN, "");
-        Arguments arguments = Arguments.ofBody(exchange, "id");
+        RequestArguments arguments = RequestArguments.ofBody(exchange, "id");
         ring.revoke(arguments.text("id"), exchange.access(), arguments.deadline());
         Json.send(exchange, 200, Json.object().put("revoked", true));
     }
 
-    private static int limit(Arguments arguments, String name) {
+    private static int limit(RequestArguments arguments, String name) {
         int limit = arguments.has(name) ? (int) arguments.number(name, Integer.MAX_VALUE) : 0;
         if (arguments.has(name) && limit == 0) {
-            throw Arguments.invalid("'%s' must be at least 1; leave it out for no limit".formatted(name));
+            throw RequestArguments.invalid("'%s' must be at least 1; leave it out for no limit".formatted(name));
         }
         return limit;
     }
 
-    private Set<Long> tableIds(Arguments arguments, String right, Deadline deadline) {
+    private Set<Long> tableIds(RequestArguments arguments, String right, Deadline deadline) {
         Set<Long> ids = new HashSet<>();
         for (JsonNode name : arguments.list(right)) {
             if (!name.isTextual()) {
-                throw Arguments.invalid("'%s' must be an array of table names".formatted(right));
+                throw RequestArguments.invalid("'%s' must be an array of table names".formatted(right));
             }
             ids.add(
                     name.textValue().equals(ALL_TABLES)

@@ -16,7 +16,7 @@ import io.tidewater.server.service.Services;
 import io.tidewater.server.write.NamedRows;
 import io.tidewater.server.write.NamedRows.Match;
 import io.tidewater.spi.cluster.TablePlacement;
-import io.tidewater.spi.log.Original;
+import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Collections;
@@ -71,11 +71,11 @@ final class NamedWrite {
         if (!mayBeRetry(refusal.code())) {
             throw refusal;
         }
-        Original original;
+        OriginalBatch original;
         Match match;
         try {
             original = recall();
-            match = original.equals(Original.NONE) ? Match.OTHER_ROWS : compare(original);
+            match = original.equals(OriginalBatch.NONE) ? Match.OTHER_ROWS : compare(original);
         } catch (RuntimeException e) {
             throw withOutcome(
                     e, refusal.problem().outcome() == Outcome.UNKNOWN ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN);
@@ -150,7 +150,7 @@ final class NamedWrite {
                         && table.schema().version() > 1);
     }
 
-    private Original recall() {
+    private OriginalBatch recall() {
         StatusRequest request = new StatusRequest(
                 table.id(),
                 terms.producer(),
@@ -160,7 +160,7 @@ final class NamedWrite {
         return services.writes().recall(table, request, terms.access()).join();
     }
 
-    private WriteAck ackOf(Original original) {
+    private WriteAck ackOf(OriginalBatch original) {
         return new WriteAck(
                 Level.REPLICATED,
                 table.id(),
@@ -171,13 +171,13 @@ final class NamedWrite {
                 services.cluster().state().history().idAt(table.id(), original.position()));
     }
 
-    private Match compare(Original original) {
+    private Match compare(OriginalBatch original) {
         int known = table.schema().version();
         Match match = compareFrom(1, original, Match.OTHER_ROWS);
         return match != Match.RETRY && learnLaterSchema() ? compareFrom(known + 1, original, match) : match;
     }
 
-    private Match compareFrom(int oldestVersion, Original original, Match soFar) {
+    private Match compareFrom(int oldestVersion, OriginalBatch original, Match soFar) {
         Match best = soFar;
         for (Schema schema : table.schemas().reversed()) {
             if (best == Match.RETRY || schema.version() < oldestVersion) {

@@ -6,10 +6,10 @@ import io.tidewater.core.Build;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.server.http.Arguments;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.http.Json;
+import io.tidewater.server.http.RequestArguments;
 import io.tidewater.server.observe.PrometheusText;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.Metrics;
@@ -28,7 +28,9 @@ import java.util.function.BiFunction;
 public final class OperatorEndpoints {
     /** A command that cannot be undone runs only once its caller has confirmed the risk. */
     private record Action(
-            String risk, boolean needsConfirming, BiFunction<Arguments, Deadline, CompletableFuture<Void>> run) {}
+            String risk,
+            boolean needsConfirming,
+            BiFunction<RequestArguments, Deadline, CompletableFuture<Void>> run) {}
 
     /** How long a node that has been replaced goes on for the sake of its operator's call, which may be the cause. */
     private static final long FAREWELL_MILLIS = 3_000;
@@ -138,9 +140,9 @@ public final class OperatorEndpoints {
             throw new TidewaterException(
                     ErrorCode.NOT_FOUND, "The cluster's commands are " + String.join(", ", actions.keySet()));
         }
-        Arguments arguments = Arguments.ofBody(exchange, "node", "confirm");
+        RequestArguments arguments = RequestArguments.ofBody(exchange, "node", "confirm");
         if (action.needsConfirming() && !arguments.flag("confirm")) {
-            throw Arguments.invalid(action.risk() + " Confirm to go ahead.");
+            throw RequestArguments.invalid(action.risk() + " Confirm to go ahead.");
         }
         CompletableFuture<Void> answered = new CompletableFuture<>();
         unanswered.put(exchange, answered);

@@ -16,14 +16,14 @@ import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.server.format.JsonResult;
 import io.tidewater.server.format.RowFormat;
-import io.tidewater.server.http.Arguments;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.http.Json;
+import io.tidewater.server.http.RequestArguments;
 import io.tidewater.server.parameters.ClientParameters;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.sql.PageResult;
-import io.tidewater.spi.sql.QueryResult;
+import io.tidewater.spi.sql.SqlResult;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -37,16 +37,16 @@ public final class SqlEndpoint {
     private static final int PROMPT_BYTES = 32 << 10;
 
     private final Services services;
-    private final Tickets tickets;
+    private final StatementTickets tickets;
 
-    public SqlEndpoint(Services services, Tickets tickets, HttpRoutes routes) {
+    public SqlEndpoint(Services services, StatementTickets tickets, HttpRoutes routes) {
         this.tickets = tickets;
         this.services = services;
         routes.addPrompt("POST", "/v1/sql", this::begin);
     }
 
     private CompletableFuture<HttpRoutes.Reply> begin(Exchange exchange) throws IOException {
-        Arguments arguments = Arguments.ofBody(
+        RequestArguments arguments = RequestArguments.ofBody(
                 exchange,
                 "sql",
                 "params",
@@ -74,11 +74,11 @@ public final class SqlEndpoint {
                 arguments.flag("changes"),
                 arguments.flag("without_erased")));
         long beganNanos = System.nanoTime();
-        String ticket = exchange.header(Tickets.HEADER);
+        String ticket = exchange.header(StatementTickets.HEADER);
         return ticket == null
                 ? run(request, beganNanos, format, exchange)
                 : tickets.redeem(ticket, deadline).thenCompose(_ -> {
-                    exchange.setHeader(Tickets.HEADER, Tickets.REDEEMED);
+                    exchange.setHeader(StatementTickets.HEADER, StatementTickets.REDEEMED);
                     return run(request, beganNanos, format, exchange);
                 });
     }
@@ -125,7 +125,7 @@ public final class SqlEndpoint {
         });
     }
 
-    private static Empty stream(Exchange exchange, QueryResult result, RowFormat format) {
+    private static Empty stream(Exchange exchange, SqlResult result, RowFormat format) {
         try (result) {
             exchange.whenAbandoned().thenRun(result::close);
             answer(exchange, result, format);
@@ -135,7 +135,7 @@ public final class SqlEndpoint {
         return Empty.VALUE;
     }
 
-    private static void answer(Exchange exchange, QueryResult result, RowFormat format) throws IOException {
+    private static void answer(Exchange exchange, SqlResult result, RowFormat format) throws IOException {
         if (result.command().equals("DELETE") || result.command().equals("ERASE")) {
             String token = result.head().cut().toString();
             Json.send(
@@ -175,7 +175,7 @@ public final class SqlEndpoint {
         }
     }
 
-    private static RowFormat formatOf(Exchange exchange, Arguments arguments) {
+    private static RowFormat formatOf(Exchange exchange, RequestArguments arguments) {
         if (!arguments.has("format")) {
             String accepted = exchange.header(HttpHeaderNames.ACCEPT);
             return accepted == null
@@ -185,6 +185,6 @@ public final class SqlEndpoint {
         return Arrays.stream(RowFormat.values())
                 .filter(format -> format.name().equalsIgnoreCase(arguments.text("format")))
                 .findFirst()
-                .orElseThrow(() -> Arguments.invalid("'format' must be json, csv or arrow"));
+                .orElseThrow(() -> RequestArguments.invalid("'format' must be json, csv or arrow"));
     }
 }

@@ -11,10 +11,10 @@ import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.cuts.Stages;
 import io.tidewater.cuts.TableProgress;
 import io.tidewater.cuts.TokenProgress;
-import io.tidewater.server.http.Arguments;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.http.Json;
+import io.tidewater.server.http.RequestArguments;
 import io.tidewater.server.service.KafkaTokens;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.table.TableDefinition;
@@ -47,8 +47,8 @@ public final class StageEndpoints {
     }
 
     private void kafkaToken(Exchange exchange, List<String> names) throws IOException {
-        Arguments arguments =
-                Arguments.ofBody(exchange, "topic", "topic_id", "partition", "offset", "prefix", "principal");
+        RequestArguments arguments =
+                RequestArguments.ofBody(exchange, "topic", "topic_id", "partition", "offset", "prefix", "principal");
         KafkaOffset record = new KafkaOffset(
                 arguments.text("topic"),
                 (int) arguments.number("partition", Integer.MAX_VALUE),
@@ -67,7 +67,7 @@ public final class StageEndpoints {
     }
 
     private void progress(Exchange exchange) throws IOException {
-        Arguments arguments = Arguments.ofBody(exchange, "tokens");
+        RequestArguments arguments = RequestArguments.ofBody(exchange, "tokens");
         ObjectNode body = Json.object();
         var tables = body.putArray("tables");
         for (var asked :
@@ -79,9 +79,9 @@ public final class StageEndpoints {
     }
 
     private void await(Exchange exchange) throws IOException {
-        Arguments arguments = Arguments.ofBody(exchange, "tokens", "stage");
+        RequestArguments arguments = RequestArguments.ofBody(exchange, "tokens", "stage");
         if (!arguments.has("tokens")) {
-            throw Arguments.invalid("'tokens' is required");
+            throw RequestArguments.invalid("'tokens' is required");
         }
         services.await(
                         arguments.tokens("tokens"),
@@ -94,7 +94,7 @@ public final class StageEndpoints {
     }
 
     private void watermarks(Exchange exchange, List<String> names) throws IOException {
-        Deadline deadline = Arguments.ofQuery(exchange).deadline();
+        Deadline deadline = RequestArguments.ofQuery(exchange).deadline();
         TableProgress progress = services.stages()
                 .progress(tableId(exchange, names, deadline), deadline)
                 .join();
@@ -107,7 +107,7 @@ public final class StageEndpoints {
 
     /** Server-sent events: first every stage in full, and then only what has changed. */
     private void follow(Exchange exchange, List<String> names) throws IOException {
-        Arguments arguments = Arguments.ofQuery(exchange, "interval_ms");
+        RequestArguments arguments = RequestArguments.ofQuery(exchange, "interval_ms");
         long intervalMillis = arguments.has("interval_ms")
                 ? Math.max(10, arguments.number("interval_ms", 3_600_000))
                 : DEFAULT_INTERVAL_MILLIS;

@@ -11,10 +11,10 @@ import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.cuts.Stages;
 import io.tidewater.server.format.RowFormat;
-import io.tidewater.server.http.Arguments;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.http.Json;
+import io.tidewater.server.http.RequestArguments;
 import io.tidewater.server.service.Services;
 import io.tidewater.server.write.NamedRows;
 import io.tidewater.spi.cluster.TablePlacement;
@@ -42,7 +42,7 @@ public final class WriteEndpoints {
     }
 
     private void describe(Exchange exchange, List<String> names) {
-        Deadline deadline = Arguments.ofQuery(exchange).deadline();
+        Deadline deadline = RequestArguments.ofQuery(exchange).deadline();
         TableDefinition table =
                 services.tables().byName(names.getFirst(), deadline).join().definition();
         Stages.requireAnyRight(exchange.access(), table);
@@ -64,7 +64,7 @@ public final class WriteEndpoints {
     private void write(Exchange exchange, List<String> names) {
         NamedWrite write;
         try {
-            Arguments arguments = Arguments.ofQuery(
+            RequestArguments arguments = RequestArguments.ofQuery(
                     exchange,
                     "producer",
                     "sequence",
@@ -82,11 +82,11 @@ public final class WriteEndpoints {
     }
 
     private void check(Exchange exchange, List<String> names) {
-        NamedWrite write = parse(exchange, Arguments.ofQuery(exchange, "blobs", "table_id"), names.getFirst());
+        NamedWrite write = parse(exchange, RequestArguments.ofQuery(exchange, "blobs", "table_id"), names.getFirst());
         Json.send(exchange, 200, Json.object().put("rows", write.check()));
     }
 
-    private NamedWrite parse(Exchange exchange, Arguments arguments, String tableName) {
+    private NamedWrite parse(Exchange exchange, RequestArguments arguments, String tableName) {
         Deadline deadline = arguments.deadline();
         String producer = arguments.has("producer") ? arguments.text("producer") : "";
         if (producer.isEmpty()
@@ -95,7 +95,7 @@ public final class WriteEndpoints {
                         || arguments.has("generation")
                         || arguments.has("incarnation")
                         || arguments.has("bookmark"))) {
-            throw Arguments.invalid(
+            throw RequestArguments.invalid(
                     "A sequence, generation, incarnation or bookmark needs a producer ID that is not empty");
         }
         long sequence = producer.isEmpty() ? 0 : arguments.number("sequence", Long.MAX_VALUE - 1);
@@ -131,7 +131,7 @@ public final class WriteEndpoints {
         RowFormat format = RowFormat.ofMediaType(
                         Objects.requireNonNullElse(exchange.header(HttpHeaderNames.CONTENT_TYPE), ""))
                 .orElseThrow(
-                        () -> Arguments.invalid(
+                        () -> RequestArguments.invalid(
                                 "Content-Type must be application/x-ndjson, application/json, text/csv or application/vnd.apache.arrow.stream"));
         boolean small =
                 exchange.bodyBytes() <= SMALL_BODY_BYTES && exchange.header(HttpHeaderNames.CONTENT_ENCODING) == null;
@@ -143,7 +143,7 @@ public final class WriteEndpoints {
                                     try {
                                         return format.read(exchange.body(), schema, memory::growTo);
                                     } catch (IOException e) {
-                                        throw Arguments.invalid("The body cannot be read: " + e.getMessage());
+                                        throw RequestArguments.invalid("The body cannot be read: " + e.getMessage());
                                     }
                                 },
                                 small ? Runnable::run : services.workers().decoders())
@@ -153,7 +153,7 @@ public final class WriteEndpoints {
     }
 
     private void status(Exchange exchange, List<String> names) throws IOException {
-        Arguments arguments = Arguments.ofBody(
+        RequestArguments arguments = RequestArguments.ofBody(
                 exchange, "producer", "sequence", "generation", "holder", "incarnation", "level", "table_id");
         Deadline deadline = arguments.deadline();
         TableDefinition table = services.tables()
@@ -193,7 +193,7 @@ public final class WriteEndpoints {
         Json.send(exchange, 200, body);
     }
 
-    private static long incarnationOf(Arguments arguments) {
+    private static long incarnationOf(RequestArguments arguments) {
         return arguments.has("incarnation") ? arguments.number("incarnation", Long.MAX_VALUE) : 0;
     }
 }

@@ -18,12 +18,12 @@ public record KeyHashes(byte[] sha256, byte[] storedKey, byte[] serverKey) {
     static final String SALT = "tidewater-keys-1";
 
     static KeyHashes of(String key) {
-        Keys.Verifier scram = Keys.Verifier.of(key, SALT.getBytes(UTF_8), Access.ALL);
+        ScramKeys.Verifier scram = ScramKeys.Verifier.of(key, SALT.getBytes(UTF_8), Access.ALL);
         return new KeyHashes(DigestUtils.sha256(key), scram.storedKey(), scram.serverKey());
     }
 
-    Keys.Verifier verifierFor(Access access) {
-        return new Keys.Verifier(storedKey, serverKey, access);
+    ScramKeys.Verifier verifierFor(Access access) {
+        return new ScramKeys.Verifier(storedKey, serverKey, access);
     }
 
     boolean proves(String key) {

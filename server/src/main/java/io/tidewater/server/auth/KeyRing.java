@@ -9,7 +9,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Records;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.sql.Access;
-import io.tidewater.spi.sql.Audit;
+import io.tidewater.spi.sql.AuditLog;
 import io.tidewater.spi.sql.QueryQuota;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
@@ -62,7 +62,7 @@ public final class KeyRing {
                 grants,
                 KeyHashes.of(text),
                 isLimited ? limits : null);
-        Audit.run(
+        AuditLog.run(
                 by,
                 "create key %s of %s".formatted(id, principal),
                 () -> control.putCredential(
@@ -81,7 +81,7 @@ public final class KeyRing {
             // What was given may be a whole key, so it is not repeated.
             throw new TidewaterException(ErrorCode.NOT_FOUND, "No key has this ID; it may be revoked already");
         }
-        Audit.run(
+        AuditLog.run(
                 by,
                 "revoke key %s of %s".formatted(id, key.principal()),
                 () -> control.removeCredential(CREDENTIAL_PREFIX + id, deadline).join());

@@ -4,7 +4,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.QueryPage;
-import io.tidewater.spi.sql.QueryResult;
+import io.tidewater.spi.sql.SqlResult;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,18 +26,18 @@ final class Cursors {
     /** By then a page has been sent, or counts among the answers that wait for slow clients. */
     private static final long SENDING_MILLIS = 1_000;
 
-    private record Waiting(QueryResult result, CompletableFuture<Void> taken) {}
+    private record Waiting(SqlResult result, CompletableFuture<Void> taken) {}
 
     private final SecureRandom random = new SecureRandom();
     private final Map<Long, Waiting> open = new ConcurrentHashMap<>();
 
     /** Blocks for the first page. The result is closed when its last page is made. */
-    QueryPage first(QueryResult result, CompletableFuture<?> abandoned) {
+    QueryPage first(SqlResult result, CompletableFuture<?> abandoned) {
         return page(result, result.head(), abandoned);
     }
 
     QueryPage next(QueryPage.Next request, CompletableFuture<?> abandoned) {
-        QueryResult result = take(request.cursor());
+        SqlResult result = take(request.cursor());
         if (result == null) {
             throw new TidewaterException(
                     ErrorCode.TIMEOUT,
@@ -59,7 +59,7 @@ final class Cursors {
         return waiting == null ? null : waiting.taken();
     }
 
-    private @Nullable QueryResult take(long cursor) {
+    private @Nullable SqlResult take(long cursor) {
         Waiting waiting = open.remove(cursor);
         if (waiting == null) {
             return null;
@@ -70,7 +70,7 @@ final class Cursors {
 
     /** It may block. */
     void drop(long cursor) {
-        QueryResult result = take(cursor);
+        SqlResult result = take(cursor);
         if (result != null) {
             result.close();
         }
@@ -84,7 +84,7 @@ final class Cursors {
         });
     }
 
-    private QueryPage page(QueryResult result, QueryPage.@Nullable Head head, CompletableFuture<?> abandoned) {
+    private QueryPage page(SqlResult result, QueryPage.@Nullable Head head, CompletableFuture<?> abandoned) {
         boolean kept = false;
         try {
             List<ColumnBatch> batches = new ArrayList<>();

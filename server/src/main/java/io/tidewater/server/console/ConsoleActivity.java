@@ -2,11 +2,11 @@ package io.tidewater.server.console;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.core.Deadline;
-import io.tidewater.server.http.Arguments;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.http.Json;
-import io.tidewater.server.observe.Trends;
+import io.tidewater.server.http.RequestArguments;
+import io.tidewater.server.observe.MetricHistory;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.SystemTable;
 import java.io.IOException;
@@ -19,10 +19,10 @@ public final class ConsoleActivity {
     private static final int MAX_QUERIES = 30;
     private static final Set<String> ENDED = Set.of("finished", "failed");
 
-    private final Trends trends;
+    private final MetricHistory trends;
     private final SystemTable queries;
 
-    public ConsoleActivity(Trends trends, SystemTable queries, HttpRoutes routes) {
+    public ConsoleActivity(MetricHistory trends, SystemTable queries, HttpRoutes routes) {
         this.trends = trends;
         this.queries = queries;
         routes.add("POST", "/console/data/trends", (exchange, _) -> trends(exchange));
@@ -30,9 +30,9 @@ public final class ConsoleActivity {
     }
 
     private void trends(Exchange exchange) throws IOException {
-        Trends.Hour hour = trends.worst(Arguments.ofBody(exchange).deadline());
+        MetricHistory.Hour hour = trends.worst(RequestArguments.ofBody(exchange).deadline());
         ObjectNode body = Json.object()
-                .put("step_ms", Trends.STEP_MILLIS)
+                .put("step_ms", MetricHistory.STEP_MILLIS)
                 .putPOJO("latency", hour.latency())
                 .putPOJO("lag", hour.lag());
         Json.send(exchange, 200, body);
@@ -40,7 +40,7 @@ public final class ConsoleActivity {
 
     /** Those that have not ended come first, the oldest on top. Then come the slow ones, the latest on top. */
     private void queries(Exchange exchange) throws IOException {
-        Deadline deadline = Arguments.ofBody(exchange).deadline();
+        Deadline deadline = RequestArguments.ofBody(exchange).deadline();
         ObjectNode body = Json.object().put("may_cancel", exchange.access().allows(Access.Right.ADMIN, ""));
         ConsoleRows.of(queries, exchange.access(), deadline)
                 .filter(query -> isActive(query) || query.hasNonNull("waited_for"))

@@ -6,10 +6,10 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.cuts.TableProgress;
-import io.tidewater.server.http.Arguments;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.http.Json;
+import io.tidewater.server.http.RequestArguments;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.sql.Access;
@@ -39,7 +39,7 @@ public final class ConsoleOverview {
     }
 
     private void answer(Exchange exchange) throws IOException {
-        Arguments arguments = Arguments.ofBody(exchange, "table");
+        RequestArguments arguments = RequestArguments.ofBody(exchange, "table");
         String wanted = arguments.text("table");
         Deadline deadline = arguments.deadline();
         List<TableDefinition> tables = services.cluster()

@@ -1,26 +1,26 @@
 package io.tidewater.server.format;
 
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.spi.sql.Outbox;
-import io.tidewater.spi.sql.QueryResult;
+import io.tidewater.spi.sql.RowSpool;
+import io.tidewater.spi.sql.SqlResult;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Where a result is written. A large row goes to an {@link Outbox}, and is let go before its client is waited for. */
+/** Where a result is written. A large row goes to a {@link RowSpool}, and is let go before its client is waited for. */
 final class ResultOutput extends OutputStream {
     interface BatchWriter {
         /** It must keep nothing of the batch. */
         void write(ColumnBatch batch) throws IOException;
     }
 
-    private final QueryResult result;
+    private final SqlResult result;
     private final OutputStream client;
-    private @Nullable Outbox outbox;
+    private @Nullable RowSpool rowSpool;
     private OutputStream target;
 
-    ResultOutput(QueryResult result, OutputStream client) {
+    ResultOutput(SqlResult result, OutputStream client) {
         this.result = result;
         this.client = client;
         this.target = client;
@@ -30,15 +30,15 @@ final class ResultOutput extends OutputStream {
     void writeBatches(BatchWriter writer) throws IOException {
         try {
             while (writeNext(writer)) {
-                if (outbox != null) {
+                if (rowSpool != null) {
                     result.letGo();
-                    sendOutbox();
+                    sendRowSpool();
                 }
             }
         } finally {
             target = client;
-            if (outbox != null) {
-                outbox.close();
+            if (rowSpool != null) {
+                rowSpool.close();
             }
         }
     }
@@ -64,11 +64,11 @@ final class ResultOutput extends OutputStream {
         if (batch == null) {
             return false;
         }
-        outbox = Outbox.isWantedFor(batch) ? result.newOutbox() : null;
-        if (outbox == null) {
+        rowSpool = RowSpool.isWantedFor(batch) ? result.newRowSpool() : null;
+        if (rowSpool == null) {
             writer.write(batch);
         } else {
-            target = new BufferedOutputStream(new Diversion(), Outbox.PIECE_BYTES);
+            target = new BufferedOutputStream(new Diversion(), RowSpool.PIECE_BYTES);
             writer.write(batch);
             target.flush();
             target = client;
@@ -76,9 +76,9 @@ final class ResultOutput extends OutputStream {
         return true;
     }
 
-    private void sendOutbox() throws IOException {
-        try (Outbox full = outbox) {
-            outbox = null;
+    private void sendRowSpool() throws IOException {
+        try (RowSpool full = rowSpool) {
+            rowSpool = null;
             for (byte[] piece; full != null && (piece = full.next()) != null; ) {
                 client.write(piece);
             }
@@ -94,10 +94,10 @@ final class ResultOutput extends OutputStream {
 
         @Override
         public void write(byte[] bytes, int offset, int length) throws IOException {
-            for (int done = 0; done < length; done += Outbox.PIECE_BYTES) {
-                int count = Math.min(Outbox.PIECE_BYTES, length - done);
-                if (outbox == null || !outbox.add(bytes, offset + done, count)) {
-                    sendOutbox();
+            for (int done = 0; done < length; done += RowSpool.PIECE_BYTES) {
+                int count = Math.min(RowSpool.PIECE_BYTES, length - done);
+                if (rowSpool == null || !rowSpool.add(bytes, offset + done, count)) {
+                    sendRowSpool();
                     client.write(bytes, offset + done, count);
                 }
             }

@@ -2,7 +2,7 @@ package io.tidewater.server.format;
 
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Schema;
-import io.tidewater.spi.sql.QueryResult;
+import io.tidewater.spi.sql.SqlResult;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -49,7 +49,7 @@ public enum RowFormat {
     }
 
     /** Writes a whole result. If the result fails, what was written is left unfinished. */
-    public void write(QueryResult result, OutputStream out) throws IOException {
+    public void write(SqlResult result, OutputStream out) throws IOException {
         ResultOutput output = new ResultOutput(result, out);
         switch (this) {
             case JSON -> JsonResult.write(result.head(), output);

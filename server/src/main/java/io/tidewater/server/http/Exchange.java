@@ -23,7 +23,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.ClientBuffers;
-import io.tidewater.core.wire.Doorway;
+import io.tidewater.core.wire.ConnectionLimiter;
 import io.tidewater.spi.node.RequestMemory;
 import io.tidewater.spi.sql.Access;
 import java.io.ByteArrayOutputStream;
@@ -263,7 +263,7 @@ public final class Exchange {
     private HttpResponse withHeaders(HttpResponse response, String contentType) {
         response.headers().add(answerHeaders).set(HttpHeaderNames.CONTENT_TYPE, contentType);
         // A stranger's connection is about to be dropped, so it must not be kept for another request.
-        keepAlive &= !Doorway.isStranger(channel);
+        keepAlive &= !ConnectionLimiter.isStranger(channel);
         HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
         return response;
     }

@@ -19,8 +19,8 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.wire.Arrival;
 import io.tidewater.core.wire.ClientBuffers;
+import io.tidewater.core.wire.ReadStallTimer;
 import io.tidewater.spi.node.MemoryPool;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final HttpRoutes routes;
     private final ClientBuffers buffers;
     private final MemoryPool pool;
-    private final Arrival arrival;
+    private final ReadStallTimer stallTimer;
     private final Decoder decoder = new Decoder();
 
     private @Nullable Exchange arriving;
@@ -47,11 +47,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private boolean answered;
     private long receivedBytes;
 
-    private HttpConnection(HttpRoutes routes, ClientBuffers buffers, MemoryPool pool, Arrival arrival) {
+    private HttpConnection(HttpRoutes routes, ClientBuffers buffers, MemoryPool pool, ReadStallTimer stallTimer) {
         this.routes = routes;
         this.buffers = buffers;
         this.pool = pool;
-        this.arrival = arrival;
+        this.stallTimer = stallTimer;
     }
 
     static void attach(Channel channel, HttpRoutes routes, ClientBuffers buffers, MemoryPool pool) {
@@ -64,7 +64,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (message instanceof HttpRequest request) {
             arriving = new Exchange(context.channel(), request, buffers, pool.forGrowingRequest());
             receivedBytes = 0;
-            arrival.begin();
+            stallTimer.begin();
             if (message.decoderResult().isSuccess()) {
                 begin(context, request, arriving);
             }
@@ -81,7 +81,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             dispatch(context, exchange);
         } else if (message instanceof HttpContent content) {
             receivedBytes += content.content().readableBytes();
-            arrival.add(content.content().readableBytes());
+            stallTimer.add(content.content().readableBytes());
             if (receivedBytes > MAX_BODY_BYTES) {
                 exchange.refuse(tooLarge());
             }
@@ -110,7 +110,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void dispatch(ChannelHandlerContext context, Exchange exchange) {
         arriving = null;
-        arrival.end();
+        stallTimer.end();
         open = exchange;
         routes.answer(exchange, () -> {
             exchange.release();

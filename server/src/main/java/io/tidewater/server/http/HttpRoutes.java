@@ -10,9 +10,9 @@ import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.ClientBuffers;
-import io.tidewater.core.wire.Doorway;
+import io.tidewater.core.wire.ConnectionLimiter;
 import io.tidewater.core.wire.Network;
-import io.tidewater.server.auth.Gatekeeper;
+import io.tidewater.server.auth.Authenticator;
 import io.tidewater.spi.node.MemoryPool;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
 /** Lets requests in, finds their handlers, and turns failures into answers. */
 public final class HttpRoutes {
     private static final Logger LOG = LoggerFactory.getLogger(HttpRoutes.class);
-    private static final ThreadLocal<Turns> TURNS = ThreadLocal.withInitial(Turns::new);
+    private static final ThreadLocal<EventLoopCongestion> CONGESTION =
+            ThreadLocal.withInitial(EventLoopCongestion::new);
 
     /** Runs on a virtual thread of its own, and may block. */
     public interface Handler {
@@ -81,12 +82,12 @@ public final class HttpRoutes {
         }
     }
 
-    private final Gatekeeper gatekeeper;
+    private final Authenticator authenticator;
     private final List<Route> routes = new CopyOnWriteArrayList<>();
     private volatile boolean complete;
 
-    public HttpRoutes(Gatekeeper gatekeeper) {
-        this.gatekeeper = gatekeeper;
+    public HttpRoutes(Authenticator authenticator) {
+        this.authenticator = authenticator;
     }
 
     public void add(String method, String pattern, Handler handler) {
@@ -95,7 +96,7 @@ public final class HttpRoutes {
 
     public void addPrompt(String method, String pattern, PromptHandler handler) {
         routes.add(new Route(method, segments(pattern), Audience.CLIENTS, (exchange, _, done) -> {
-            if (!TURNS.get().admit(exchange.channel().eventLoop(), System.nanoTime())) {
+            if (!CONGESTION.get().admit(exchange.channel().eventLoop(), System.nanoTime())) {
                 finish(exchange, failing(crowded()), done);
             } else if (exchange.hasSmallBody()) {
                 begin(handler, exchange, done);
@@ -122,9 +123,13 @@ public final class HttpRoutes {
 
     /** Serves on the address. Bodies and answers count against the buffers, and what is decoded from them against the pool. */
     public Channel listen(
-            Network network, InetSocketAddress address, Doorway doorway, ClientBuffers buffers, MemoryPool pool) {
+            Network network,
+            InetSocketAddress address,
+            ConnectionLimiter limiter,
+            ClientBuffers buffers,
+            MemoryPool pool) {
         return network.listen(address, channel -> {
-            doorway.enter(channel);
+            limiter.enter(channel);
             HttpConnection.attach(channel, this, buffers, pool);
         });
     }
@@ -132,23 +137,23 @@ public final class HttpRoutes {
     /** Decides from the headers alone, so that a stranger's body is never kept. */
     void admit(Exchange exchange) {
         try {
-            Doorway.requireTls(exchange.channel());
+            ConnectionLimiter.requireTls(exchange.channel());
             List<String> path = exchange.path();
             boolean open = isFor(Audience.ANYONE, path);
             refuseOtherOrigins(exchange, open);
             if (!open) {
                 String header = Objects.requireNonNullElse(exchange.header(HttpHeaderNames.AUTHORIZATION), "");
-                exchange.grant(gatekeeper.admitClient(
+                exchange.grant(authenticator.admitClient(
                         header.regionMatches(true, 0, "Bearer ", 0, 7)
                                 ? header.substring(7).strip()
                                 : null));
-                Doorway.welcome(exchange.channel());
+                ConnectionLimiter.welcome(exchange.channel());
             }
             exchange.queryParameters();
         } catch (TidewaterException e) {
             exchange.refuse(e);
         } catch (IllegalArgumentException e) {
-            exchange.refuse(Arguments.invalid("The request's address is malformed: " + e.getMessage()));
+            exchange.refuse(RequestArguments.invalid("The request's address is malformed: " + e.getMessage()));
         }
     }
 
@@ -219,7 +224,7 @@ public final class HttpRoutes {
     private Route find(Exchange exchange) {
         try {
             exchange.throwIfRefused();
-            if (!gatekeeper.isFromSettings(exchange.access()) || !isFor(Audience.OPERATORS, exchange.path())) {
+            if (!authenticator.isFromSettings(exchange.access()) || !isFor(Audience.OPERATORS, exchange.path())) {
                 exchange.access().requireValid();
             }
         } catch (TidewaterException e) {
@@ -245,7 +250,7 @@ public final class HttpRoutes {
         }
         throw onPath == null
                 ? new TidewaterException(ErrorCode.NOT_FOUND, "There is nothing at /" + String.join("/", path))
-                : Arguments.invalid("This path takes %s, not %s".formatted(onPath.method(), method));
+                : RequestArguments.invalid("This path takes %s, not %s".formatted(onPath.method(), method));
     }
 
     private boolean isFor(Audience audience, List<String> path) {
@@ -262,7 +267,7 @@ public final class HttpRoutes {
      * domain at loopback shows in the Host header.
      */
     private void refuseOtherOrigins(Exchange exchange, boolean open) {
-        if (gatekeeper.required()) {
+        if (authenticator.required()) {
             return;
         }
         String host = Objects.requireNonNullElse(exchange.header(HttpHeaderNames.HOST), "localhost");

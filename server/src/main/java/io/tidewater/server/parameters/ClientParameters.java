@@ -4,7 +4,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.server.format.TextValues;
-import io.tidewater.server.postgres.session.Unrolled;
+import io.tidewater.server.postgres.session.UnrolledStatement;
 import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Lexer;
 import io.tidewater.server.postgres.wire.PostgresException;
@@ -27,8 +27,8 @@ public final class ClientParameters {
     public static QueryRequest bind(QueryRequest given) {
         QueryRequest request = given.mapParams(ClientParameters::marked);
         try {
-            if (!Unrolled.isFlat(List.of(), request.params())) {
-                Unrolled flat = Unrolled.ofArraysOnly(request.sql(), request.params());
+            if (!UnrolledStatement.isFlat(List.of(), request.params())) {
+                UnrolledStatement flat = UnrolledStatement.ofArraysOnly(request.sql(), request.params());
                 request = request.withStatement(flat.sql(), flat.values());
             }
             for (Object value : request.params()) {
@@ -58,13 +58,13 @@ public final class ClientParameters {
         List<@Nullable Object> values = request.params();
         StringBuilder text = new StringBuilder();
         int copied = 0;
-        Unrolled.requireRoom(sql.length());
+        UnrolledStatement.requireRoom(sql.length());
         for (Lexeme lexeme : Lexer.all(sql)) {
             int index = lexeme.kind() == Lexeme.Kind.PARAMETER ? lexeme.parameterNumber() - 1 : -1;
             if (index >= 0 && index < values.size() && values.get(index) instanceof Cast cast) {
                 text.append(sql, copied, lexeme.start()).append(" (" + lexeme.value() + "::" + cast.sqlType() + ")");
                 copied = lexeme.end();
-                Unrolled.requireRoom(text.length());
+                UnrolledStatement.requireRoom(text.length());
             }
         }
         return request.withStatement(text.append(sql, copied, sql.length()).toString(), values)

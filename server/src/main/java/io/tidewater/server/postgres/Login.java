@@ -2,8 +2,8 @@ package io.tidewater.server.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidewater.server.auth.Keys;
-import io.tidewater.server.postgres.wire.Message;
+import io.tidewater.server.auth.ScramKeys;
+import io.tidewater.server.postgres.wire.FrontendMessage;
 import io.tidewater.server.postgres.wire.MessageReader;
 import io.tidewater.server.postgres.wire.MessageWriter;
 import io.tidewater.server.postgres.wire.SqlState;
@@ -33,7 +33,7 @@ record Login(Map<String, String> settings, Supplier<Access> access) {
     private static final int SASL_CONTINUE = 11;
     private static final int SASL_FINAL = 12;
 
-    static Login perform(int version, Message startup, Keys keys, MessageReader in, MessageWriter out)
+    static Login perform(int version, FrontendMessage startup, ScramKeys keys, MessageReader in, MessageWriter out)
             throws IOException {
         if (version >> 16 != VERSION >> 16) {
             throw SqlState.NOT_SUPPORTED.error("This server speaks version 3.0 of the protocol");
@@ -93,7 +93,8 @@ record Login(Map<String, String> settings, Supplier<Access> access) {
         }
     }
 
-    private static Supplier<Access> authenticate(Keys keys, MessageReader in, MessageWriter out) throws IOException {
+    private static Supplier<Access> authenticate(ScramKeys keys, MessageReader in, MessageWriter out)
+            throws IOException {
         if (!keys.areKnown()) {
             throw SqlState.CANNOT_CONNECT_NOW.error("This node is starting, or cannot prove that its keys are current");
         }
@@ -101,16 +102,17 @@ record Login(Map<String, String> settings, Supplier<Access> access) {
                 'R',
                 body -> MessageWriter.writeString(body.writeInt(SASL), Scram.MECHANISM)
                         .writeByte(0));
-        Message initial = answer(in, out);
+        FrontendMessage initial = answer(in, out);
         ByteBuffer clientFirst = initial.string().equals(Scram.MECHANISM) ? initial.value() : null;
         if (clientFirst == null) {
             throw SqlState.INVALID_AUTHORIZATION.error("Log in with " + Scram.MECHANISM);
         }
-        Scram scram = new Scram(Message.decode(clientFirst), keys.salt());
+        Scram scram = new Scram(FrontendMessage.decode(clientFirst), keys.salt());
         out.send('R', body -> body.writeInt(SASL_CONTINUE).writeCharSequence(scram.serverFirst(), UTF_8));
-        Scram.Proved proved = scram.finish(Message.decode(answer(in, out).rest()), keys.verifiers());
+        Scram.Proved proved =
+                scram.finish(FrontendMessage.decode(answer(in, out).rest()), keys.verifiers());
         out.send('R', body -> body.writeInt(SASL_FINAL).writeCharSequence(proved.serverFinal(), UTF_8));
-        Keys.Verifier verifier = proved.verifier();
+        ScramKeys.Verifier verifier = proved.verifier();
         return () -> {
             if (!keys.isCurrent(verifier)) {
                 throw SqlState.INVALID_AUTHORIZATION.error("This connection's API key has been revoked");
@@ -119,9 +121,9 @@ record Login(Map<String, String> settings, Supplier<Access> access) {
         };
     }
 
-    private static Message answer(MessageReader in, MessageWriter out) throws IOException {
+    private static FrontendMessage answer(MessageReader in, MessageWriter out) throws IOException {
         out.flush();
-        Message message = in.login();
+        FrontendMessage message = in.login();
         if (message.type() != 'p') {
             throw SqlState.PROTOCOL_VIOLATION.error("Expected a password message");
         }

@@ -1,15 +1,15 @@
 package io.tidewater.server.postgres;
 
-import io.tidewater.server.auth.Keys;
-import io.tidewater.server.postgres.session.Session;
-import io.tidewater.server.postgres.wire.Allowance;
-import io.tidewater.server.postgres.wire.Message;
+import io.tidewater.server.auth.ScramKeys;
+import io.tidewater.server.postgres.session.PostgresSession;
+import io.tidewater.server.postgres.wire.FrontendMessage;
+import io.tidewater.server.postgres.wire.MemoryReservation;
 import io.tidewater.server.postgres.wire.MessageReader;
 import io.tidewater.server.postgres.wire.MessageWriter;
 import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.server.service.Services;
-import io.tidewater.server.service.Stalls;
+import io.tidewater.server.service.StallTimeouts;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
@@ -68,15 +68,16 @@ public final class PostgresServer implements AutoCloseable {
     /** How often a silent client is looked at. */
     private static final int CHECK_MILLIS = 500;
 
-    private record Client(Socket socket, Session session, MessageReader in, MessageWriter out, Allowance memory) {}
+    private record Client(
+            Socket socket, PostgresSession session, MessageReader in, MessageWriter out, MemoryReservation memory) {}
 
     private final Services services;
-    private final Keys keys;
+    private final ScramKeys keys;
     private final Supplier<Optional<SSLContext>> tls;
     private final long statementMillis;
     private final Semaphore places;
     private final long pauseMillis;
-    private final Allowance.Budget budget;
+    private final MemoryReservation.Budget budget;
     private final ServerSocket listener;
     private final SecureRandom random = new SecureRandom();
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
@@ -92,15 +93,15 @@ public final class PostgresServer implements AutoCloseable {
             NodeContext node,
             InetSocketAddress address,
             Services services,
-            Keys keys,
+            ScramKeys keys,
             Supplier<Optional<SSLContext>> tls) {
         this.services = services;
         this.keys = keys;
         this.tls = tls;
         statementMillis = node.settings().get(STATEMENT_MILLIS);
         places = new Semaphore(node.settings().get(MAX_CONNECTIONS));
-        pauseMillis = node.settings().get(Stalls.TIMEOUT);
-        budget = new Allowance.Budget(Math.max(MIN_BUDGET_BYTES, node.bytesFor(MemoryShare.POSTGRES_MESSAGES)));
+        pauseMillis = node.settings().get(StallTimeouts.TIMEOUT);
+        budget = new MemoryReservation.Budget(Math.max(MIN_BUDGET_BYTES, node.bytesFor(MemoryShare.POSTGRES_MESSAGES)));
         try {
             listener = new ServerSocket(address.getPort(), MAX_LOGGING_IN, address.getAddress());
         } catch (IOException e) {
@@ -180,7 +181,7 @@ public final class PostgresServer implements AutoCloseable {
 
     private void serve(Socket plain) {
         try (plain;
-                Allowance memory = new Allowance(budget)) {
+                MemoryReservation memory = new MemoryReservation(budget)) {
             plain.setTcpNoDelay(true);
             plain.setKeepAlive(true);
             greet(plain, memory);
@@ -192,12 +193,12 @@ public final class PostgresServer implements AutoCloseable {
         }
     }
 
-    private void greet(Socket plain, Allowance memory) throws IOException {
+    private void greet(Socket plain, MemoryReservation memory) throws IOException {
         Optional<SSLContext> context = tls.get();
         Socket socket = plain;
         try {
             // Nothing is read ahead, since bytes that came before the handshake must not pass for encrypted ones.
-            Message first = new MessageReader(socket.getInputStream(), memory, LOGIN_MILLIS).startup();
+            FrontendMessage first = new MessageReader(socket.getInputStream(), memory, LOGIN_MILLIS).startup();
             int code = first.integer();
             while (!(socket instanceof SSLSocket) && (code == TLS_REQUEST || code == GSS_REQUEST)) {
                 boolean agreed = code == TLS_REQUEST && context.isPresent();
@@ -229,7 +230,7 @@ public final class PostgresServer implements AutoCloseable {
         }
     }
 
-    private void converse(Socket plain, Login login, MessageReader in, MessageWriter out, Allowance memory)
+    private void converse(Socket plain, Login login, MessageReader in, MessageWriter out, MemoryReservation memory)
             throws IOException {
         if (!places.tryAcquire()) {
             throw SqlState.TOO_MANY_CONNECTIONS.error(
@@ -237,11 +238,11 @@ public final class PostgresServer implements AutoCloseable {
         }
         // Its first half is shown as a process ID, which is positive.
         long cancelKey = random.nextLong() >>> 1;
-        try (Session session =
-                new Session(services, login.access(), login.settings(), statementMillis, memory, in::turn)) {
+        try (PostgresSession session =
+                new PostgresSession(services, login.access(), login.settings(), statementMillis, memory, in::turn)) {
             byCancelKey.put(cancelKey, new Client(plain, session, in, out, memory));
             out.send('K', body -> body.writeLong(cancelKey));
-            new Conversation(session, in, out, memory).run();
+            new MessageLoop(session, in, out, memory).run();
         } finally {
             byCancelKey.remove(cancelKey);
             places.release();

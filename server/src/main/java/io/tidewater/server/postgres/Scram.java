@@ -2,7 +2,7 @@ package io.tidewater.server.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidewater.server.auth.Keys;
+import io.tidewater.server.auth.ScramKeys;
 import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.server.postgres.wire.SqlState;
 import java.security.MessageDigest;
@@ -22,7 +22,7 @@ final class Scram {
     private static final Pattern CLIENT_FINAL = Pattern.compile("(?s)(c=([^,]*),r=([^,]*).*),p=([A-Za-z0-9+/]{43}=)");
 
     /** The key that was proved, and the server's own proof. */
-    record Proved(Keys.Verifier verifier, String serverFinal) {}
+    record Proved(ScramKeys.Verifier verifier, String serverFinal) {}
 
     private final String header;
     private final String clientFirstBare;
@@ -37,7 +37,7 @@ final class Scram {
         header = parts.group(1);
         clientFirstBare = parts.group(2);
         nonce = parts.group(3) + base64(randomBytes());
-        serverFirst = "r=%s,s=%s,i=%d".formatted(nonce, base64(salt), Keys.ITERATIONS);
+        serverFirst = "r=%s,s=%s,i=%d".formatted(nonce, base64(salt), ScramKeys.ITERATIONS);
     }
 
     static byte[] randomBytes() {
@@ -51,7 +51,7 @@ final class Scram {
     }
 
     /** Tries the client's proof against every key, since the user's name does not say which one it has. */
-    Proved finish(String clientFinal, List<Keys.Verifier> verifiers) {
+    Proved finish(String clientFinal, List<ScramKeys.Verifier> verifiers) {
         Matcher parts = CLIENT_FINAL.matcher(clientFinal);
         if (!parts.matches()
                 || !parts.group(2).equals(base64(header.getBytes(UTF_8)))
@@ -60,13 +60,13 @@ final class Scram {
         }
         String exchange = clientFirstBare + "," + serverFirst + "," + parts.group(1);
         byte[] proof = Base64.getDecoder().decode(parts.group(4));
-        for (Keys.Verifier verifier : verifiers) {
-            byte[] clientKey = Keys.hmac(verifier.storedKey(), exchange);
+        for (ScramKeys.Verifier verifier : verifiers) {
+            byte[] clientKey = ScramKeys.hmac(verifier.storedKey(), exchange);
             for (int index = 0; index < clientKey.length; index++) {
                 clientKey[index] ^= proof[index];
             }
             if (MessageDigest.isEqual(DigestUtils.sha256(clientKey), verifier.storedKey())) {
-                return new Proved(verifier, "v=" + base64(Keys.hmac(verifier.serverKey(), exchange)));
+                return new Proved(verifier, "v=" + base64(ScramKeys.hmac(verifier.serverKey(), exchange)));
             }
         }
         throw SqlState.INVALID_PASSWORD.error("The password is not a valid API key");

@@ -6,15 +6,15 @@ import io.tidewater.core.Token;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.cuts.Stage;
 import io.tidewater.cuts.Stages;
-import io.tidewater.cuts.route.Tables;
+import io.tidewater.cuts.route.TableLookup;
 import io.tidewater.lake.LakePart;
-import io.tidewater.server.erase.Erasing;
+import io.tidewater.server.erase.ErasureService;
 import io.tidewater.server.write.WriteGateway;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.PageResult;
-import io.tidewater.spi.sql.QueryResult;
 import io.tidewater.spi.sql.ShortReads;
+import io.tidewater.spi.sql.SqlResult;
 import io.tidewater.spi.sql.SqlService;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,13 +23,13 @@ import java.util.function.Function;
 /** The services behind a node's interfaces. */
 public record Services(
         Cluster cluster,
-        Tables tables,
+        TableLookup tables,
         WriteGateway writes,
         Stages stages,
         SqlService sql,
         ShortReads shortReads,
-        Workers workers,
-        Erasing erasing,
+        RequestWorkers workers,
+        ErasureService erasing,
         LakePart lake) {
     private static final int VALUE_BYTES = 48;
 
@@ -41,7 +41,7 @@ public record Services(
      * its caller goes away. Any other statement is carried out, since it may be half done.
      */
     public <T> CompletableFuture<T> submit(
-            QueryRequest request, Access access, CompletableFuture<?> abandoned, Function<QueryResult, T> reader) {
+            QueryRequest request, Access access, CompletableFuture<?> abandoned, Function<SqlResult, T> reader) {
         return sql.submit(request, access, abandoned, workers.statements(), reader);
     }
 
@@ -68,7 +68,7 @@ public record Services(
 
     /** Once their rows are durable, has the tokens' tables made ready for the Iceberg catalog. */
     private CompletableFuture<Void> publish(List<Token> tokens, Deadline deadline, CompletableFuture<?> abandoned) {
-        return CompletableFuture.allOf(Erasing.versionsIn(tokens, cluster.state()).keySet().stream()
+        return CompletableFuture.allOf(ErasureService.versionsIn(tokens, cluster.state()).keySet().stream()
                 .map(tableId -> lake.whenPublished(tableId, deadline, abandoned))
                 .toArray(CompletableFuture<?>[]::new));
     }
@@ -76,7 +76,7 @@ public record Services(
     private CompletableFuture<Void> awaitInTurns(
             List<Token> tokens, String stage, Access access, Deadline deadline, CompletableFuture<?> abandoned) {
         Deadline turn = deadline.atMostMillis(WAIT_TURN_MILLIS);
-        CompletableFuture<Void> reached = stage.equalsIgnoreCase(Erasing.STAGE)
+        CompletableFuture<Void> reached = stage.equalsIgnoreCase(ErasureService.STAGE)
                 ? erasing.await(tokens, access, turn)
                 : stages.await(tokens, stage, access, turn);
         return reached.exceptionallyCompose(failure -> {
@@ -91,11 +91,11 @@ public record Services(
     }
 
     /** Runs a statement by the quickest path. It blocks. */
-    public QueryResult execute(QueryRequest request, Access access, CompletableFuture<?> cancel) {
+    public SqlResult execute(QueryRequest request, Access access, CompletableFuture<?> cancel) {
         access.requireValid();
         long beganNanos = System.nanoTime();
         return Deadline.awaitWithoutLimit(shortReads.answer(request, access))
-                .<QueryResult>map(PageResult::new)
+                .<SqlResult>map(PageResult::new)
                 .orElseGet(() -> workers.await(() -> sql.execute(request.begunAt(beganNanos), access, cancel)));
     }
 }

@@ -15,7 +15,7 @@ import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.spi.log.LedPartition;
-import io.tidewater.spi.log.Original;
+import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.log.PartitionLogs;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
@@ -104,7 +104,7 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Original> recall(StatusRequest request) {
+    public CompletableFuture<OriginalBatch> recall(StatusRequest request) {
         return logs.recall(request);
     }
 

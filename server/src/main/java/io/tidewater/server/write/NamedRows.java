@@ -5,7 +5,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
-import io.tidewater.spi.log.Original;
+import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.BitSet;
 import java.util.List;
@@ -47,7 +47,7 @@ public final class NamedRows {
      * Compares these rows, under one version of the schema, with the original. Under the latest, the original may have been
      * written with any: its sender may have followed a rename.
      */
-    public Match compare(Original original, TableDefinition table, int version) {
+    public Match compare(OriginalBatch original, TableDefinition table, int version) {
         Schema schema = table.schema(version);
         ColumnBatch batch;
         try {
@@ -77,7 +77,7 @@ public final class NamedRows {
      * left it without a stamp, or with the last stamp and no trailer.
      */
     private static List<Schema> makersOf(
-            Original original, ColumnBatch batch, TableDefinition table, List<Schema> candidates) {
+            OriginalBatch original, ColumnBatch batch, TableDefinition table, List<Schema> candidates) {
         for (Schema schema : candidates.reversed()) {
             if (batch.stamped(schema.version()).checksum() == original.checksum()) {
                 return List.of(schema);

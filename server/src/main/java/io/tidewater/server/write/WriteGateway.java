@@ -22,10 +22,11 @@ import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.Catalog;
-import io.tidewater.spi.log.Original;
+import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.log.PartitionLogs;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.BulkWrite;
 import io.tidewater.spi.sql.RowWriter;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
@@ -65,8 +66,8 @@ public final class WriteGateway implements RowWriter {
                     711, "status", Method.Lane.CONTROL, StatusRequest.class, WriteStatus.class)
             .withDetours();
 
-    private static final Method<StatusRequest, Original> FORWARD_RECALL = Method.of(
-                    712, "recall", Method.Lane.CONTROL, StatusRequest.class, Original.class)
+    private static final Method<StatusRequest, OriginalBatch> FORWARD_RECALL = Method.of(
+                    712, "recall", Method.Lane.CONTROL, StatusRequest.class, OriginalBatch.class)
             .withDetours();
 
     private final NodeContext node;
@@ -153,6 +154,15 @@ public final class WriteGateway implements RowWriter {
         }
     }
 
+    @Override
+    public BulkWrite fill(TableDefinition staging, Deadline deadline) {
+        return new RoundRobinWrite(
+                staging,
+                deadline,
+                request -> new Forwarding(staging, request, Deadline.afterMillis(request.timeoutMillis())).run(),
+                tokens -> stages.awaitDurable(staging, tokens, deadline));
+    }
+
     /** A partition for a write without a producer: one of this node's if a few draws find one, and else one that is up. */
     public int anyPartition(TablePlacement table) {
         Map<String, Member> members = cluster.state().members();
@@ -184,7 +194,7 @@ public final class WriteGateway implements RowWriter {
     }
 
     /** See {@link PartitionLogs#recall}. */
-    public CompletableFuture<Original> recall(TableDefinition table, StatusRequest request, Access access) {
+    public CompletableFuture<OriginalBatch> recall(TableDefinition table, StatusRequest request, Access access) {
         access.require(Access.Right.WRITE, table);
         verifyProducer(request.producer(), request.sequence(), 0);
         return askLeader(FORWARD_RECALL, table, request, access.principal());

@@ -18,7 +18,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.server.http.Json;
-import io.tidewater.spi.sql.QueryResult;
+import io.tidewater.spi.sql.SqlResult;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -469,9 +469,9 @@ class RowFormatTest {
                 Column.FIRST_USER_FIELD_ID + types.length - 1);
     }
 
-    private static QueryResult result(Schema schema, ColumnBatch rows, RuntimeException failureAtEnd) {
+    private static SqlResult result(Schema schema, ColumnBatch rows, RuntimeException failureAtEnd) {
         Iterator<ColumnBatch> batches = List.of(rows).iterator();
-        return new QueryResult() {
+        return new SqlResult() {
             @Override
             public QueryPage.Head head() {
                 return new QueryPage.Head(

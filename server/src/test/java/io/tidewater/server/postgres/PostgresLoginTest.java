@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidewater.peers.testing.LoopbackNode;
-import io.tidewater.server.auth.Keys;
+import io.tidewater.server.auth.ScramKeys;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.sql.Access;
 import java.io.File;
@@ -32,10 +32,10 @@ import org.junit.jupiter.api.io.TempDir;
 class PostgresLoginTest {
     private static final byte[] SALT = "one salt for all".getBytes(UTF_8);
 
-    private record TwoKeys(boolean required, byte[] salt, List<Verifier> verifiers) implements Keys {}
+    private record TwoKeys(boolean required, byte[] salt, List<Verifier> verifiers) implements ScramKeys {}
 
-    private final List<Keys.Verifier> verifiers = new CopyOnWriteArrayList<>(
-            List.of(Keys.Verifier.of("first", SALT, Access.ALL), Keys.Verifier.of("second", SALT, Access.ALL)));
+    private final List<ScramKeys.Verifier> verifiers = new CopyOnWriteArrayList<>(List.of(
+            ScramKeys.Verifier.of("first", SALT, Access.ALL), ScramKeys.Verifier.of("second", SALT, Access.ALL)));
 
     private volatile Optional<SSLContext> tls = Optional.empty();
     private LoopbackNode node;

@@ -17,7 +17,7 @@ import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.log.LedPartition;
-import io.tidewater.spi.log.Original;
+import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.log.PartitionLogs;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.NodeContext;
@@ -138,7 +138,7 @@ class FairLogsTest implements PartitionLogs {
     }
 
     @Override
-    public CompletableFuture<Original> recall(StatusRequest request) {
+    public CompletableFuture<OriginalBatch> recall(StatusRequest request) {
         throw new UnsupportedOperationException();
     }
 

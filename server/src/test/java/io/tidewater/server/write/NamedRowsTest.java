@@ -10,7 +10,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.server.write.NamedRows.Match;
-import io.tidewater.spi.log.Original;
+import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Collections;
 import java.util.List;
@@ -144,7 +144,7 @@ class NamedRowsTest {
     }
 
     private static Match compare(NamedRows rows, ColumnBatch written, TableDefinition table) {
-        Original original = new Original(1, written.rowCount(), written.checksum());
+        OriginalBatch original = new OriginalBatch(1, written.rowCount(), written.checksum());
         return Collections.max(table.schemas().stream()
                 .map(schema -> rows.compare(original, table, schema.version()))
                 .toList());

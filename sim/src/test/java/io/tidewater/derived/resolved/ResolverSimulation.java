@@ -39,9 +39,9 @@ final class ResolverSimulation {
     private final TableDefinition definition;
     private final Column note;
     private final RowPacker packer;
-    private final Budget budget;
+    private final ResolverBudget budget;
     private ResolvedChain chain;
-    private @Nullable Stepper stepper;
+    private @Nullable StepResolver stepper;
     private long now = 30;
 
     ResolverSimulation(long seed) {
@@ -50,8 +50,8 @@ final class ResolverSimulation {
         definition = table.definition;
         note = definition.schema().columns().getLast();
         packer = RowPacker.of(definition, Set.of(note.fieldId()));
-        budget = Budget.of(1L << random.nextInt(13, 19));
-        chain = new ResolvedChain(Boundary.startOf(definition), List.of());
+        budget = ResolverBudget.of(1L << random.nextInt(13, 19));
+        chain = new ResolvedChain(ResolvedBoundary.startOf(definition), List.of());
     }
 
     /** The arguments are the first seed and how many to run. */
@@ -101,28 +101,28 @@ final class ResolverSimulation {
     }
 
     private void step() {
-        Boundary from = chain.end();
-        Boundary to = Boundary.of(definition, table.cut());
+        ResolvedBoundary from = chain.end();
+        ResolvedBoundary to = ResolvedBoundary.of(definition, table.cut());
         if (from.covers(to)) {
             return;
         }
         to = random.nextInt(4) == 0 ? from.toward(to, definition, 5) : to;
-        Stepper current = stepper;
+        StepResolver current = stepper;
         stepper = null;
         int[] readsLeft = {random.nextInt(60)};
         table.fails = () -> readsLeft[0]-- <= 0;
         try {
             if (current == null) {
-                current = new Stepper(packer, table, null, someRecentTimes());
+                current = new StepResolver(packer, table, null, someRecentTimes());
                 if (!current.seed(definition, to.cut().withPositions(from.positions()), budget, NEVER)) {
                     return;
                 }
             }
-            Stepper.Step step = current.take(
-                    definition, from, to, random.nextInt(10) == 0 ? Times.NONE : someRecentTimes(), budget, NEVER);
+            StepResolver.Step step = current.take(
+                    definition, from, to, random.nextInt(10) == 0 ? TimeRange.NONE : someRecentTimes(), budget, NEVER);
             chain.append(
                     step == null
-                            ? ResolvedPiece.unresolved(from, to, 1, Times.ALL)
+                            ? ResolvedPiece.unresolved(from, to, 1, TimeRange.ALL)
                             : ResolvedPiece.of(from, to, step, Map.of()),
                     budget.contestedBytes());
             stepper = step == null ? null : current;
@@ -143,13 +143,13 @@ final class ResolverSimulation {
             if (run.isEmpty()) {
                 return;
             }
-            Times settled = random.nextInt(3) == 0 ? Times.NONE : someRecentTimes();
-            Gap gap = new Gap(
+            TimeRange settled = random.nextInt(3) == 0 ? TimeRange.NONE : someRecentTimes();
+            UnresolvedRange gap = new UnresolvedRange(
                     run.getFirst().from(),
                     run.getLast().to(),
                     ResolvedPiece.span(run, piece -> piece.summary().unresolved())
                             .intersect(settled));
-            Gap.Found found = new Gap.Found();
+            UnresolvedRange.Found found = new UnresolvedRange.Found();
             if (!gap.times().isEmpty()) {
                 gap.slices(definition, 3, 4)
                         .forEach(slice -> slice.find(definition, table.floors, List.of(), table, null, found, NEVER));
@@ -169,7 +169,8 @@ final class ResolverSimulation {
         ResolvedManifest manifest = ResolvedManifest.parse(
                         ResolvedManifest.of(History.NONE.id(), saved).toBytes())
                 .orElseThrow();
-        chain = new ResolvedChain(Boundary.startOf(definition), manifest.chain(definition, History.NONE, Set.of()));
+        chain = new ResolvedChain(
+                ResolvedBoundary.startOf(definition), manifest.chain(definition, History.NONE, Set.of()));
         assertThat(chain.pieces()).hasSameSizeAs(saved);
         stepper = null;
     }
@@ -188,14 +189,15 @@ final class ResolverSimulation {
                         .max()
                         .orElse(0));
         Cut cut = table.cut().withPositions(positions);
-        Times times = someRecentTimes().intersect(Times.before(now + 3 - random.nextInt(6)));
+        TimeRange times = someRecentTimes().intersect(TimeRange.before(now + 3 - random.nextInt(6)));
         if (times.isEmpty()) {
             return;
         }
         List<ColumnFilter> filters = times.filters(definition, List.of());
-        DeadAtCut known = DeadAtCut.of(chain.pieces(), Boundary.of(definition, cut), Times.of(definition, filters));
-        Unlisted unlisted =
-                Unlisted.find(definition, cut, filters, known.gap(), known.floorMicros(), false, table, null, NEVER);
+        DeadAtCut known =
+                DeadAtCut.of(chain.pieces(), ResolvedBoundary.of(definition, cut), TimeRange.of(definition, filters));
+        UnlistedRows unlisted = UnlistedRows.find(
+                definition, cut, filters, known.gap(), known.floorMicros(), false, table, null, NEVER);
         PositionLookup kept = open(unlisted.liveRows(known.lists()));
         List<PositionLookup> subtracted = Stream.concat(
                         known.lists().stream().map(list -> RowMask.only(definition.timeFieldId(), List.of(list))),
@@ -230,8 +232,8 @@ final class ResolverSimulation {
         }
     }
 
-    private Times someRecentTimes() {
-        return random.nextBoolean() ? Times.ALL : Times.from(now - random.nextInt(12));
+    private TimeRange someRecentTimes() {
+        return random.nextBoolean() ? TimeRange.ALL : TimeRange.from(now - random.nextInt(12));
     }
 
     private static PositionLookup open(RowMask mask) {

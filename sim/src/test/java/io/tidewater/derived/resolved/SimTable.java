@@ -1,7 +1,7 @@
 package io.tidewater.derived.resolved;
 
 import io.tidewater.columns.filter.RowFilter;
-import io.tidewater.columns.vector.Extent;
+import io.tidewater.columns.vector.ValueRange;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -17,11 +17,11 @@ import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.ScanStatistics;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.Results;
-import io.tidewater.scan.task.Job;
+import io.tidewater.scan.task.ScanSpec;
 import io.tidewater.spi.table.TableDefinition;
-import io.tidewater.sql.statement.Command;
 import io.tidewater.sql.statement.CommandParser;
-import io.tidewater.sql.statement.Definitions;
+import io.tidewater.sql.statement.ParsedCommand;
+import io.tidewater.sql.statement.TableDefinitions;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayDeque;
@@ -63,8 +63,8 @@ final class SimTable implements Scans {
     private final long[] ends = new long[PARTITIONS];
 
     SimTable(String keyType) {
-        definition = Definitions.create(
-                (Command.CreateTable) CommandParser.parse(
+        definition = TableDefinitions.create(
+                (ParsedCommand.CreateTable) CommandParser.parse(
                         "CREATE TABLE t (meter %s, ts TIMESTAMP, v BIGINT, note TEXT, PRIMARY KEY (ts, meter)) WITH (key = meter, time = ts, version = v, partitions = %d)"
                                 .formatted(keyType, PARTITIONS)),
                 1);
@@ -99,7 +99,7 @@ final class SimTable implements Scans {
     @Override
     public Result scan(ScanRequest request, Deadline deadline) {
         Queue<ColumnBatch> found = new ArrayDeque<>();
-        RowFilter filter = Job.of(definition, request).filter(found::add);
+        RowFilter filter = ScanSpec.of(definition, request).filter(found::add);
         List<Row> sorted = within(request.cut())
                 .filter(row -> request.only() == null || request.only().contains(row.partition, row.position))
                 .sorted(Comparator.comparingLong((Row row) -> row.position % 2).thenComparingLong(Row::meter))
@@ -135,15 +135,15 @@ final class SimTable implements Scans {
         };
     }
 
-    private Extent extentOf(List<Row> page, int fieldId) {
+    private ValueRange extentOf(List<Row> page, int fieldId) {
         if (fieldId != definition.timeFieldId()
                 && !definition.keyColumn().orElseThrow().type().equals(ColumnType.BIGINT)) {
-            return Extent.Special.UNKNOWN;
+            return ValueRange.Special.UNKNOWN;
         }
         var values = page.stream()
                 .mapToLong(fieldId == definition.timeFieldId() ? Row::time : Row::meter)
                 .summaryStatistics();
-        return new Extent.Numbers(values.getMin(), values.getMax());
+        return new ValueRange.Numbers(values.getMin(), values.getMax());
     }
 
     private ColumnBatch batchOf(List<Row> page) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,11 +26,14 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * The real {@link Rounds} and {@link Feed} of several mirrors and hubs. Messages are late, out of order or lost, hubs restart and hear
+ * The real {@link PullRounds} and {@link HubFeed} of several mirrors and hubs. Messages are late, out of order or lost, hubs restart and hear
  * late of new leaders, the table is altered, and recoveries lose rows. Every round must end with exactly its cut's rows, and a fresh cut.
  */
 final class HubSimulation {
     static final List<String> HUBS = List.of("h0", "h1", "h2");
+
+    /** Any further mirrors share these nodes. */
+    private static final int NODES = 40;
 
     private static final long MILLI = 1_000_000;
     private static final long LATE = 10 * MILLI;
@@ -45,6 +49,15 @@ final class HubSimulation {
 
     int slowLeaderMillis;
 
+    /** What a replica's one thread takes for each row that it passes over, once for each part of a pull. */
+    int microsPerRow;
+
+    /** The most that a call to a hub, and that hub's signs of life, wait for its thread. */
+    int hubDelayMillis;
+
+    /** No follower can while a zone is down, since that takes both. */
+    boolean canVouch = true;
+
     int provedRounds;
     int pulls;
     int ownParts;
@@ -56,6 +69,7 @@ final class HubSimulation {
     private final Queue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::order));
     private final Map<String, SimulatedHub> hubs = new LinkedHashMap<>();
+    private final Map<String, Long> busyUntilNanos = new HashMap<>();
     private final List<SimulatedMirror> mirrors = new ArrayList<>();
     private final HubChoice.Team team = new HubChoice.Team(HUBS);
     private final long bufferBytes;
@@ -134,7 +148,34 @@ final class HubSimulation {
         }
     }
 
-    private int delayMillis(Feed.Source source) {
+    private void serve(HubFeed.Request request, Consumer<List<Result>> hear) {
+        String node = request.source().node();
+        if (!canVouch && !request.source().isLeader()) {
+            hear.accept(Collections.nCopies(request.items().size(), LOST));
+            return;
+        }
+        List<Result> results = table.answer(request);
+        long doneNanos = Math.max(now, busyUntilNanos.getOrDefault(node, now));
+        for (HubFeed.Item item : microsPerRow == 0 ? List.<HubFeed.Item>of() : request.items()) {
+            doneNanos += 1_000L * microsPerRow * table.rowsAfter(item.part().span());
+        }
+        busyUntilNanos.put(node, doneNanos);
+        afterIfAny(doneNanos - now, () -> hear.accept(results));
+    }
+
+    private void onBusyHub(Runnable work) {
+        afterIfAny(hubDelayMillis == 0 ? 0 : MILLI * random.nextInt(hubDelayMillis / 2, hubDelayMillis), work);
+    }
+
+    private void afterIfAny(long nanos, Runnable work) {
+        if (nanos == 0) {
+            work.run();
+        } else {
+            after(nanos, work);
+        }
+    }
+
+    private int delayMillis(HubFeed.Source source) {
         if (source.isLeader()) {
             return source.node().equals("a") ? slowLeaderMillis : 0;
         }
@@ -149,7 +190,7 @@ final class HubSimulation {
 
     private final class SimulatedHub {
         final String name;
-        final Map<Feed.Key, Feed> feeds = new LinkedHashMap<>();
+        final Map<HubFeed.Key, HubFeed> feeds = new LinkedHashMap<>();
         final PullBuffer.Budget budget = new PullBuffer.Budget(bufferBytes);
         final List<Consumer<Result>> callers = new ArrayList<>();
         List<Assignment> known = table.assignments;
@@ -168,22 +209,22 @@ final class HubSimulation {
                 }
             };
             callers.add(caller);
-            Feed feed =
-                    feeds.computeIfAbsent(Feed.Key.of(question.pull()), key -> new Feed(key, PARTITIONS, budget, now));
+            HubFeed feed = feeds.computeIfAbsent(
+                    HubFeed.Key.of(question.pull()), key -> new HubFeed(key, PARTITIONS, budget, now));
             feed.add(new HeldQuestion(question, asker, PARTITIONS, now, caller));
             feed.reply(now, false);
         }
 
         void step() {
             known = random.nextInt(20) == 0 ? table.assignments : known;
-            for (Feed feed : feeds.values()) {
+            for (HubFeed feed : feeds.values()) {
                 if (now / MILLI % 4 == 0) {
                     feed.tick();
                     advance(feed);
                     for (SimulatedMirror mirror : mirrors) {
                         if (feed.held().stream()
                                 .anyMatch(one -> one.asker.equals(mirror.name) && now - one.cameNanos >= LATE)) {
-                            deliver(() -> mirror.choice.heard(name, now));
+                            onBusyHub(() -> deliver(() -> mirror.choice.heard(name, now)));
                         }
                     }
                 }
@@ -191,9 +232,9 @@ final class HubSimulation {
             require(budget.usedBytes() <= bufferBytes, "a hub's buffers stay within their budget");
         }
 
-        void advance(Feed feed) {
+        void advance(HubFeed feed) {
             feed.reply(now, happens(50));
-            for (Feed.Request request : feed.due(known, now, LATE)) {
+            for (HubFeed.Request request : feed.due(known, now, LATE)) {
                 pulls++;
                 ownParts += (int) request.items().stream()
                         .filter(item -> item.only() != null)
@@ -205,7 +246,7 @@ final class HubSimulation {
                 call(
                         name,
                         request.source().node(),
-                        () -> after(MILLI * delayMillis(request.source()), () -> hear.accept(table.answer(request))),
+                        () -> after(MILLI * delayMillis(request.source()), () -> serve(request, hear)),
                         () -> hear.accept(Collections.nCopies(request.items().size(), LOST)));
             }
         }
@@ -216,7 +257,7 @@ final class HubSimulation {
         final String name;
         final HubChoice choice;
         final MirrorProtocol.Pull pull;
-        final Rounds rounds;
+        final PullRounds rounds;
         final BitSet rows = new BitSet();
         final BitSet expected = new BitSet();
         long[] checked = table.replicated.clone();
@@ -228,13 +269,13 @@ final class HubSimulation {
 
         SimulatedMirror(int index) {
             this.index = index;
-            name = "m" + index;
-            choice = new HubChoice(name, () -> {});
+            name = "m" + index % NODES;
+            choice = index < NODES ? new HubChoice(name, () -> {}, now) : mirrors.get(index % NODES).choice;
             pull = new MirrorProtocol.Pull(
-                    table.topic(index % SimulatedTable.SHARDS),
+                    table.encodedSubject(index % SimulatedTable.SHARDS),
                     SimulatedTable.INCARNATION,
                     random.nextInt(SimulatedTable.TIMES));
-            rounds = new Rounds(checked, choice);
+            rounds = new PullRounds(checked, choice);
         }
 
         void step() {
@@ -257,25 +298,27 @@ final class HubSimulation {
         }
 
         void ask() {
-            for (Rounds.Ask ask : rounds.isOpen() ? rounds.due(known, team, now, 2 * LATE) : List.<Rounds.Ask>of()) {
+            for (PullRounds.Ask ask :
+                    rounds.isOpen() ? rounds.due(known, team, now, 2 * LATE) : List.<PullRounds.Ask>of()) {
                 Question question = new Question(pull, ask.span(), needsProof, team.has(ask.hub()));
                 call(
                         name,
                         ask.hub(),
-                        () -> hubs.computeIfAbsent(ask.hub(), SimulatedHub::new)
-                                .ask(question, name, result -> hear(ask, result)),
+                        () -> onBusyHub(() -> hubs.computeIfAbsent(ask.hub(), SimulatedHub::new)
+                                .ask(question, name, result -> hear(ask, result))),
                         () -> hear(ask, LOST));
             }
         }
 
-        void hear(Rounds.Ask ask, Result result) {
+        void hear(PullRounds.Ask ask, Result result) {
             if (!mirrors.contains(this)) {
                 return;
             }
             if (result.problem() != null && !result.problem().code().isTransient() && rounds.awaits(ask)) {
                 require(
                         hasLostRows()
-                                || table.schemaVersion > pull.topic().subject.schemaVersion(),
+                                || table.schemaVersion
+                                        > pull.encodedSubject().subject.schemaVersion(),
                         "a mirror ends only for a fault of its own");
                 mirrors.set(index, new SimulatedMirror(index));
                 return;
@@ -312,9 +355,9 @@ final class HubSimulation {
                 require(Position.index(cut[partition]) % SimulatedTable.BATCH_ROWS == 0, "the cut has whole batches");
                 for (SimulatedTable.Row row : table.rows(partition, checked[partition], cut[partition])) {
                     require(
-                            row.schemaVersion() <= pull.topic().subject.schemaVersion(),
+                            row.schemaVersion() <= pull.encodedSubject().subject.schemaVersion(),
                             "the cut has no later schema's rows");
-                    if (row.shard() == pull.topic().subject.shard()) {
+                    if (row.shard() == pull.encodedSubject().subject.shard()) {
                         require(rows.get(row.number()) || row.time() < pull.since(), "the mirror has the cut's rows");
                         expected.set(row.number());
                     }

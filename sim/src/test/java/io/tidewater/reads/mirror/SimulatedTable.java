@@ -23,7 +23,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A table's replicated rows, and replicas that answer pulls of them by the real {@link Proof}. An entry is a row's number. */
+/** A table's replicated rows, and replicas that answer pulls of them by the real {@link PullLimit}. An entry is a row's number. */
 final class SimulatedTable {
     static final int PARTITIONS = 9;
     static final int SHARDS = 3;
@@ -56,9 +56,9 @@ final class SimulatedTable {
         Arrays.fill(replicated, Position.of(1, 0));
     }
 
-    Topic topic(int shard) {
+    EncodedSubject encodedSubject(int shard) {
         List<Column> columns = List.of(new Column(3, "k", ColumnType.BIGINT, true));
-        return Topic.of(new Subject(1, schemaVersion, 0, null, columns, 0, -1, shard, SHARDS));
+        return EncodedSubject.of(new Subject(1, schemaVersion, 0, null, columns, 0, -1, shard, SHARDS));
     }
 
     void write() {
@@ -89,11 +89,18 @@ final class SimulatedTable {
         return logs.get(partition).subMap(after, false, through, true).values();
     }
 
+    /** Of one epoch. */
+    long rowsAfter(PullProtocol.Span span) {
+        return IntStream.range(0, span.after().length)
+                .mapToLong(index -> replicated[span.partitions()[index]] - span.after()[index])
+                .sum();
+    }
+
     boolean hasSurvived(int partition, long position) {
         return Position.index(position) == 0 || logs.get(partition).containsKey(position);
     }
 
-    List<Result> answer(Feed.Request request) {
+    List<Result> answer(HubFeed.Request request) {
         long[] positions = new long[PARTITIONS];
         Arrays.setAll(
                 positions,
@@ -105,9 +112,9 @@ final class SimulatedTable {
                         ? replicated[partition]
                         : ProvedPositions.UNPROVED);
         List<Result> results = new ArrayList<>();
-        for (Feed.Item item : request.items()) {
+        for (HubFeed.Item item : request.items()) {
             try {
-                Proof proof = Proof.of(
+                PullLimit proof = PullLimit.of(
                         item.part(),
                         new ProvedPositions(positions, schemaVersion),
                         INCARNATION,
@@ -120,11 +127,11 @@ final class SimulatedTable {
         return results;
     }
 
-    private Answer read(Part part, Proof proof) {
+    private Answer read(Part part, PullLimit proof) {
         if (!proof.mustHaveSurvived().stream().allMatch(mark -> hasSurvived(mark.partition(), mark.position()))) {
             throw new TidewaterException(ErrorCode.POSITION_LOST, "The position was lost");
         }
-        Subject subject = part.pull().topic().subject;
+        Subject subject = part.pull().encodedSubject().subject;
         boolean isWhole = !isFickle || random.nextInt(10) > 0;
         long[] through = proof.through();
         List<ByteArrayOutputStream> byShard = Stream.generate(ByteArrayOutputStream::new)

@@ -27,12 +27,12 @@ public final class PlannedScan {
     private PlannedScan() {}
 
     /** With {@code only}, just those ranges of the cut are wanted. */
-    public static Course courseOf(Cut cut, PositionRanges only, long deadlineMillis) {
-        return new Course(ReadPlanner.wanted(cut, only), only != null, deadlineMillis);
+    public static ScanProgress progressOf(Cut cut, PositionRanges only, long deadlineMillis) {
+        return new ScanProgress(ReadPlanner.wanted(cut, only), only != null, deadlineMillis);
     }
 
-    public static Round begin(Course course, long version, long[] boundary, ClusterState state, int attempt) {
-        ReadPlanner.Split split = course.beginRound(version, boundary);
+    public static Round begin(ScanProgress progress, long version, long[] boundary, ClusterState state, int attempt) {
+        ReadPlanner.Split split = progress.beginRound(version, boundary);
         return new Round(
                 assignHot(split.hot(), state, attempt),
                 split.cold(),

@@ -19,6 +19,14 @@ public interface Catalog {
     /** The newest version that this node knows. Once it knows one, this works while the store is down. */
     CompletableFuture<TableVersion> pin(long tableId, Deadline deadline);
 
+    /**
+     * Completes once this node's newest version is as recent as it is on a node that follows the table closely, or it has
+     * failed to learn that one. Only a {@linkplain io.tidewater.spi.cluster.SpareNodes spare node} has to ask.
+     */
+    default CompletableFuture<?> whenFollowing(long tableId) {
+        return CompletableFuture.completedFuture(null);
+    }
+
     /** A version with every commit made before this call. */
     CompletableFuture<TableVersion> pinCurrent(long tableId, Deadline deadline);
 

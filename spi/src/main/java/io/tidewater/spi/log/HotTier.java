@@ -1,9 +1,11 @@
 package io.tidewater.spi.log;
 
+import io.tidewater.core.PartitionId;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Token;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,11 @@ public interface HotTier {
     /** For each start record its {@linkplain Token#lastRows last row}, or {@link Token#UNKNOWN} if no log here has it. */
     default CompletableFuture<List<Long>> lastRowsBefore(List<Token.Mark> starts) {
         return CompletableFuture.completedFuture(Collections.nCopies(starts.size(), Token.UNKNOWN));
+    }
+
+    /** The last position of each log that this run found on the disk, or null until it has read them. */
+    default @Nullable Map<PartitionId, Long> replayedEnds() {
+        return Map.of();
     }
 
     /** By partition, the replicated position of those that this node leads, and -1 elsewhere. It needs no lease, so it is not for clients. */

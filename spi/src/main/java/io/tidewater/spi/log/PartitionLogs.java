@@ -37,7 +37,7 @@ public interface PartitionLogs {
     CompletableFuture<WriteStatus> status(StatusRequest request);
 
     /** Looks a sequence up and fences nothing. It fails as a write would if the batch is too old to compare. */
-    CompletableFuture<Original> recall(StatusRequest request);
+    CompletableFuture<OriginalBatch> recall(StatusRequest request);
 
     /** The partitions of a table whose figures this node can prove now, in order. */
     CompletableFuture<List<LedPartition>> prove(long tableId);

@@ -29,9 +29,9 @@ public interface SealSource {
      * in all and fairly among partitions. A partition without a mark, or whose mark is below the durable
      * end that the log knows, starts at that end.
      */
-    CompletableFuture<Unsealed> unsealed(long tableId, Map<Integer, LogMark> after, Limit limit);
+    CompletableFuture<UnsealedRecords> unsealed(long tableId, Map<Integer, LogMark> after, Limit limit);
 
-    default CompletableFuture<Unsealed> unsealed(long tableId, Map<Integer, LogMark> after, long maxBytes) {
+    default CompletableFuture<UnsealedRecords> unsealed(long tableId, Map<Integer, LogMark> after, long maxBytes) {
         return unsealed(tableId, after, Limit.ofBytes(maxBytes));
     }
 
@@ -45,6 +45,11 @@ public interface SealSource {
 
     /** The share of the tightest budget for rows that are not yet durable that is in use, from 0 to 1. */
     double pressure();
+
+    /** Whether the node's log is written so fast that each second for which rows wait keeps over 100 MB of it from being reused. */
+    default boolean isSurging() {
+        return false;
+    }
 
     /**
      * Says that the catalog holds all records up to these marks, by partition. The log passes that on to its followers,

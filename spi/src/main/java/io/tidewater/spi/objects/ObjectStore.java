@@ -82,7 +82,7 @@ public interface ObjectStore {
     List<Entry> list(String prefix, String startAfter, Deadline deadline);
 
     /** Deletes all the keys but those that the store refuses one by one, which it returns. */
-    Undeleted delete(Collection<String> keys, Deadline deadline);
+    FailedDeletes delete(Collection<String> keys, Deadline deadline);
 
     /** The {@code s3://} location of a key, for Iceberg's metadata. */
     String locationOf(String key);

@@ -7,7 +7,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A SELECT's result that is all at hand. */
-public final class PageResult implements QueryResult {
+public final class PageResult implements SqlResult {
     private final QueryPage.Head head;
     private final Iterator<ColumnBatch> batches;
 

@@ -14,7 +14,8 @@ public final class QueryQuota {
     /**
      * For each node. Zero is no limit.
      *
-     * @param concurrentQueries those that run or wait on the general path, since a mirror or a trip holds no place
+     * @param concurrentQueries those that run or wait on the general path, since a mirror or a batched read holds no
+     *     place
      */
     public record Limits(int queriesPerSecond, int concurrentQueries) {
         public static final Limits NONE = new Limits(0, 0);

@@ -7,8 +7,11 @@ import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.concurrent.CompletableFuture;
 
-/** Where INSERT sends its rows. */
+/** Where INSERT and CREATE TABLE AS send their rows. */
 public interface RowWriter {
     /** Checks a batch that was made under this definition, and writes it whole to one partition, without a producer. */
     CompletableFuture<WriteAck> write(TableDefinition table, ColumnBatch batch, Level level, Deadline deadline);
+
+    /** For a staging table that has no rows yet. */
+    BulkWrite fill(TableDefinition staging, Deadline deadline);
 }

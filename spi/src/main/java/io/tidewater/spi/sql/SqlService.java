@@ -13,7 +13,7 @@ import java.util.function.Function;
 
 /** Runs statements with this node as coordinator. Calls block, so make them from a virtual thread. */
 public interface SqlService {
-    /** The names of the histograms: for reads that a mirror or a trip has answered, and for all other statements. */
+    /** The names of the histograms: for reads that a mirror or a batch has answered, and for all other statements. */
     String SHORT_READ_SECONDS = "query_seconds{path=\"short\"}";
 
     String QUERY_SECONDS = "query_seconds{path=\"general\"}";
@@ -24,12 +24,12 @@ public interface SqlService {
     /** What an INSERT would write, and the cut at which it has read. */
     record Insertion(TableDefinition table, ColumnBatch rows, Token cut) {}
 
-    default QueryResult execute(QueryRequest request, Access access) {
+    default SqlResult execute(QueryRequest request, Access access) {
         return execute(request, access, new CompletableFuture<>());
     }
 
     /** The statement is cancelled when {@code cancel} completes, even while this call still blocks. */
-    QueryResult execute(QueryRequest request, Access access, CompletableFuture<?> cancel);
+    SqlResult execute(QueryRequest request, Access access, CompletableFuture<?> cancel);
 
     /**
      * Runs the statement on one of these threads, and there gives its result to {@code reader}, which must close it. It keeps no
@@ -42,7 +42,7 @@ public interface SqlService {
             Access access,
             CompletableFuture<?> abandoned,
             Executor threads,
-            Function<QueryResult, T> reader);
+            Function<SqlResult, T> reader);
 
     /** Computes an INSERT's rows, and leaves it to the caller to write them. */
     Insertion evaluate(QueryRequest insert, Access access, CompletableFuture<?> cancel);

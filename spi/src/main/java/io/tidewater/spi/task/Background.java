@@ -22,7 +22,7 @@ public final class Background {
     /** Work that has failed at every attempt for some seconds. */
     public record Failing(String work, long tableId, long forMillis, String error) {}
 
-    final Set<Trouble> lasting = ConcurrentHashMap.newKeySet();
+    final Set<FailureTracker> lasting = ConcurrentHashMap.newKeySet();
     final LongAdder failures = new LongAdder();
     final LongSupplier clockMillis;
     volatile LongFunction<String> tableNames = Long::toString;
@@ -54,7 +54,7 @@ public final class Background {
 
     /** A task that sleeps until it is woken. */
     public Task task(String work, long tableId, Executor threads, Task.Step step) {
-        return new Task(this, trouble(work, tableId), threads, step);
+        return new Task(this, failureTracker(work, tableId), threads, step);
     }
 
     /** Runs work of the whole node after this gap, and again with the same gap between runs. */
@@ -68,8 +68,8 @@ public final class Background {
     }
 
     /** For work whose attempts are not the runs of a task, such as uploads or calls to other nodes. */
-    public Trouble trouble(String work, long tableId) {
-        return new Trouble(this, work, tableId);
+    public FailureTracker failureTracker(String work, long tableId) {
+        return new FailureTracker(this, work, tableId);
     }
 
     /** Runs something once. */
@@ -83,7 +83,7 @@ public final class Background {
 
     public List<Failing> failing() {
         return lasting.stream()
-                .map(Trouble::describe)
+                .map(FailureTracker::describe)
                 .filter(failing -> !failing.error().isEmpty())
                 .toList();
     }

@@ -22,7 +22,7 @@ public final class Task implements AutoCloseable {
     }
 
     private final Background background;
-    private final Trouble trouble;
+    private final FailureTracker failureTracker;
     private final Executor threads;
     private final Step step;
     private volatile boolean woken;
@@ -38,9 +38,9 @@ public final class Task implements AutoCloseable {
     private @Nullable Future<?> alarm;
     private long alarmNumber;
 
-    Task(Background background, Trouble trouble, Executor threads, Step step) {
+    Task(Background background, FailureTracker failureTracker, Executor threads, Step step) {
         this.background = background;
-        this.trouble = trouble;
+        this.failureTracker = failureTracker;
         this.threads = threads;
         this.step = step;
     }
@@ -72,7 +72,7 @@ public final class Task implements AutoCloseable {
 
     /** Why the last run failed, or empty. */
     public String error() {
-        return trouble.error();
+        return failureTracker.error();
     }
 
     private void setAlarm() {
@@ -98,11 +98,11 @@ public final class Task implements AutoCloseable {
         }
         try {
             long againMillis = step.run();
-            trouble.succeeded();
+            failureTracker.succeeded();
             end(againMillis);
         } catch (Throwable failure) {
             try {
-                trouble.failed(failure);
+                failureTracker.failed(failure);
             } finally {
                 backOff();
             }
@@ -142,7 +142,7 @@ public final class Task implements AutoCloseable {
     /** No run starts after this. One that has started goes on. */
     @Override
     public void close() {
-        trouble.close();
+        failureTracker.close();
         synchronized (this) {
             closed = true;
             setAlarm();

@@ -34,10 +34,10 @@ class BackgroundTest {
         assertThat(task.error()).contains("StackOverflowError");
         assertThat(background.failing()).isEmpty();
 
-        clockMillis.addAndGet(Trouble.LASTING_MILLIS);
+        clockMillis.addAndGet(FailureTracker.LASTING_MILLIS);
         due.take().run();
         assertThat(background.failing())
-                .containsExactly(new Background.Failing("Deleting", 7, Trouble.LASTING_MILLIS, "Access denied"));
+                .containsExactly(new Background.Failing("Deleting", 7, FailureTracker.LASTING_MILLIS, "Access denied"));
         assertThat(background.failedAttempts()).isPositive();
 
         due.take().run();
@@ -47,14 +47,14 @@ class BackgroundTest {
 
     @Test
     void workThatIsGivenUpIsNoLongerReported() {
-        Trouble trouble = background.trouble("Uploading", 7);
+        FailureTracker failureTracker = background.failureTracker("Uploading", 7);
         for (int attempt = 0; attempt < 2; attempt++) {
-            trouble.failed(new TidewaterException(ErrorCode.TIMEOUT, "No answer"));
-            clockMillis.addAndGet(Trouble.LASTING_MILLIS);
+            failureTracker.failed(new TidewaterException(ErrorCode.TIMEOUT, "No answer"));
+            clockMillis.addAndGet(FailureTracker.LASTING_MILLIS);
         }
         assertThat(background.failing()).hasSize(1);
-        trouble.close();
-        trouble.failed(new TidewaterException(ErrorCode.TIMEOUT, "No answer"));
+        failureTracker.close();
+        failureTracker.failed(new TidewaterException(ErrorCode.TIMEOUT, "No answer"));
         assertThat(background.failing()).isEmpty();
     }
 

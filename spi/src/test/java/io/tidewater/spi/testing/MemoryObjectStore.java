@@ -5,8 +5,8 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.objects.BlockChecksums;
 import io.tidewater.spi.objects.CheckedFile;
+import io.tidewater.spi.objects.FailedDeletes;
 import io.tidewater.spi.objects.ObjectStore;
-import io.tidewater.spi.objects.Undeleted;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Instant;
@@ -94,10 +94,10 @@ public class MemoryObjectStore implements ObjectStore {
     }
 
     @Override
-    public synchronized Undeleted delete(Collection<String> keys, Deadline deadline) {
+    public synchronized FailedDeletes delete(Collection<String> keys, Deadline deadline) {
         requireUp();
         keys.forEach(objects::remove);
-        return Undeleted.NONE;
+        return FailedDeletes.NONE;
     }
 
     @Override

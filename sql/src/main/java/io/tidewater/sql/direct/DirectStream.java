@@ -24,7 +24,7 @@ public final class DirectStream implements BatchStream {
     private static final long MAX_BYTES = 2 << 20;
 
     private final List<ResultColumn> columns;
-    private final Steps steps;
+    private final BoundSteps steps;
     private final BatchStream input;
     private final List<ColumnType> inputTypes;
     private final Function<Input, BatchStream> inEngine;
@@ -35,7 +35,7 @@ public final class DirectStream implements BatchStream {
     /** @param inEngine runs the statement over the same rows */
     public DirectStream(
             List<ResultColumn> columns,
-            Steps steps,
+            BoundSteps steps,
             Supplier<BatchStream> open,
             Function<Input, BatchStream> inEngine) {
         this.columns = columns;
@@ -47,7 +47,8 @@ public final class DirectStream implements BatchStream {
     }
 
     /** The result of rows that are all at hand, in at most one batch. Null if they are too many, or need DuckDB after all. */
-    public static @Nullable List<ColumnBatch> finish(Steps steps, List<ColumnType> types, List<ColumnBatch> batches) {
+    public static @Nullable List<ColumnBatch> finish(
+            BoundSteps steps, List<ColumnType> types, List<ColumnBatch> batches) {
         long rows = 0;
         long bytes = 0;
         for (ColumnBatch batch : batches) {

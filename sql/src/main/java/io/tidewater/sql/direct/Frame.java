@@ -1,8 +1,8 @@
 package io.tidewater.sql.direct;
 
 import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.columns.vector.Columns;
-import io.tidewater.columns.vector.Values;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
@@ -14,13 +14,13 @@ import java.util.Comparator;
 import java.util.List;
 
 /** The rows {@code rows[0..count)} of some columns, in that order. A step may reorder or overwrite {@code rows}. */
-public record Frame(List<Values> columns, int[] rows, int count) implements Columns<RuntimeException> {
+public record Frame(List<ColumnValues> columns, int[] rows, int count) implements Columns<RuntimeException> {
     /** Batches match the types by order. */
     static Frame of(List<ColumnType> types, List<ColumnBatch> batches) {
         int count = batches.stream().mapToInt(ColumnBatch::rowCount).sum();
-        List<Values> columns = new ArrayList<>();
+        List<ColumnValues> columns = new ArrayList<>();
         for (ColumnType type : types) {
-            Values values = new Values(true).reset(type);
+            ColumnValues values = new ColumnValues(true).reset(type);
             values.reserve(count);
             for (ColumnBatch batch : batches) {
                 values.add(batch.column(columns.size()), 0, batch.rowCount());
@@ -31,14 +31,14 @@ public record Frame(List<Values> columns, int[] rows, int count) implements Colu
     }
 
     /** All rows of the columns, in order. */
-    public static Frame of(List<Values> columns, int count) {
+    public static Frame of(List<ColumnValues> columns, int count) {
         int[] rows = new int[count];
         Arrays.setAll(rows, row -> row);
         return new Frame(columns, rows, count);
     }
 
     @Override
-    public Values load(Column column) {
+    public ColumnValues load(Column column) {
         return columns.get(Step.indexOf(column));
     }
 
@@ -47,7 +47,7 @@ public record Frame(List<Values> columns, int[] rows, int count) implements Colu
     }
 
     Frame project(List<Column> wanted) {
-        List<Values> picked = new ArrayList<>(wanted.size());
+        List<ColumnValues> picked = new ArrayList<>(wanted.size());
         for (Column column : wanted) {
             picked.add(load(column));
         }
@@ -82,7 +82,7 @@ public record Frame(List<Values> columns, int[] rows, int count) implements Colu
     /** Field IDs count from 0, as in the engine's results. */
     public ColumnBatch toBatch() {
         List<Column> numbered = new ArrayList<>(columns.size());
-        for (Values values : columns) {
+        for (ColumnValues values : columns) {
             numbered.add(new Column(numbered.size(), "", values.type, true));
         }
         BatchBuilder batch = new BatchBuilder(numbered);
@@ -93,7 +93,7 @@ public record Frame(List<Values> columns, int[] rows, int count) implements Colu
     }
 
     private Comparator<Integer> orderOf(Step.SortKey key) {
-        Values values = load(key.column());
+        ColumnValues values = load(key.column());
         return (left, right) -> {
             if (values.nulls[left] || values.nulls[right]) {
                 return Boolean.compare(values.nulls[left] != key.nullsFirst(), values.nulls[right] != key.nullsFirst());
@@ -105,8 +105,8 @@ public record Frame(List<Values> columns, int[] rows, int count) implements Colu
     }
 
     /** As in DuckDB, NaN is the greatest number. Adding zero makes both zeros equal. */
-    private static int compare(Values values, long left, long right) {
-        if (!Values.isBinary(values.type)) {
+    private static int compare(ColumnValues values, long left, long right) {
+        if (!ColumnValues.isBinary(values.type)) {
             return switch (values.type.kind()) {
                 case REAL ->
                     Float.compare(Float.intBitsToFloat((int) left) + 0f, Float.intBitsToFloat((int) right) + 0f);
@@ -115,7 +115,8 @@ public record Frame(List<Values> columns, int[] rows, int count) implements Colu
             };
         }
         int bySign = values.type.kind() == ColumnType.Kind.DECIMAL
-                ? Byte.compare(values.heap.array[Values.offsetOf(left)], values.heap.array[Values.offsetOf(right)])
+                ? Byte.compare(
+                        values.heap.array[ColumnValues.offsetOf(left)], values.heap.array[ColumnValues.offsetOf(right)])
                 : 0;
         return bySign != 0 ? bySign : values.compareSpans(left, right);
     }

@@ -2,7 +2,7 @@ package io.tidewater.sql.direct;
 
 import io.tidewater.columns.rollup.Groups;
 import io.tidewater.columns.rollup.Rollup;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
@@ -20,7 +20,7 @@ public final class Grouping {
 
     /** Null if a sum may be too large for its type, which DuckDB must then judge. */
     public static @Nullable Frame run(Step.Group step, Frame input) {
-        List<Values> columns = new ArrayList<>(input.columns());
+        List<ColumnValues> columns = new ArrayList<>(input.columns());
         List<Rollup.Key> keys = new ArrayList<>();
         for (Column key : step.keys()) {
             keys.add(new Rollup.Key(Step.columnAt(columns.size(), "", ColumnType.BIGINT), 1));
@@ -53,27 +53,28 @@ public final class Grouping {
     }
 
     /** Words that are equal where the values are. A long value stands as the first span that holds it. */
-    private static Values numbered(Values key) {
-        Values numbers = new Values(true);
+    private static ColumnValues numbered(ColumnValues key) {
+        ColumnValues numbers = new ColumnValues(true);
         numbers.size = key.size;
         numbers.hasNulls = key.hasNulls;
         numbers.nulls = key.nulls;
         numbers.words = key.words;
-        if (Values.isBinary(key.type)) {
+        if (ColumnValues.isBinary(key.type)) {
             numbers.words = new long[key.size];
             Map<ByteBuffer, Long> firstSpans = new HashMap<>();
             for (int row = 0; row < key.size; row++) {
                 long span = key.words[row];
                 if (!key.nulls[row]) {
                     numbers.words[row] = firstSpans.computeIfAbsent(
-                            ByteBuffer.wrap(key.heap.array, Values.offsetOf(span), Values.lengthOf(span)), _ -> span);
+                            ByteBuffer.wrap(key.heap.array, ColumnValues.offsetOf(span), ColumnValues.lengthOf(span)),
+                            _ -> span);
                 }
             }
         }
         return numbers;
     }
 
-    private static void restore(Values numbers, Values key) {
+    private static void restore(ColumnValues numbers, ColumnValues key) {
         numbers.type = key.type;
         numbers.heap.array = key.heap.array;
     }

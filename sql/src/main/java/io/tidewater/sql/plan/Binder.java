@@ -4,9 +4,9 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.QueryErrors;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.sql.tree.Query;
 import java.util.HashMap;
 import java.util.List;
@@ -36,7 +36,7 @@ final class Binder {
     }
 
     Engine.Description describe(Query query) {
-        return engine.describe(new Statement(print(query), parameters, stubs), deadline);
+        return engine.describe(new EngineStatement(print(query), parameters, stubs), deadline);
     }
 
     String print(Query query) {

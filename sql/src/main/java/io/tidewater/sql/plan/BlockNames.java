@@ -1,7 +1,7 @@
 package io.tidewater.sql.plan;
 
 import io.tidewater.core.schema.Identifiers;
-import io.tidewater.sql.plan.Fields.Field;
+import io.tidewater.sql.plan.RelationFields.Field;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Functions;
@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  * @param outer the enclosing block, if a name that this one lacks is sure to be looked for there next
  */
 record BlockNames(
-        Query block, Select select, Fields from, @Nullable BlockNames outer) {
+        Query block,
+        Select select,
+        RelationFields from,
+        @Nullable BlockNames outer) {
     /** In WHERE, where a column of an enclosing block may be meant. */
     Optional<Field> inCondition(Expr expr) {
         return from.find(expr)
@@ -48,7 +51,7 @@ record BlockNames(
                         || !star.rename().isEmpty());
     }
 
-    Fields outputs() {
+    RelationFields outputs() {
         List<Field> shown = new ArrayList<>();
         for (Item item : select.items()) {
             if (item.value() instanceof Expr.Star star
@@ -56,17 +59,17 @@ record BlockNames(
                     && from.shownBy(star).isPresent()) {
                 shown.addAll(from.shownBy(star).orElseThrow());
             } else if (hasUnknownNames(item)) {
-                return Fields.UNKNOWN;
+                return RelationFields.UNKNOWN;
             } else {
                 shown.add(from.find(item.value()).orElse(Field.computed("")).as("", item.columnName()));
             }
         }
-        return Fields.ofItems(shown);
+        return RelationFields.ofItems(shown);
     }
 
     /** For each step that brings rows together, the columns in which those rows agree. */
-    List<Set<Origin>> keySets() {
-        List<Set<Origin>> sets = new ArrayList<>();
+    List<Set<ColumnOrigin>> keySets() {
+        List<Set<ColumnOrigin>> sets = new ArrayList<>();
         if (Aggregation.aggregates(block, select)) {
             Select.GroupBy groupBy = select.groupBy();
             sets.add(
@@ -131,7 +134,7 @@ record BlockNames(
         return item.value().contains(node -> node instanceof Expr.Star || Functions.is(node, Functions.Kind.EXPANDING));
     }
 
-    private static Set<Origin> originsOf(Stream<Field> fields) {
+    private static Set<ColumnOrigin> originsOf(Stream<Field> fields) {
         return fields.flatMap(field -> Stream.ofNullable(field.origin())).collect(Collectors.toSet());
     }
 }

@@ -1,7 +1,7 @@
 package io.tidewater.sql.plan;
 
 import io.tidewater.columns.rollup.Rollup;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.sql.plan.Conditions.Condition;
@@ -55,7 +55,7 @@ final class BlockPlanner {
     private final Select select;
     private final Query block;
     private final Scope scope;
-    private final Mentions mentions;
+    private final ColumnMentions mentions;
 
     private BlockPlanner(Query written, Select writtenSelect, Context context, Predicate<String> isRead) {
         this.context = context;
@@ -63,7 +63,7 @@ final class BlockPlanner {
         select = filters.remainder();
         block = written.withBody(select);
         scope = new Scope(List.of(select.from()), context.sources());
-        mentions = new Mentions(block, select, isRead);
+        mentions = new ColumnMentions(block, select, isRead);
     }
 
     /** Plans all blocks, the innermost first. */
@@ -85,7 +85,7 @@ final class BlockPlanner {
                 && !block.orderBy().stream()
                         .map(Order::value)
                         .allMatch(key -> key instanceof Expr.Literal
-                                || key.equals(Mentions.ORDER_BY_ALL)
+                                || key.equals(ColumnMentions.ORDER_BY_ALL)
                                 || names.contains(key));
     }
 
@@ -303,7 +303,7 @@ final class BlockPlanner {
         Order first = keys.getFirst();
         return first.value() instanceof Expr.Name name
                 ? field(source, name)
-                        .filter(column -> Values.isIntegral(column.type()))
+                        .filter(column -> ColumnValues.isIntegral(column.type()))
                         .map(by -> new Read.Ranking(
                                 count, limit.offset(), by, first.descending(), first.nullsFirst(), keys.size() > 1))
                         .orElse(null)

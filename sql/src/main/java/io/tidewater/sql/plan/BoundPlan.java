@@ -2,7 +2,7 @@ package io.tidewater.sql.plan;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.schema.Identifiers;
-import io.tidewater.sql.plan.Destination.How;
+import io.tidewater.sql.plan.TextConversion.How;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /**
  * Follows marked constants through the plan that DuckDB's binder made of a statement, in which every name is resolved and every
- * conversion is spelled out, and notes each {@link Destination} that they reach.
+ * conversion is spelled out, and notes each {@link TextConversion} that they reach.
  */
 final class BoundPlan {
     /** What stands at an offset of the statement's text. */
@@ -38,13 +38,13 @@ final class BoundPlan {
     private static final Pattern RESHAPING = Pattern.compile("(struct|map|union)(_.*)?|.*_zip");
 
     private final Text text;
-    private final Map<Integer, Set<Destination>> destinations = new HashMap<>();
-    private final Map<Integer, Set<Destination>> ofComputed = new HashMap<>();
+    private final Map<Integer, Set<TextConversion>> destinations = new HashMap<>();
+    private final Map<Integer, Set<TextConversion>> ofComputed = new HashMap<>();
     private final Map<Integer, Set<Integer>> comparedWith = new HashMap<>();
     /** By DuckDB's number for them, the columns of CTEs and of other operators. */
-    private final Map<Long, List<Flow>> tables = new HashMap<>();
+    private final Map<Long, List<ValueFlow>> tables = new HashMap<>();
 
-    private final Map<Integer, List<Destination>> castsOfNull = new HashMap<>();
+    private final Map<Integer, List<TextConversion>> castsOfNull = new HashMap<>();
     private final Set<Integer> passedOnAsNull = new HashSet<>();
     private final Set<Integer> united = new HashSet<>();
     private final Set<Integer> convertedAtOnce = new HashSet<>();
@@ -57,14 +57,14 @@ final class BoundPlan {
     BoundPlan(JsonNode plan, Text text, Set<Integer> blanks, List<String> targets) {
         this.text = text;
         this.blanks = blanks;
-        List<Flow> columns = operator(plan);
+        List<ValueFlow> columns = operator(plan);
         for (int index = 0; index < columns.size(); index++) {
-            Flow column = columns.get(index).flat();
+            ValueFlow column = columns.get(index).flat();
             reach(
                     column,
                     index < targets.size()
-                            ? new Destination(How.CAST, targets.get(index), column.isOrdered())
-                            : Destination.SHOWN);
+                            ? new TextConversion(How.CAST, targets.get(index), column.isOrdered())
+                            : TextConversion.SHOWN);
         }
     }
 
@@ -73,12 +73,12 @@ final class BoundPlan {
         return destinations.containsKey(use);
     }
 
-    Set<Destination> destinationsOf(int use) {
+    Set<TextConversion> destinationsOf(int use) {
         return destinations.getOrDefault(use, Set.of());
     }
 
     /** Those of the texts that functions compute from the constant. */
-    Set<Destination> destinationsOfComputed(int use) {
+    Set<TextConversion> destinationsOfComputed(int use) {
         return ofComputed.getOrDefault(use, Set.of());
     }
 
@@ -88,7 +88,7 @@ final class BoundPlan {
     }
 
     /** Of a constant that is NULL, what gives it a type. */
-    List<Destination> castsOfNull(int use) {
+    List<TextConversion> castsOfNull(int use) {
         return castsOfNull.getOrDefault(use, List.of());
     }
 
@@ -108,24 +108,25 @@ final class BoundPlan {
     }
 
     /** The operator's columns. */
-    private List<Flow> operator(JsonNode node) {
+    private List<ValueFlow> operator(JsonNode node) {
         String type = node.path("type").asText();
         JsonNode children = node.path("children");
         if (type.endsWith("_CTE")) {
             return cte(node, type.equals("LOGICAL_RECURSIVE_CTE"));
         }
-        List<List<Flow>> inputs = all(children).map(this::operator).toList();
-        List<Flow> input = inputs.stream().flatMap(List::stream).toList();
+        List<List<ValueFlow>> inputs = all(children).map(this::operator).toList();
+        List<ValueFlow> input = inputs.stream().flatMap(List::stream).toList();
         if (List.of("LOGICAL_UNION", "LOGICAL_EXCEPT", "LOGICAL_INTERSECT").contains(type)) {
             input.forEach(column -> column.flat().origins().stream()
                     .filter(castsOfNull::containsKey)
                     .forEach(united::add));
         }
-        List<Flow> columns = switch (type) {
+        List<ValueFlow> columns = switch (type) {
             case "LOGICAL_PROJECTION" -> expressions(node.path("expressions"), input);
-            case "LOGICAL_DUMMY_SCAN" -> List.of(Flow.NONE);
+            case "LOGICAL_DUMMY_SCAN" -> List.of(ValueFlow.NONE);
             case "LOGICAL_CTE_REF" -> {
-                List<Flow> known = tables.getOrDefault(node.path("cte_index").asLong(), List.of());
+                List<ValueFlow> known =
+                        tables.getOrDefault(node.path("cte_index").asLong(), List.of());
                 yield IntStream.range(0, node.path("chunk_types").size())
                         .mapToObj(index -> column(known, index))
                         .toList();
@@ -137,8 +138,8 @@ final class BoundPlan {
             case "LOGICAL_UNION" -> merge(inputs);
             case "LOGICAL_EXCEPT", "LOGICAL_INTERSECT" -> {
                 for (int index = 0; index < inputs.getFirst().size(); index++) {
-                    Flow left = inputs.getFirst().get(index).flat();
-                    Flow right = column(inputs.getLast(), index).flat();
+                    ValueFlow left = inputs.getFirst().get(index).flat();
+                    ValueFlow right = column(inputs.getLast(), index).flat();
                     meet(left, right, !right.madeText().isEmpty());
                     meet(right, left, !left.madeText().isEmpty());
                 }
@@ -149,7 +150,7 @@ final class BoundPlan {
                         concat(
                                 own(node, "group_index", "groups", input),
                                 own(node, "aggregate_index", "expressions", input)),
-                        Collections.nCopies(node.path("grouping_functions").size(), Flow.NONE));
+                        Collections.nCopies(node.path("grouping_functions").size(), ValueFlow.NONE));
             case "LOGICAL_WINDOW" -> concat(input, own(node, "window_index", "expressions", input));
             case "LOGICAL_UNNEST" -> concat(input, own(node, "unnest_index", "expressions", input));
             case "LOGICAL_GET" -> tableFunction(node, input);
@@ -170,9 +171,9 @@ final class BoundPlan {
         return columns;
     }
 
-    private List<Flow> cte(JsonNode node, boolean isRecursive) {
+    private List<ValueFlow> cte(JsonNode node, boolean isRecursive) {
         long index = node.path("table_index").asLong();
-        List<Flow> columns = operator(node.path("children").path(0));
+        List<ValueFlow> columns = operator(node.path("children").path(0));
         tables.put(index, columns);
         if (!isRecursive) {
             return operator(node.path("children").path(1));
@@ -187,21 +188,21 @@ final class BoundPlan {
         return columns;
     }
 
-    private List<Flow> own(JsonNode node, String index, String field, List<Flow> input) {
-        List<Flow> columns = expressions(node.path(field), input);
+    private List<ValueFlow> own(JsonNode node, String index, String field, List<ValueFlow> input) {
+        List<ValueFlow> columns = expressions(node.path(field), input);
         tables.put(node.path(index).asLong(), columns);
         return columns;
     }
 
-    private List<Flow> tableFunction(JsonNode node, List<Flow> input) {
-        Flow made = nameOf(node).equals("unnest") ? column(input, 0) : Flow.NONE;
+    private List<ValueFlow> tableFunction(JsonNode node, List<ValueFlow> input) {
+        ValueFlow made = nameOf(node).equals("unnest") ? column(input, 0) : ValueFlow.NONE;
         return concat(
                 Collections.nCopies(Math.max(1, node.path("column_indexes").size()), made),
                 node.path("projected_input").isEmpty() ? List.of() : project(input, node.path("projected_input")));
     }
 
     /** Its input has the groups, a list for each aggregate, and a list of names. */
-    private static List<Flow> pivot(JsonNode pivot, List<Flow> input) {
+    private static List<ValueFlow> pivot(JsonNode pivot, List<ValueFlow> input) {
         int groups = pivot.path("group_count").asInt();
         int aggregates = Math.max(1, pivot.path("aggregates").size());
         return IntStream.range(0, pivot.path("types").size())
@@ -209,30 +210,30 @@ final class BoundPlan {
                 .toList();
     }
 
-    private List<Flow> join(JsonNode node, List<Flow> left, List<Flow> right) {
-        List<Flow> both = concat(left, right);
+    private List<ValueFlow> join(JsonNode node, List<ValueFlow> left, List<ValueFlow> right) {
+        List<ValueFlow> both = concat(left, right);
         visit(node.path("condition"), both);
         for (JsonNode condition : node.path("conditions")) {
             JsonNode first = condition.path("left");
             if (condition.has("right")) {
-                List<Flow> sides = List.of(expression(first, left), expression(condition.path("right"), right));
+                List<ValueFlow> sides = List.of(expression(first, left), expression(condition.path("right"), right));
                 compare(typeOf(first), sides);
             } else {
                 visit(first, both);
             }
         }
-        List<Flow> fromLeft = project(left, node.path("left_projection_map"));
-        List<Flow> fromRight = project(right, node.path("right_projection_map"));
+        List<ValueFlow> fromLeft = project(left, node.path("left_projection_map"));
+        List<ValueFlow> fromRight = project(right, node.path("right_projection_map"));
         return switch (node.path("join_type").asText()) {
             case "SEMI", "ANTI" -> fromLeft;
             case "RIGHT_SEMI", "RIGHT_ANTI" -> fromRight;
-            case "MARK" -> concat(fromLeft, List.of(Flow.NONE));
+            case "MARK" -> concat(fromLeft, List.of(ValueFlow.NONE));
             default -> concat(fromLeft, fromRight);
         };
     }
 
     /** Looks at the expressions in any part of an operator. */
-    private void visit(JsonNode node, List<Flow> input) {
+    private void visit(JsonNode node, List<ValueFlow> input) {
         if (node.has("expression_class")) {
             expression(node, input);
         } else {
@@ -240,8 +241,8 @@ final class BoundPlan {
         }
     }
 
-    private List<Flow> expressions(JsonNode array, List<Flow> input) {
-        List<Flow> columns = new ArrayList<>();
+    private List<ValueFlow> expressions(JsonNode array, List<ValueFlow> input) {
+        List<ValueFlow> columns = new ArrayList<>();
         for (JsonNode node : array) {
             columns.add(expression(node, input));
             if (holds(typeOf(node), "NULL")) {
@@ -251,15 +252,16 @@ final class BoundPlan {
         return columns;
     }
 
-    private Flow expression(JsonNode node, List<Flow> input) {
+    private ValueFlow expression(JsonNode node, List<ValueFlow> input) {
         return switch (node.path("type").asText()) {
             case "VALUE_CONSTANT" -> {
                 Set<Integer> uses = text.usesAt(node.path("query_location").asLong());
                 uses.forEach(use -> destinations.putIfAbsent(use, new HashSet<>()));
-                Flow flow = Flow.anyOf(uses.stream().map(Flow::ofUse).toList());
+                ValueFlow flow =
+                        ValueFlow.anyOf(uses.stream().map(ValueFlow::ofUse).toList());
                 // DuckDB makes an interval that is compared as it binds.
                 if (nameOfType(typeOf(node)).equals("INTERVAL")) {
-                    reach(flow, new Destination(How.CONVERTED, "INTERVAL", false));
+                    reach(flow, new TextConversion(How.CONVERTED, "INTERVAL", false));
                     convertedAtOnce.addAll(uses);
                 }
                 yield flow;
@@ -278,23 +280,23 @@ final class BoundPlan {
                 yield convert(expression(value, input), typeOf(value), typeOf(node), isAsked(node));
             }
             case "CASE_EXPR" -> {
-                List<Flow> results = new ArrayList<>(List.of(expression(node.path("else_expr"), input)));
+                List<ValueFlow> results = new ArrayList<>(List.of(expression(node.path("else_expr"), input)));
                 for (JsonNode check : node.path("case_checks")) {
                     expression(check.path("when_expr"), input);
                     results.add(expression(check.path("then_expr"), input));
                 }
-                yield Flow.anyOf(results);
+                yield ValueFlow.anyOf(results);
             }
-            case "LAMBDA" -> Flow.NONE;
+            case "LAMBDA" -> ValueFlow.NONE;
             default -> call(node, input);
         };
     }
 
-    private Flow call(JsonNode node, List<Flow> input) {
+    private ValueFlow call(JsonNode node, List<ValueFlow> input) {
         List<JsonNode> operands = node.has("child")
                 ? List.of(node.path("child"))
                 : all(node.path("children")).toList();
-        List<Flow> flows =
+        List<ValueFlow> flows =
                 operands.stream().map(operand -> expression(operand, input)).toList();
         node.properties().stream()
                 .filter(entry -> !List.of("child", "children", "function_data").contains(entry.getKey()))
@@ -303,22 +305,22 @@ final class BoundPlan {
         String name = node.has("qname") ? nameOf(node) : type;
         if (type.startsWith("COMPARE_") && !operands.isEmpty()) {
             compare(typeOf(operands.getFirst()), flows);
-            return Flow.NONE;
+            return ValueFlow.NONE;
         }
         if (name.equals("row") || name.equals("struct_pack")) {
-            return Flow.ofFields(flows);
+            return ValueFlow.ofFields(flows);
         }
         if (name.endsWith("_extract") && isStruct(typeOf(operands.getFirst()))) {
             return field(flows.getFirst(), typeOf(operands.getFirst()), operands.getLast());
         }
-        Flow any = Flow.anyOf(flows);
+        ValueFlow any = ValueFlow.anyOf(flows);
         JsonNode lambda = node.at("/function_data/lambda_expr");
         if (lambda.isObject()) {
             if (holds(typeOf(operands.getFirst()), "NULL")) {
                 passedOnAsNull.addAll(flows.getFirst().flat().origins());
             }
             // Its parameters and the values that it captures are not told apart.
-            Flow result = expression(lambda, Collections.nCopies(flows.size() + 3, any));
+            ValueFlow result = expression(lambda, Collections.nCopies(flows.size() + 3, any));
             return name.equals("list_transform") ? result : any.or(result);
         }
         boolean hasText = operands.stream().anyMatch(operand -> hasText(typeOf(operand)));
@@ -326,13 +328,13 @@ final class BoundPlan {
             if (!type.contains("_IS_")) {
                 read(operands, flows);
             }
-            return Flow.NONE;
+            return ValueFlow.NONE;
         }
         if (ORDERING.matcher(name).matches()) {
             return hasText ? any.ordered() : any;
         }
         if (name.equals("||") && any.flat().madeText().contains("BLOB")) {
-            reach(any.flat(), new Destination(How.MET, "BLOB", false));
+            reach(any.flat(), new TextConversion(How.MET, "BLOB", false));
         }
         boolean cutsText = CUTTING.matcher(name).matches()
                 && nameOfType(typeOf(operands.getFirst())).equals("TEXT");
@@ -340,7 +342,7 @@ final class BoundPlan {
             return RESHAPING.matcher(name).matches() ? any.flat() : any;
         }
         read(operands, flows);
-        return hasText(typeOf(node)) ? any.flat().computed() : Flow.NONE;
+        return hasText(typeOf(node)) ? any.flat().computed() : ValueFlow.NONE;
     }
 
     private boolean isAsked(JsonNode cast) {
@@ -349,15 +351,15 @@ final class BoundPlan {
                 && offset != cast.at("/children/0/query_location").asLong();
     }
 
-    private void read(List<JsonNode> operands, List<Flow> flows) {
+    private void read(List<JsonNode> operands, List<ValueFlow> flows) {
         for (int index = 0; index < flows.size(); index++) {
             if (hasText(typeOf(operands.get(index)))) {
-                reach(flows.get(index).flat(), Destination.TEXT);
+                reach(flows.get(index).flat(), TextConversion.TEXT);
             }
         }
     }
 
-    private static Flow field(Flow struct, JsonNode type, JsonNode key) {
+    private static ValueFlow field(ValueFlow struct, JsonNode type, JsonNode key) {
         JsonNode value = (key.has("children") ? key.path("children").path(0) : key).at("/value/value");
         return struct.field(
                 value.isNumber() ? value.asInt() - 1 : indexOf(type, value.asText()),
@@ -365,7 +367,7 @@ final class BoundPlan {
     }
 
     /** The operands have one type by now. */
-    private void compare(JsonNode nested, List<Flow> operands) {
+    private void compare(JsonNode nested, List<ValueFlow> operands) {
         JsonNode type = elementOf(nested);
         JsonNode fields = fieldsOf(type);
         for (int index = 0; index < fields.size(); index++) {
@@ -377,14 +379,14 @@ final class BoundPlan {
         if (!fields.isEmpty()) {
             return;
         }
-        Flow subject = operands.getFirst().flat();
-        for (Flow other : operands.subList(1, operands.size())) {
+        ValueFlow subject = operands.getFirst().flat();
+        for (ValueFlow other : operands.subList(1, operands.size())) {
             meet(subject, other.flat(), hasText(type));
             meet(other.flat(), subject, hasText(type));
         }
     }
 
-    private void meet(Flow own, Flow other, boolean asText) {
+    private void meet(ValueFlow own, ValueFlow other, boolean asText) {
         if (isBlank(own)) {
             own.origins()
                     .forEach(blank -> comparedWith
@@ -396,22 +398,22 @@ final class BoundPlan {
         if (!asText || isItself || isBlank(other)) {
             return;
         }
-        other.madeText().forEach(type -> reach(own, new Destination(How.MET, type, false)));
+        other.madeText().forEach(type -> reach(own, new TextConversion(How.MET, type, false)));
         if (other.madeText().isEmpty()) {
-            reach(own, Destination.TEXT);
+            reach(own, TextConversion.TEXT);
         }
     }
 
-    private boolean isBlank(Flow flow) {
+    private boolean isBlank(ValueFlow flow) {
         return !flow.uses().isEmpty() && flow.uses().stream().allMatch(use -> blanks.contains(use < 0 ? ~use : use));
     }
 
-    private Flow convert(Flow flow, JsonNode nestedFrom, JsonNode nestedTo, boolean isAsked) {
+    private ValueFlow convert(ValueFlow flow, JsonNode nestedFrom, JsonNode nestedTo, boolean isAsked) {
         JsonNode from = elementOf(nestedFrom);
         JsonNode to = elementOf(nestedTo);
         JsonNode sources = fieldsOf(from);
         if (isStruct(from) && isStruct(to)) {
-            List<Flow> fields = new ArrayList<>();
+            List<ValueFlow> fields = new ArrayList<>();
             for (JsonNode target : fieldsOf(to)) {
                 int named = indexOf(from, target.path("first").asText());
                 int index = named < 0 ? fields.size() : named;
@@ -421,31 +423,31 @@ final class BoundPlan {
                         target.path("second"),
                         isAsked));
             }
-            return Flow.ofFields(fields);
+            return ValueFlow.ofFields(fields);
         }
-        Flow flat = flow.flat();
+        ValueFlow flat = flow.flat();
         if (nameOfType(from).equals("NULL") && !nameOfType(to).equals("NULL")) {
             String type = depthOf(nestedFrom) == depthOf(nestedTo) ? nameOfType(to) : "LIST";
             flat.origins()
                     .forEach(use -> castsOfNull
                             .computeIfAbsent(use, _ -> new ArrayList<>())
-                            .add(new Destination(isAsked ? How.CAST : How.CONVERTED, type, false)));
+                            .add(new TextConversion(isAsked ? How.CAST : How.CONVERTED, type, false)));
         }
         if (!hasText(from)) {
             return hasText(to) && !isAsked && !nameOfType(from).equals("NULL")
-                    ? Flow.ofTextMadeFrom(nameOfType(from))
+                    ? ValueFlow.ofTextMadeFrom(nameOfType(from))
                     : flat;
         }
         if (isAsked || !hasText(to)) {
-            reach(flat, new Destination(isAsked ? How.CAST : How.CONVERTED, nameOfType(to), flat.isOrdered()));
+            reach(flat, new TextConversion(isAsked ? How.CAST : How.CONVERTED, nameOfType(to), flat.isOrdered()));
         }
         if (hasText(to)) {
-            return isAsked ? Flow.NONE : flat;
+            return isAsked ? ValueFlow.NONE : flat;
         }
         return flat.converted();
     }
 
-    private void reach(Flow flow, Destination destination) {
+    private void reach(ValueFlow flow, TextConversion destination) {
         flow.uses().stream()
                 .filter(use -> use >= 0)
                 .forEach(use ->
@@ -517,25 +519,25 @@ final class BoundPlan {
         return path.path(path.size() - 1).asText();
     }
 
-    private static Flow column(List<Flow> columns, int index) {
-        return index < columns.size() ? columns.get(index) : Flow.NONE;
+    private static ValueFlow column(List<ValueFlow> columns, int index) {
+        return index < columns.size() ? columns.get(index) : ValueFlow.NONE;
     }
 
     /** An empty map keeps every column. */
-    private static List<Flow> project(List<Flow> columns, JsonNode map) {
+    private static List<ValueFlow> project(List<ValueFlow> columns, JsonNode map) {
         return map.isEmpty()
                 ? columns
                 : all(map).map(index -> column(columns, index.asInt())).toList();
     }
 
-    private static List<Flow> merge(List<List<Flow>> rows) {
+    private static List<ValueFlow> merge(List<List<ValueFlow>> rows) {
         return IntStream.range(0, rows.getFirst().size())
-                .mapToObj(index ->
-                        Flow.anyOf(rows.stream().map(row -> column(row, index)).toList()))
+                .mapToObj(index -> ValueFlow.anyOf(
+                        rows.stream().map(row -> column(row, index)).toList()))
                 .toList();
     }
 
-    private static List<Flow> concat(List<Flow> first, List<Flow> second) {
+    private static List<ValueFlow> concat(List<ValueFlow> first, List<ValueFlow> second) {
         return Stream.concat(first.stream(), second.stream()).toList();
     }
 

@@ -63,7 +63,7 @@ record ClockWords(Set<String> used) {
     private static Set<String> wordsIn(Query written) {
         return written.allNodes()
                 .map(ClockWords::wordOf)
-                .filter(Confinement::isClockWord)
+                .filter(FunctionAllowlist::isClockWord)
                 .collect(Collectors.toSet());
     }
 

@@ -85,7 +85,7 @@ final class Dialects {
     /** A materialized view's SELECT, confined. */
     Query definition(TableDefinition table, ViewDefinition view, Deadline deadline) {
         if (SqlDialect.of(view.sql()) == SqlDialect.DUCKDB) {
-            return Confinement.apply(parser.parse(view.sql(), deadline), SqlDialect.DUCKDB);
+            return FunctionAllowlist.apply(parser.parse(view.sql(), deadline), SqlDialect.DUCKDB);
         }
         Translator.Defined defined = defined(table, view, deadline);
         return translator.translate(defined.query(), SqlDialect.POSTGRES, defined.catalog(), List.of(), deadline);
@@ -102,7 +102,7 @@ final class Dialects {
     }
 
     private Translator.Defined defined(TableDefinition table, ViewDefinition view, Deadline deadline) {
-        Query written = Confinement.apply(parser.parse(view.sql(), deadline), SqlDialect.POSTGRES);
+        Query written = FunctionAllowlist.apply(parser.parse(view.sql(), deadline), SqlDialect.POSTGRES);
         Relation.Table named = ViewCompiler.tableOf(written);
         Relation rows =
                 Relation.Table.of(INPUT, named.alias().orNamed(named.name()).name());

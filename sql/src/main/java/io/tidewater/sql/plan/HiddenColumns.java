@@ -64,7 +64,7 @@ final class HiddenColumns {
                         .allMatch(table -> hiddenOf(table, sources).isEmpty())) {
             return block;
         }
-        Mentions mentions = new Mentions(block, select);
+        ColumnMentions mentions = new ColumnMentions(block, select);
         return HIDDEN.stream().anyMatch(column -> mentions.spells(column.name()))
                 ? new HiddenColumns(sources, binder).expose(block, select, ctes)
                 : block;
@@ -168,7 +168,7 @@ final class HiddenColumns {
         }
         // A PIVOT groups by the columns that it does not name, and an UNPIVOT passes them on.
         Query alone = Query.of(Select.of(List.of(), pivot, null));
-        Mentions inPivot = new Mentions(alone, (Select) alone.body());
+        ColumnMentions inPivot = new ColumnMentions(alone, (Select) alone.body());
         boolean isUsedUp = gained.stream().allMatch(column -> inPivot.spells(column.name()))
                 || !pivot.groups().isEmpty();
         boolean passesUnseen = pivot.aggregates().isEmpty()
@@ -238,7 +238,7 @@ final class HiddenColumns {
                 node instanceof Expr.Star star && (isOwn || !star.relation().isEmpty()) ? exclude(star, tables) : node);
         Query.Body body = block.body() instanceof Select select ? select.mapExpressions(change) : block.body();
         List<Order> keys =
-                Order.map(block.orderBy(), key -> key.equals(Mentions.ORDER_BY_ALL) ? key : change.apply(key));
+                Order.map(block.orderBy(), key -> key.equals(ColumnMentions.ORDER_BY_ALL) ? key : change.apply(key));
         Query hidden = new Query(isOwn ? List.of() : block.ctes(), body, keys, block.limit())
                 .mapQueries(inner -> hide(inner, unshadowed(inner, tables), false));
         return isOwn ? hidden.withCtes(block.ctes()) : hidden;

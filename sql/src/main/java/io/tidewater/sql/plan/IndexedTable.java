@@ -1,6 +1,6 @@
 package io.tidewater.sql.plan;
 
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.Stemming;
@@ -72,7 +72,7 @@ record IndexedTable(
         }
         return Optional.of(key.value())
                 .flatMap(value -> value instanceof Expr.Name name ? fields.apply(name) : Optional.empty())
-                .filter(column -> Values.isIntegral(column.type()) && !key.nullsFirst())
+                .filter(column -> ColumnValues.isIntegral(column.type()) && !key.nullsFirst())
                 .orElseThrow(NotPushable::new);
     }
 }

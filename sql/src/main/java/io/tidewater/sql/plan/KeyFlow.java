@@ -2,7 +2,7 @@ package io.tidewater.sql.plan;
 
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Identifiers;
-import io.tidewater.sql.plan.Fields.Field;
+import io.tidewater.sql.plan.RelationFields.Field;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Functions;
@@ -53,10 +53,10 @@ final class KeyFlow {
      *
      * @param divisors if that table's rows are divided by their values in such a column, each part gives its own share of these rows
      */
-    record Rows(Fields fields, Set<Origin> divisors, Facts facts) {
+    record Rows(RelationFields fields, Set<ColumnOrigin> divisors, KeyFlowFacts facts) {
         /** After a step that brings together the rows that agree in these columns. */
-        Rows keeping(Set<Origin> keys) {
-            Set<Origin> left = new LinkedHashSet<>(divisors);
+        Rows keeping(Set<ColumnOrigin> keys) {
+            Set<ColumnOrigin> left = new LinkedHashSet<>(divisors);
             left.retainAll(keys);
             return new Rows(fields.filterableOnly(keys::contains), left, facts);
         }
@@ -75,15 +75,15 @@ final class KeyFlow {
     record Block(int number, BlockNames names, Rows filtered, Rows result) {}
 
     /** A comparison of one column with constants, which every row of this table that counts has met. It may name another table's column. */
-    record Inferred(Origin target, Relation.Table table, Column compared, Expr condition) {}
+    record Inferred(ColumnOrigin target, Relation.Table table, Column compared, Expr condition) {}
 
     private final Map<String, Source> sources;
     private final Map<String, Long> mentions;
     private final Map<String, Rows> ctes = new HashMap<>();
     private final Map<String, Relation.Table> tables = new HashMap<>();
     private final IdentityHashMap<Query, Block> blocks = new IdentityHashMap<>();
-    private final List<Map.Entry<Origin, Expr>> comparisons = new ArrayList<>();
-    private final Facts facts;
+    private final List<Map.Entry<ColumnOrigin, Expr>> comparisons = new ArrayList<>();
+    private final KeyFlowFacts facts;
 
     KeyFlow(Query statement, Map<String, Source> sources) {
         this.sources = sources;
@@ -101,7 +101,7 @@ final class KeyFlow {
     }
 
     /** Of the whole statement. */
-    Facts facts() {
+    KeyFlowFacts facts() {
         return facts;
     }
 
@@ -135,9 +135,11 @@ final class KeyFlow {
                     cte.name(),
                     cte.recursive()
                             ? rows.entangled()
-                            : cte.columns().isEmpty() ? rows : new Rows(Fields.UNKNOWN, rows.divisors(), rows.facts()));
+                            : cte.columns().isEmpty()
+                                    ? rows
+                                    : new Rows(RelationFields.UNKNOWN, rows.divisors(), rows.facts()));
         }
-        Facts found = new Facts();
+        KeyFlowFacts found = new KeyFlowFacts();
         Rows rows = switch (block.body()) {
             case Select select -> select(block, select, outer, isInExpression);
             case Query.SetOperation operation -> {
@@ -146,7 +148,7 @@ final class KeyFlow {
                         .forEach(part ->
                                 found.add(query(part, outer, isInExpression).facts()));
                 block.expressions().forEach(expr -> addSubqueries(expr, null, found));
-                yield new Rows(Fields.UNKNOWN, Set.of(), new Facts());
+                yield new Rows(RelationFields.UNKNOWN, Set.of(), new KeyFlowFacts());
             }
         };
         found.add(rows.facts());
@@ -173,14 +175,14 @@ final class KeyFlow {
             linkInWhere(condition, names, from.facts());
         }
 
-        Facts found = new Facts();
+        KeyFlowFacts found = new KeyFlowFacts();
         found.add(from.facts());
         select.items().forEach(item -> addSubqueries(item.value(), names, found));
         block.withBody(select.withItems(List.of()).withWhere(null).withFrom(new Relation.None()))
                 .expressions()
                 .forEach(expr -> addSubqueries(expr, null, found));
         Rows result = new Rows(names.outputs(), from.divisors(), found);
-        for (Set<Origin> keys : names.keySets()) {
+        for (Set<ColumnOrigin> keys : names.keySets()) {
             result = result.keeping(keys);
             found.groups = true;
         }
@@ -206,13 +208,13 @@ final class KeyFlow {
     }
 
     /** In {@code SELECT (SELECT max(t.x)) FROM t}, it is the outer block that aggregates. */
-    private static boolean mayAggregateOuterRows(Expr node, Fields own) {
+    private static boolean mayAggregateOuterRows(Expr node, RelationFields own) {
         return Functions.isAggregate(node)
                 && node.contains(inner -> inner instanceof Expr.Name || inner instanceof Expr.Subquery)
                 && node.nodes().noneMatch(name -> own.find(name).isPresent());
     }
 
-    private void addSubqueries(Expr expr, @Nullable BlockNames names, Facts found) {
+    private void addSubqueries(Expr expr, @Nullable BlockNames names, KeyFlowFacts found) {
         expr.nodes(Expr.Subquery.class)
                 .forEach(subquery ->
                         found.add(query(subquery.query(), names, true).facts()));
@@ -230,7 +232,7 @@ final class KeyFlow {
                 .ifPresent(origin -> comparisons.add(Map.entry(origin, condition)));
     }
 
-    private void linkInWhere(Expr condition, BlockNames names, Facts found) {
+    private void linkInWhere(Expr condition, BlockNames names, KeyFlowFacts found) {
         forBothSides(
                 condition,
                 (one, other) -> found.link(names.inCondition(one), names.from().find(other)));
@@ -273,7 +275,7 @@ final class KeyFlow {
 
     private Rows relation(Relation relation, boolean isInExpression) {
         Rows rows = switch (relation) {
-            case Relation.None _ -> new Rows(Fields.NONE, Set.of(), new Facts());
+            case Relation.None _ -> new Rows(RelationFields.NONE, Set.of(), new KeyFlowFacts());
             case Relation.Table table -> named(table(table), table.alias());
             case Relation.Derived(Query query, Relation.Alias alias) ->
                 named(query(query, null, isInExpression), alias);
@@ -281,8 +283,8 @@ final class KeyFlow {
                 join(join, relation(join.left(), isInExpression), relation(join.right(), isInExpression));
             case Relation.Pivot pivot ->
                 unknown(pivot, relation(pivot.source(), isInExpression).facts()).entangled();
-            case Relation.Values values -> named(unknown(values, new Facts()), values.alias());
-            case Relation.TableFunction function -> named(unknown(function, new Facts()), function.alias());
+            case Relation.Values values -> named(unknown(values, new KeyFlowFacts()), values.alias());
+            case Relation.TableFunction function -> named(unknown(function, new KeyFlowFacts()), function.alias());
         };
         relation.mapExpressions(expr -> {
             addSubqueries(expr, null, rows.facts());
@@ -291,8 +293,8 @@ final class KeyFlow {
         return rows;
     }
 
-    private static Rows unknown(Relation relation, Facts found) {
-        return new Rows(Fields.UNKNOWN.as(Relation.Alias.of(relation.aliasName())), Set.of(), found);
+    private static Rows unknown(Relation relation, KeyFlowFacts found) {
+        return new Rows(RelationFields.UNKNOWN.as(Relation.Alias.of(relation.aliasName())), Set.of(), found);
     }
 
     private static Rows named(Rows rows, Relation.Alias alias) {
@@ -302,10 +304,10 @@ final class KeyFlow {
 
     private Rows table(Relation.Table table) {
         String name = table.name();
-        Facts found = new Facts();
+        KeyFlowFacts found = new KeyFlowFacts();
         Source source = sources.get(name);
         if (source == null) {
-            Rows cte = ctes.getOrDefault(name, unknown(table, new Facts()));
+            Rows cte = ctes.getOrDefault(name, unknown(table, new KeyFlowFacts()));
             found.add(cte.facts());
             Rows rows = new Rows(cte.fields(), cte.divisors(), found);
             return mentions.getOrDefault(name, 0L) == 1 ? rows : rows.keeping(Set.of());
@@ -314,17 +316,18 @@ final class KeyFlow {
         if (!(source instanceof Source.Table stored)) {
             found.forbidSplitting();
             return new Rows(
-                    Fields.ofItems(source.columns().stream()
+                    RelationFields.ofItems(source.columns().stream()
                             .map(column -> Field.computed(column.name()))
                             .toList()),
                     Set.of(),
                     found);
         }
         tables.put(name, table);
-        List<Origin> origins =
-                stored.fields().stream().map(column -> new Origin(name, column)).toList();
+        List<ColumnOrigin> origins = stored.fields().stream()
+                .map(column -> new ColumnOrigin(name, column))
+                .toList();
         return new Rows(
-                Fields.ofItems(origins.stream()
+                RelationFields.ofItems(origins.stream()
                         .map(origin ->
                                 new Field("", Identifiers.fold(origin.column().name()), origin, true, false))
                         .toList()),
@@ -335,7 +338,7 @@ final class KeyFlow {
     }
 
     private Rows join(Relation.Join join, Rows left, Rows right) {
-        Facts found = left.facts();
+        KeyFlowFacts found = left.facts();
         found.add(right.facts());
         Relation.Join.Type type = join.type();
         boolean isAsOf = join.match() == Relation.Join.Match.ASOF;
@@ -372,7 +375,7 @@ final class KeyFlow {
             found.holdsRows = true;
             found.choices.add(right.divisors());
         }
-        Set<Origin> divisors = new LinkedHashSet<>(dropsRight ? left.divisors() : Set.of());
+        Set<ColumnOrigin> divisors = new LinkedHashSet<>(dropsRight ? left.divisors() : Set.of());
         if (dropsLeft && type != Relation.Join.Type.SEMI && !isAsOf) {
             divisors.addAll(right.divisors());
         }

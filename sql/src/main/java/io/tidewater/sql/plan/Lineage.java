@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Which of a relation's columns are subtotals, which {@link Increments} must know. In doubt, a column is one.
+ * Which of a relation's columns are subtotals, which {@link IncrementalCheck} must know. In doubt, a column is one.
  *
  * @param isOrdered whether each field is one column, in its place
  * @param isIncremental whether its rows come from a table of which only new rows are read

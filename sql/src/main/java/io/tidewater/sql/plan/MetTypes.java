@@ -1,6 +1,6 @@
 package io.tidewater.sql.plan;
 
-import static io.tidewater.sql.plan.Variants.useOf;
+import static io.tidewater.sql.plan.VariantBinder.useOf;
 
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.StoredTypes;
@@ -89,8 +89,8 @@ final class MetTypes {
      * @param targets the types that the result's columns are inserted as, or none if it is shown
      */
     Optional<List<MetType>> find(TextUses.Binding binding, List<String> targets) {
-        Variants variants =
-                new Variants(binding.withoutTables(numbered), this::kindOf, Set.of(), targets, binding::planOf);
+        VariantBinder variants =
+                new VariantBinder(binding.withoutTables(numbered), this::kindOf, Set.of(), targets, binding::planOf);
         return Stream.<IntFunction<Expr>>of(
                         this::text,
                         use -> values.get(use).ownType().equals("TIMESTAMP") ? text(use) : typed(use),
@@ -103,14 +103,14 @@ final class MetTypes {
                 .findFirst();
     }
 
-    private Optional<List<MetType>> find(Variants variants, IntFunction<Expr> constants) {
+    private Optional<List<MetType>> find(VariantBinder variants, IntFunction<Expr> constants) {
         return variants.bind(constants).map(first -> {
             // A text that makes text of its neighbour, as in blob || '...', hides the type that others meet.
             Map<Integer, Expr> settled = new HashMap<>();
             places.keySet().stream()
                     .filter(use -> !isOpen(use))
                     .forEach(use -> first.destinationsOf(use).stream()
-                            .filter(to -> to.how() == Destination.How.MET)
+                            .filter(to -> to.how() == TextConversion.How.MET)
                             .forEach(to -> settled.put(use, Expr.Cast.of(text(use), to.type()))));
             IntFunction<Expr> typed = use -> settled.getOrDefault(use, constants.apply(use));
             BoundPlan plan = settled.isEmpty() ? first : variants.bind(typed).orElse(first);
@@ -169,13 +169,14 @@ final class MetTypes {
         if (place.cast() != null) {
             return Optional.of(new MetType(use, List.of(nameOf(place.cast())), place.how(), true));
         }
-        List<Destination> ofText = Stream.concat(Stream.of(plan), asText.stream())
+        List<TextConversion> ofText = Stream.concat(Stream.of(plan), asText.stream())
                 .flatMap(each -> each.destinationsOf(seen).stream())
                 .filter(to -> !to.type().equals("TEXT"))
-                .sorted(Comparator.comparing(Destination::toString))
+                .sorted(Comparator.comparing(TextConversion::toString))
                 .toList();
         boolean goesOnAsText = becomesText(plan, seen) && !ofText.isEmpty();
-        List<Destination> reached = goesOnAsText || plan.castsOfNull(seen).isEmpty() ? ofText : plan.castsOfNull(seen);
+        List<TextConversion> reached =
+                goesOnAsText || plan.castsOfNull(seen).isEmpty() ? ofText : plan.castsOfNull(seen);
         if (reached.isEmpty()) {
             return Optional.empty();
         }
@@ -191,27 +192,28 @@ final class MetTypes {
             case MET -> How.OPERAND;
             default -> isOpen(use) ? place.how() : How.ARGUMENT;
         };
-        List<String> types = reached.stream().map(Destination::type).distinct().toList();
+        List<String> types =
+                reached.stream().map(TextConversion::type).distinct().toList();
         if (isAlsoText || (types.size() > 1 && types.contains("TEXT"))) {
             return Optional.of(new MetType(use, types, How.ALSO_TEXT, false));
         }
         if (!goesOnAsText && isDirect(use, seen, plan, reached)) {
             return Optional.of(new MetType(use, types, how, true));
         }
-        List<String> all = Stream.concat(types.stream(), ofText.stream().map(Destination::type))
+        List<String> all = Stream.concat(types.stream(), ofText.stream().map(TextConversion::type))
                 .distinct()
                 .toList();
         return Optional.of(new MetType(use, all, how, false));
     }
 
     private static boolean becomesText(BoundPlan plan, int use) {
-        List<Destination> casts = plan.castsOfNull(use);
+        List<TextConversion> casts = plan.castsOfNull(use);
         return !casts.isEmpty() && casts.stream().allMatch(to -> to.type().equals("TEXT"));
     }
 
     /** As in PostgreSQL, a value that leaves its expression or its SELECT without a type is text. */
-    private boolean isDirect(int use, int seen, BoundPlan plan, List<Destination> reached) {
-        if (reached.stream().anyMatch(to -> to.how() == Destination.How.CAST)) {
+    private boolean isDirect(int use, int seen, BoundPlan plan, List<TextConversion> reached) {
+        if (reached.stream().anyMatch(to -> to.how() == TextConversion.How.CAST)) {
             return reached.size() == 1 && (castItems.contains(use) || (!isOpen(use) && plan.isConvertedAtOnce(seen)));
         }
         if (!isOpen(use)) {

@@ -65,7 +65,7 @@ public final class ParsedSelect {
         this.dialect = dialect;
         this.views = views;
         this.remembered = remembered;
-        Query renamed = rename(Confinement.apply(written, dialect), Map.of(), true);
+        Query renamed = rename(FunctionAllowlist.apply(written, dialect), Map.of(), true);
         query = renamed.withCtes(
                 Stream.concat(hoistedViews.stream(), renamed.ctes().stream()).toList());
         clockWords = ClockWords.in(written, writtenViews);
@@ -287,7 +287,7 @@ public final class ParsedSelect {
             throw SqlErrors.invalid(
                     "Views are named over %d times here, or %s reads itself", MAX_TABLE_REFERENCES, name);
         }
-        Query rows = rename(Confinement.apply(view.written, view.dialect), Map.of(), true);
+        Query rows = rename(FunctionAllowlist.apply(view.written, view.dialect), Map.of(), true);
         viewDialects.put(rows, view.dialect);
         if (isClosed) {
             return new Relation.Derived(rows, alias);

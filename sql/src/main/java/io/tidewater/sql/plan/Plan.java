@@ -19,7 +19,7 @@ public record Plan(
         List<Read> reads,
         List<ResultColumn> columns,
         @Nullable List<Step> steps,
-        @Nullable Alternatives alternatives,
+        @Nullable AlternativePlans alternatives,
         List<Split> splits,
         Set<String> inPlace) {
     private static final int COLUMNS_OF_A_USUAL_PLAN = 200;

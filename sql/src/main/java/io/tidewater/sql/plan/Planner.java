@@ -241,7 +241,7 @@ public final class Planner {
         shape.statement().clockWords().refuseMade(query, columns, binder);
         Query filtered = InnerFilters.apply(query, sources).rewriteExpressions(Planner::narrowExists);
         int parameterCount = shape.statement().parameterCount();
-        Alternatives alternatives = new Alternatives(
+        AlternativePlans alternatives = new AlternativePlans(
                 filtered,
                 sources,
                 shape.smallTables(),
@@ -261,7 +261,7 @@ public final class Planner {
             Query query,
             BlockPlanner.Context context,
             List<ResultColumn> columns,
-            @Nullable Alternatives alternatives,
+            @Nullable AlternativePlans alternatives,
             List<Split> splits) {
         Query planned = BlockPlanner.plan(query, context);
         List<Read> reads = List.copyOf(context.reads());

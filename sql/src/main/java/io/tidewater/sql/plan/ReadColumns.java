@@ -25,7 +25,7 @@ final class ReadColumns {
 
     private Query visit(Query block) {
         if (block.body() instanceof Select select) {
-            Mentions mentions = new Mentions(block, select, of(block));
+            ColumnMentions mentions = new ColumnMentions(block, select, of(block));
             // With several readers, a chain of CTEs would make each question take exponential time.
             select.from()
                     .nodes(Relation.Derived.class)

@@ -10,12 +10,13 @@ import java.util.List;
  * @param sql what each part runs over its own {@code reads}, which are all read in place
  * @param by the columns of which a part reads only some values. The other tables are read whole by each part
  */
-public record Split(String input, String sql, List<ResultColumn> columns, List<Read.Scan> reads, List<Origin> by) {
+public record Split(
+        String input, String sql, List<ResultColumn> columns, List<Read.Scan> reads, List<ColumnOrigin> by) {
     /**
      * A way to split some block.
      *
      * @param inputs the names of all the tables' reads
      * @param holdsRows whether some step keeps all its rows in memory, as a window does
      */
-    public record Option(List<Origin> by, List<String> inputs, boolean holdsRows, boolean groups) {}
+    public record Option(List<ColumnOrigin> by, List<String> inputs, boolean holdsRows, boolean groups) {}
 }

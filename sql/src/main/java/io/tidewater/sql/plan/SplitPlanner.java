@@ -2,7 +2,7 @@ package io.tidewater.sql.plan;
 
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Identifiers;
-import io.tidewater.scan.engine.Carriers;
+import io.tidewater.scan.engine.CarrierTypes;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
@@ -36,14 +36,18 @@ final class SplitPlanner {
     private final Select select;
     private final BlockNames names;
     private final List<Query.Cte> outerCtes;
-    private final List<Origin> by;
+    private final List<ColumnOrigin> by;
     private final String source;
     private final BlockPlanner.Context context;
     private final Map<String, Source> sources;
     private final Binder binder;
 
     SplitPlanner(
-            BlockNames names, List<Query.Cte> outerCtes, List<Origin> by, String source, BlockPlanner.Context context) {
+            BlockNames names,
+            List<Query.Cte> outerCtes,
+            List<ColumnOrigin> by,
+            String source,
+            BlockPlanner.Context context) {
         this.names = names;
         this.outerCtes = outerCtes;
         this.by = by;
@@ -83,7 +87,8 @@ final class SplitPlanner {
                 new Query(block.ctes(), select.withItems(items), sorts ? block.orderBy() : List.of(), first));
         List<ResultColumn> carried = new ArrayList<>();
         for (ResultColumn column : columnsOf(part)) {
-            NotPushable.unless(column.sqlType().equals(column.carrier().toString()) || Carriers.isHugeInteger(column));
+            NotPushable.unless(
+                    column.sqlType().equals(column.carrier().toString()) || CarrierTypes.isHugeInteger(column));
             carried.add(new ResultColumn("c" + carried.size(), column.sqlType(), column.carrier(), false));
         }
         // A bare NULL is described as an INTEGER, but takes any type that it meets.
@@ -165,7 +170,7 @@ final class SplitPlanner {
 
     private List<Order> sortKeys(int columnCount) {
         List<Order> keys = block.orderBy();
-        return keys.size() == 1 && keys.getFirst().value().equals(Mentions.ORDER_BY_ALL)
+        return keys.size() == 1 && keys.getFirst().value().equals(ColumnMentions.ORDER_BY_ALL)
                 ? IntStream.rangeClosed(1, columnCount)
                         .mapToObj(place -> new Order(
                                 Expr.Literal.of(place),

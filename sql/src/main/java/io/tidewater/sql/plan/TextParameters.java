@@ -2,7 +2,7 @@ package io.tidewater.sql.plan;
 
 import io.tidewater.spi.sql.TimeText;
 import io.tidewater.spi.sql.WordedText;
-import io.tidewater.sql.plan.Destination.How;
+import io.tidewater.sql.plan.TextConversion.How;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Operator;
@@ -125,14 +125,14 @@ public final class TextParameters {
     }
 
     /** Empty if the text is needed both as it is and as a value. */
-    static Optional<Reading> read(Object value, Kind kind, Set<Destination> destinations) {
+    static Optional<Reading> read(Object value, Kind kind, Set<TextConversion> destinations) {
         if (kind == Kind.WORDED || kind == Kind.ZONED) {
             return readWorded(kind, destinations);
         }
         Reading wanted = Reading.AS_GIVEN;
         boolean loses = false;
         boolean isRead = false;
-        for (Destination to : destinations) {
+        for (TextConversion to : destinations) {
             Reading reading = readingFor(kind, to);
             wanted = reading.compareTo(wanted) > 0 ? reading : wanted;
             loses |= reading != Reading.AS_GIVEN && loses(value, kind, to);
@@ -141,13 +141,13 @@ public final class TextParameters {
         if (isRead) {
             return loses ? Optional.empty() : Optional.of(Reading.AS_GIVEN);
         }
-        if (destinations.contains(Destination.SHOWN)) {
+        if (destinations.contains(TextConversion.SHOWN)) {
             return Optional.of(loses ? Reading.TYPED : Reading.AS_GIVEN);
         }
         return Optional.of(wanted);
     }
 
-    private static Optional<Reading> readWorded(Kind kind, Set<Destination> destinations) {
+    private static Optional<Reading> readWorded(Kind kind, Set<TextConversion> destinations) {
         Reading wanted = destinations.stream()
                 .map(TextParameters::readingOfWorded)
                 .filter(reading -> kind != Kind.ZONED || reading != Reading.UNWORDED)
@@ -156,7 +156,7 @@ public final class TextParameters {
         return isText && wanted != Reading.AS_GIVEN ? Optional.empty() : Optional.of(wanted);
     }
 
-    private static Reading readingOfWorded(Destination to) {
+    private static Reading readingOfWorded(TextConversion to) {
         if (to.type().equals("DATE")) {
             return to.how() != How.CAST ? Reading.AS_TIMESTAMP : Reading.UNWORDED;
         }
@@ -170,9 +170,9 @@ public final class TextParameters {
     }
 
     /** What is computed from a text can have all that the text had, and any number of places. */
-    static boolean mayLoseWhenComputed(Kind kind, Set<Destination> destinations) {
+    static boolean mayLoseWhenComputed(Kind kind, Set<TextConversion> destinations) {
         if (kind == Kind.WORDED) {
-            return destinations.stream().anyMatch(Destination::hasClock);
+            return destinations.stream().anyMatch(TextConversion::hasClock);
         }
         return kind != Kind.ZONED
                 && destinations.stream()
@@ -219,7 +219,7 @@ public final class TextParameters {
         return kind == Kind.FRACTION ? "DOUBLE" : widestType(kind);
     }
 
-    private static Reading readingFor(Kind kind, Destination to) {
+    private static Reading readingFor(Kind kind, TextConversion to) {
         boolean isUnasked = to.how() == How.CONVERTED || to.how() == How.MET;
         boolean needsValue = to.how() == How.MET || to.isOrdered();
         if (kind == Kind.FRACTION) {
@@ -244,7 +244,7 @@ public final class TextParameters {
     }
 
     /** Of a destination that calls for another reading, whether the text as it is would give a wrong value there. */
-    private static boolean loses(Object value, Kind kind, Destination to) {
+    private static boolean loses(Object value, Kind kind, TextConversion to) {
         if (to.how() == How.MET || to.isOrdered()) {
             return true;
         }
@@ -254,7 +254,7 @@ public final class TextParameters {
     }
 
     /** The date or the time of day of a time with an offset is the one that its text shows. */
-    private static boolean needsText(Kind kind, Destination to) {
+    private static boolean needsText(Kind kind, TextConversion to) {
         return to.how() != How.SHOWN
                 && (to.type().equals("TEXT") || kind == Kind.TIME_WITH_OFFSET || kind == Kind.MIDNIGHT_WITH_OFFSET);
     }

@@ -1,13 +1,13 @@
 package io.tidewater.sql.plan;
 
-import static io.tidewater.sql.plan.Variants.useOf;
+import static io.tidewater.sql.plan.VariantBinder.useOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.StoredTypes;
 import io.tidewater.spi.sql.TimeText;
 import io.tidewater.spi.sql.WordedText;
-import io.tidewater.sql.plan.Destination.How;
+import io.tidewater.sql.plan.TextConversion.How;
 import io.tidewater.sql.plan.TextParameters.Kind;
 import io.tidewater.sql.plan.TextParameters.Reading;
 import io.tidewater.sql.tree.Expr;
@@ -119,8 +119,8 @@ final class TextUses {
         if (!open.isEmpty()) {
             Set<Integer> blanks =
                     uses().filter(use -> written.get(use).equals(BLANK)).boxed().collect(Collectors.toSet());
-            Variants variants =
-                    new Variants(binding.withoutTables(withPatterns()), this::typeOf, blanks, targets, binding::planOf);
+            VariantBinder variants = new VariantBinder(
+                    binding.withoutTables(withPatterns()), this::typeOf, blanks, targets, binding::planOf);
             Search search = new Search(variants, open, readings);
             BoundPlan plan = search.run(() -> {
                 binding.requireBinds(fill(numbered, this::literal));
@@ -176,12 +176,12 @@ final class TextUses {
 
     /** Binds variants of the statement until no use would lose anything. */
     private final class Search {
-        private final Variants variants;
+        private final VariantBinder variants;
         private final Map<Integer, Reading> readings;
         /** The uses in equal expressions, which must stay equal if one is a group's key. */
         private final List<List<Integer>> units;
 
-        Search(Variants variants, List<Integer> open, Map<Integer, Reading> readings) {
+        Search(VariantBinder variants, List<Integer> open, Map<Integer, Reading> readings) {
             this.variants = variants;
             this.readings = readings;
             IdentityHashMap<Expr, Expr> restored = new IdentityHashMap<>();
@@ -302,10 +302,11 @@ final class TextUses {
     }
 
     /** What becomes of a use that is cast or tested for NULL is known without DuckDB. */
-    private Optional<Set<Destination>> destinationsAtHand(int use) {
+    private Optional<Set<TextConversion>> destinationsAtHand(int use) {
         return switch (parents.get(use)) {
             case Expr.Cast cast ->
-                StoredTypes.named(cast.type()).map(type -> Set.of(new Destination(How.CAST, type.toString(), false)));
+                StoredTypes.named(cast.type())
+                        .map(type -> Set.of(new TextConversion(How.CAST, type.toString(), false)));
             case Expr.Operation test
             when test.operator() == Operator.IS_NULL || test.operator() == Operator.IS_NOT_NULL ->
                 Optional.of(Set.of());
@@ -313,7 +314,7 @@ final class TextUses {
         };
     }
 
-    private Reading read(int use, Set<Destination> destinations) {
+    private Reading read(int use, Set<TextConversion> destinations) {
         return TextParameters.read(valueOf(use), Objects.requireNonNull(kindOf(use)), destinations)
                 .orElseThrow(() -> ambiguous(use));
     }

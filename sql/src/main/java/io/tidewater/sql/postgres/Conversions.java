@@ -22,9 +22,9 @@ final class Conversions {
     }
 
     Term cast(Term value, String type) {
-        Kind target = Kind.of(type);
+        TypeKind target = TypeKind.of(type);
         int size = type.indexOf('(');
-        boolean isDay = target == Kind.DATE || target == Kind.TIMESTAMP || target == Kind.TIMESTAMPTZ;
+        boolean isDay = target == TypeKind.DATE || target == TypeKind.TIMESTAMP || target == TypeKind.TIMESTAMPTZ;
         if (isDay && String.valueOf(value.string()).matches("(?s)\\s*\\d\\d?[-/].*")) {
             throw SqlErrors.notAsInPostgres("A date that does not start with its year", "write it as YYYY-MM-DD");
         }
@@ -45,7 +45,7 @@ final class Conversions {
                                         terms.literal(new Expr.Literal(
                                                 Expr.Literal.Kind.INTEGER,
                                                 type.substring(size + 1, type.length() - 1))))
-                                .withKind(Kind.TEXT);
+                                .withKind(TypeKind.TEXT);
             }
             case BYTEA ->
                 type.equalsIgnoreCase("bytea") && isText(value)
@@ -57,7 +57,7 @@ final class Conversions {
                                 ? terms.fill(
                                         "decode(pg_input($1, $2))",
                                         value,
-                                        terms.string(target == Kind.BOOL ? "BOOLEAN" : target.name()))
+                                        terms.string(target == TypeKind.BOOL ? "BOOLEAN" : target.name()))
                                 : value,
                         type);
             case ARRAY -> {
@@ -68,20 +68,34 @@ final class Conversions {
                     }
                     yield value.sqlType().startsWith("DECIMAL") ? value : terms.cast(value, "DECIMAL(38,18)[]");
                 }
-                yield terms.cast(value, type);
+                yield TypeKind.of(type.replace("[]", "")) == TypeKind.TEXT
+                        ? toTexts(value, type)
+                        : terms.cast(value, type);
             }
             default -> terms.cast(value, type);
         };
     }
 
+    /** DuckDB spells some elements otherwise, and ignores the length in {@code varchar(2)[]}. */
+    private Term toTexts(Term array, String type) {
+        if (array.hasMixedScales() || array.sqlType().matches("(FLOAT|REAL|DOUBLE|BLOB|INTERVAL)\\[.*")) {
+            throw SqlErrors.notAsInPostgres("A cast of this array to text[]", "cast its elements");
+        }
+        String length = type.replaceAll("\\D", "");
+        Term texts = terms.cast(array, type);
+        return length.isEmpty()
+                ? texts
+                : terms.fill("list_transform($1, lambda element: left(element, %s))".formatted(length), texts);
+    }
+
     /** The value from which DuckDB's own cast makes what PostgreSQL stores in a column of this type. Only floats and computed digits differ. */
     Term beforeStoring(Term value, String type) {
-        boolean isFloating = value.kind() == Kind.FLOAT4
-                || value.kind() == Kind.FLOAT8
+        boolean isFloating = value.kind() == TypeKind.FLOAT4
+                || value.kind() == TypeKind.FLOAT8
                 || value.isPadded()
                 || value.hasMixedScales()
-                || (value.kind() == Kind.NUMERIC && Kind.of(type) == Kind.TEXT);
-        return switch (isFloating ? Kind.of(type) : Kind.OTHER) {
+                || (value.kind() == TypeKind.NUMERIC && TypeKind.of(type) == TypeKind.TEXT);
+        return switch (isFloating ? TypeKind.of(type) : TypeKind.OTHER) {
             case INT4, INT8 -> whole(value);
             case FLOAT4, FLOAT8 -> value.orDigits();
             case NUMERIC -> digits(value, type);
@@ -96,14 +110,14 @@ final class Conversions {
         if (string != null && NUMBER.matcher(string.strip()).matches()) {
             return terms.exact(new BigDecimal(string.strip()));
         }
-        Kind kind = terms.require(value);
+        TypeKind kind = terms.require(value);
         if (value.expr() instanceof Expr.Parameter) {
             // Its value is a decimal, which brings its own scale.
-            return value.withKind(Kind.NUMERIC);
+            return value.withKind(TypeKind.NUMERIC);
         }
         if (kind.isWhole()
-                || kind == Kind.BOOL
-                || (kind == Kind.NUMERIC && value.sqlType().endsWith("INT"))) {
+                || kind == TypeKind.BOOL
+                || (kind == TypeKind.NUMERIC && value.sqlType().endsWith("INT"))) {
             // With fewer digits, DuckDB would compute in 64 bits and overflow.
             return terms.cast(value, value.sqlType().equals("HUGEINT") ? "DECIMAL(38,0)" : "DECIMAL(19,0)");
         }
@@ -133,14 +147,14 @@ final class Conversions {
 
     /** The value, or for one in floating point the digits that PostgreSQL keeps of it. */
     private Term digits(Term value) {
-        Kind kind = terms.require(value);
+        TypeKind kind = terms.require(value);
         if (value.digits() != null) {
             return numerics.digits(value);
         }
-        if (kind == Kind.FLOAT4) {
+        if (kind == TypeKind.FLOAT4) {
             return terms.fill("printf('%.6g', CAST($1 AS DOUBLE))", value);
         }
-        return kind == Kind.FLOAT8 ? terms.fill("printf('%.15g', CAST($1 AS DOUBLE))", value) : value;
+        return kind == TypeKind.FLOAT8 ? terms.fill("printf('%.15g', CAST($1 AS DOUBLE))", value) : value;
     }
 
     /** The value, or its text if DuckDB would spell it otherwise. */
@@ -168,10 +182,10 @@ final class Conversions {
         List<Term> operands = besideFloats(given);
         boolean hasReal = operands.stream()
                 .anyMatch(operand -> (!operand.traits().isConstant() || operand.expr() instanceof Expr.Cast)
-                        && operand.kind() == Kind.FLOAT4);
-        return hasReal && operands.stream().anyMatch(operand -> operand.kind().compareTo(Kind.NUMERIC) <= 0)
+                        && operand.kind() == TypeKind.FLOAT4);
+        return hasReal && operands.stream().anyMatch(operand -> operand.kind().compareTo(TypeKind.NUMERIC) <= 0)
                 ? operands.stream()
-                        .map(operand -> operand.kind() == Kind.FLOAT4 ? terms.cast(operand, "DOUBLE") : operand)
+                        .map(operand -> operand.kind() == TypeKind.FLOAT4 ? terms.cast(operand, "DOUBLE") : operand)
                         .toList()
                 : operands;
     }
@@ -179,32 +193,15 @@ final class Conversions {
     /** If one is a float, computed digits become one without passing through a DECIMAL. */
     List<Term> besideFloats(List<Term> values) {
         return values.stream().anyMatch(value -> value.digits() != null)
-                        && values.stream().anyMatch(value -> value.kind() == Kind.FLOAT4 || value.kind() == Kind.FLOAT8)
+                        && values.stream()
+                                .anyMatch(value -> value.kind() == TypeKind.FLOAT4 || value.kind() == TypeKind.FLOAT8)
                 ? values.stream().map(numerics::besideFloat).toList()
                 : values;
     }
 
-    /** The value, or its text if DuckDB would spell it otherwise in JSON. */
-    Term toJson(Term value) {
-        return switch (terms.require(value)) {
-            case TIMESTAMP -> terms.fill("replace(CAST($1 AS TEXT), ' ', 'T')", value);
-            case TIMESTAMPTZ -> terms.fill("replace(replace(CAST($1 AS TEXT), ' ', 'T'), '+00', '+00:00')", value);
-            case FLOAT4 -> terms.cast(toText(value), "DOUBLE");
-            case INTERVAL, BYTEA -> toText(value);
-            case ARRAY, OTHER -> {
-                if (value.sqlType().matches("(?s).*\\b(TIMESTAMP|TIMESTAMPTZ|INTERVAL|BLOB)\\b.*")) {
-                    throw SqlErrors.notAsInPostgres(
-                            "JSON of a row or an array with times or bytes", "use json_build_object");
-                }
-                yield value;
-            }
-            default -> value;
-        };
-    }
-
     /** Where DuckDB takes one of several decimals, and their digits pass 38, it would round those with more places. */
     List<Term> withCommonScale(List<Term> given) {
-        if (Terms.common(given) != Kind.NUMERIC) {
+        if (Terms.common(given) != TypeKind.NUMERIC) {
             return given;
         }
         // A constant such as 1e30 would make all of them DOUBLEs, and a parameter's scale is not known.
@@ -218,7 +215,7 @@ final class Conversions {
                 .toList();
         int scale = values.stream().mapToInt(Conversions::scaleOf).max().orElse(0);
         return values.stream()
-                .map(value -> value.kind() == Kind.NUMERIC
+                .map(value -> value.kind() == TypeKind.NUMERIC
                                 && value.sqlType().startsWith("DECIMAL")
                                 && scaleOf(value) < scale
                                 && decimalOf(value).precision() - scaleOf(value) + scale > 38
@@ -232,7 +229,7 @@ final class Conversions {
         return values.stream()
                         .allMatch(value -> value.expr() instanceof Expr.Parameter
                                 || (value.expr() instanceof Expr.Cast cast
-                                        && (cast.orNull() || Kind.of(cast.type()) != Kind.NUMERIC))
+                                        && (cast.orNull() || TypeKind.of(cast.type()) != TypeKind.NUMERIC))
                                 || (value.expr() instanceof Expr.Literal literal
                                         && (value.string() != null
                                                 || literal.text().length() < 20)))
@@ -242,7 +239,7 @@ final class Conversions {
 
     /** 0 for all but decimals. */
     static int scaleOf(Term value) {
-        return value.kind() == Kind.NUMERIC && value.sqlType().startsWith("DECIMAL")
+        return value.kind() == TypeKind.NUMERIC && value.sqlType().startsWith("DECIMAL")
                 ? decimalOf(value).scale()
                 : 0;
     }
@@ -255,7 +252,7 @@ final class Conversions {
     static int wholeDigitsOf(Term value) {
         return value.sqlType().startsWith("DECIMAL")
                 ? decimalOf(value).precision() - scaleOf(value)
-                : value.kind() == Kind.INT4 ? 10 : value.kind() == Kind.INT8 ? 19 : 38;
+                : value.kind() == TypeKind.INT4 ? 10 : value.kind() == TypeKind.INT8 ? 19 : 38;
     }
 
     /** DuckDB writes {@code .5} for a DECIMAL that has no digits before its point. */
@@ -264,6 +261,6 @@ final class Conversions {
     }
 
     private boolean isText(Term value) {
-        return terms.require(value) == Kind.TEXT;
+        return terms.require(value) == TypeKind.TEXT;
     }
 }

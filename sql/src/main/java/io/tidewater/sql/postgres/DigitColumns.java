@@ -71,13 +71,13 @@ final class DigitColumns {
     }
 
     /** Gives the subquery's columns their origins. Returns its translation with the added columns last. */
-    Query attach(Query written, Blocks.Block block, List<Column> columns) {
+    Query attach(Query written, SelectTranslator.Block block, List<Column> columns) {
         columns.forEach(column -> column.value().setOrigin(null));
         if (!(block.query().body() instanceof Select select)
                 || select.distinctOn() != null
                 || select.groupBy().all()
-                || select.items().stream().anyMatch(item -> Blocks.hasStar(item.value()))
-                || block.query().orderBy().stream().anyMatch(key -> Blocks.hasStar(key.value()))) {
+                || select.items().stream().anyMatch(item -> SelectTranslator.hasStar(item.value()))
+                || block.query().orderBy().stream().anyMatch(key -> SelectTranslator.hasStar(key.value()))) {
             return block.query();
         }
         List<Item> items = new ArrayList<>(select.items());

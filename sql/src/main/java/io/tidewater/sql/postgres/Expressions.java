@@ -30,21 +30,21 @@ final class Expressions {
     private static final Pattern FITS_DECIMAL = Pattern.compile("-?(?:[._]?\\d){1,38}\\.?");
 
     private final Terms terms;
-    private final Blocks blocks;
+    private final SelectTranslator blocks;
     private final boolean rewrites;
     private final Conversions conversions;
-    private final Calls calls;
-    private final Operations operations;
+    private final CallRules calls;
+    private final OperationRules operations;
     private final IdentityHashMap<Namespace, List<Expr>> groupKeys = new IdentityHashMap<>();
     private final Set<Expr> filters = Collections.newSetFromMap(new IdentityHashMap<>());
 
-    Expressions(Terms terms, Blocks blocks, SqlDialect dialect) {
+    Expressions(Terms terms, SelectTranslator blocks, SqlDialect dialect) {
         this.terms = terms;
         this.blocks = blocks;
         rewrites = dialect == SqlDialect.POSTGRES;
         conversions = new Conversions(terms);
-        calls = new Calls(terms);
-        operations = new Operations(terms);
+        calls = new CallRules(terms);
+        operations = new OperationRules(terms);
     }
 
     /** A whole item of a SELECT. */
@@ -82,12 +82,35 @@ final class Expressions {
                 Term.of(expr.mapChildren(child -> translate(child, names).expr()), Term.NO_TYPE);
             case Expr.Subquery subquery -> subquery(subquery, names);
             default -> {
-                Term term = compound(expr, names, rewrites);
+                Term term = compound(rewrites ? regrouped(expr, names) : expr, names, rewrites);
                 yield term.digits() != null && isGroupKey(expr, names)
                         ? term.withoutDigits()
                         : term.losingScaleIf(() -> isGroupKey(expr, names));
             }
         };
+    }
+
+    /** DuckDB's parser takes all that follows {@code ->} for the key. PostgreSQL reads {@code doc -> 'a' ->> 'b'} from the left. */
+    private Expr regrouped(Expr expr, Namespace names) {
+        if (!Exprs.isOperation(expr, Operator.ARROW)) {
+            return expr;
+        }
+        Expr key = expr.children().getLast();
+        if (Exprs.isCall(key, "||")) {
+            throw SqlErrors.notAsInPostgres("|| after ->", "use ->> or json_extract_path");
+        }
+        // The tree has no parentheses. But JSON is never a key, so there the statement had them.
+        return Exprs.isCall(key, "->>")
+                        && translate(key.children().getFirst(), names).kind() != TypeKind.JSON
+                ? Expr.Call.of(
+                        "->>",
+                        new Expr.Operation(
+                                Operator.ARROW,
+                                List.of(
+                                        expr.children().getFirst(),
+                                        key.children().getFirst())),
+                        key.children().getLast())
+                : expr;
     }
 
     private boolean isGroupKey(Expr expr, Namespace names) {
@@ -189,7 +212,7 @@ final class Expressions {
                         () -> target.get().map(Term::sqlType).orElse(""),
                         () -> target.get()
                                 .map(found -> found.referredToAs(expr, true).kind())
-                                .orElse(Kind.INVALID))
+                                .orElse(TypeKind.INVALID))
                 .paddedIf(() -> target.get().filter(Term::isPadded).isPresent())
                 .mixedIf(() -> target.get().filter(Term::hasMixedScales).isPresent())
                 .openIf(() -> target.get().filter(Term::hasOpenScale).isPresent());
@@ -209,7 +232,7 @@ final class Expressions {
     }
 
     private Term subquery(Expr.Subquery subquery, Namespace names) {
-        Blocks.Block block = blocks.translate(subquery.query(), names);
+        SelectTranslator.Block block = blocks.translate(subquery.query(), names);
         List<Term> values = subquery.children().stream()
                 .map(child -> translate(child, names))
                 .toList();

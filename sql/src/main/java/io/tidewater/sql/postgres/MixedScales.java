@@ -25,9 +25,14 @@ final class MixedScales {
         List<Term> values = choices.stream()
                 .filter(choice -> !choice.expr().equals(Expr.Literal.NULL))
                 .toList();
-        return Terms.common(values) == Kind.NUMERIC
+        return Terms.common(values) == TypeKind.NUMERIC
                 && (!values.stream().allMatch(MixedScales::isFixed)
                         || values.stream().map(Conversions::scaleOf).distinct().count() > 1);
+    }
+
+    /** An array does not keep a quotient's scale either. */
+    static boolean differInArray(List<Term> elements) {
+        return differ(elements) || elements.stream().anyMatch(Term::isPadded);
     }
 
     private static boolean isFixed(Term value) {

@@ -132,7 +132,7 @@ final class Namespace {
                             || (isQualified && !column.relation().equals(path.getFirst()))) {
                         isShadowed = true;
                     } else if (isShadowed) {
-                        throw Labels.differOnlyInCase(String.join(".", path));
+                        throw ColumnLabels.differOnlyInCase(String.join(".", path));
                     } else {
                         return;
                     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * The {@code numeric} values whose scale no DECIMAL can tell beforehand, such as quotients. They are computed as text, by
@@ -33,14 +34,14 @@ final class Numerics {
 
     /** Whether they meet as {@code numeric}, and one has a scale of its own. */
     static boolean vary(List<Term> values) {
-        return values.stream().anyMatch(value -> value.digits() != null) && Terms.common(values) == Kind.NUMERIC;
+        return values.stream().anyMatch(value -> value.digits() != null) && Terms.common(values) == TypeKind.NUMERIC;
     }
 
     /** The same for values of which one is chosen. There DuckDB would round a parameter to a wide decimal's scale. */
     static boolean varyAsChoices(List<Term> values) {
-        return (values.stream().anyMatch(value -> value.spelling() != null) && Terms.common(values) == Kind.NUMERIC)
+        return (values.stream().anyMatch(value -> value.spelling() != null) && Terms.common(values) == TypeKind.NUMERIC)
                 || (values.stream().anyMatch(Term::hasOpenScale)
-                        && Terms.common(values) == Kind.NUMERIC
+                        && Terms.common(values) == TypeKind.NUMERIC
                         && values.stream().anyMatch(value -> value.sqlType().startsWith("DECIMAL(38,")));
     }
 
@@ -53,11 +54,14 @@ final class Numerics {
         if (value.string() != null) {
             return compute("+", terms.fill("upper($1)", value), 0);
         }
-        // Beside a decimal, a parameter without a type is read as a number.
+        // A parameter without a type is read from its text, since DuckDB would take it for a DOUBLE.
         Term text = value.expr() instanceof Expr.Parameter
-                ? terms.fill(
-                        "CAST($1 + CAST(0 AS DECIMAL(19,0)) AS TEXT)",
-                        terms.describedAs(value.withKind(Kind.UNKNOWN), decimal(SCALE)))
+                ? compute(
+                        "+",
+                        terms.fill(
+                                "upper(CAST($1 AS TEXT))",
+                                terms.describedAs(value.withKind(TypeKind.UNKNOWN), decimal(SCALE))),
+                        0)
                 : terms.cast(value, "TEXT");
         if (value.hasMixedScales()) {
             return value.scale()
@@ -158,12 +162,19 @@ final class Numerics {
                 .toList();
     }
 
-    /** The least or the greatest, which {@code choose} picks among texts. */
-    Term extreme(List<Term> values, Function<List<Term>, Term> choose) {
-        Term chosen = choose.apply(values.stream()
-                .map(value -> terms.fill("$1 || ' ' || $2", sortKey(value), digits(value)))
+    /** The least or the greatest, which {@code choose} picks among texts. Of equal values it is the first, with its scale. */
+    Term extreme(boolean isGreatest, List<Term> values, Function<List<Term>, Term> choose) {
+        Term chosen = choose.apply(IntStream.range(0, values.size())
+                .mapToObj(index -> terms.fill(
+                        "$1 || $2 || $3",
+                        sortKey(values.get(index)),
+                        terms.string(
+                                values.size() == 1
+                                        ? " "
+                                        : " %09d ".formatted(isGreatest ? values.size() - index : index)),
+                        digits(values.get(index))))
                 .toList());
-        return of(terms.fill("string_split($1, ' ')[2]", chosen));
+        return of(terms.fill("string_split($1, ' ')[-1]", chosen));
     }
 
     /** Empty if DuckDB's own decimals give the function's value, or it is not one of {@code numeric}. */
@@ -198,7 +209,7 @@ final class Numerics {
 
     private boolean areNumeric(List<Term> operands) {
         operands.forEach(terms::require);
-        return Terms.common(operands) == Kind.NUMERIC;
+        return Terms.common(operands) == TypeKind.NUMERIC;
     }
 
     private Term rounded(String name, Term value, Term places) {
@@ -215,7 +226,7 @@ final class Numerics {
     /** An aggregate, from others that can be pushed down. {@code over} aggregates the same rows. */
     Term aggregate(String name, boolean isDistinct, Term value, BiFunction<String, Term, Term> over) {
         if (name.equals("min") || name.equals("max")) {
-            return extreme(List.of(value), texts -> over.apply(name, texts.getFirst()));
+            return extreme(name.equals("max"), List.of(value), texts -> over.apply(name, texts.getFirst()));
         }
         Term sum = isDistinct ? digits(over.apply("sum", value)) : sum(value, over);
         if (name.equals("sum")) {

@@ -28,7 +28,7 @@ final class Overloads {
     /** @param takes null for any operands */
     private record Overload(
             @Nullable List<BiPredicate<Term, Terms>> takes,
-            @Nullable Kind gives,
+            @Nullable TypeKind gives,
             boolean refuses,
             @Nullable String text) {
         boolean fits(List<Term> operands, Terms terms) {
@@ -87,16 +87,18 @@ final class Overloads {
                     case "natural" -> (term, _) -> isNatural(term);
                     case "positive" ->
                         (term, _) -> isNatural(term) && !term.expr().equals(Expr.Literal.of(0));
-                    case "int" -> (term, terms) -> terms.require(term).isWhole() || term.kind() == Kind.UNKNOWN;
-                    case "text" -> (term, terms) -> terms.require(term) == Kind.TEXT || term.kind() == Kind.UNKNOWN;
-                    case "float" -> (term, terms) -> terms.require(term) == Kind.FLOAT4 || term.kind() == Kind.FLOAT8;
+                    case "int" -> (term, terms) -> terms.require(term).isWhole() || term.kind() == TypeKind.UNKNOWN;
+                    case "text" ->
+                        (term, terms) -> terms.require(term) == TypeKind.TEXT || term.kind() == TypeKind.UNKNOWN;
+                    case "float" ->
+                        (term, terms) -> terms.require(term) == TypeKind.FLOAT4 || term.kind() == TypeKind.FLOAT8;
                     case "nested" ->
-                        (term, terms) -> terms.require(term) == Kind.ARRAY
+                        (term, terms) -> terms.require(term) == TypeKind.ARRAY
                                 && term.sqlType().endsWith("][]");
                     case "respelled" ->
                         (term, _) -> term.sqlType().matches("(BOOLEAN|FLOAT|REAL|DOUBLE|BLOB|INTERVAL)\\[]");
                     default -> {
-                        Kind kind = kind(word);
+                        TypeKind kind = kind(word);
                         yield (term, terms) -> terms.require(term) == kind;
                     }
                 })
@@ -104,8 +106,8 @@ final class Overloads {
                 .orElseThrow();
     }
 
-    private static Kind kind(String word) {
-        return Kind.valueOf(word.toUpperCase(Locale.ROOT));
+    private static TypeKind kind(String word) {
+        return TypeKind.valueOf(word.toUpperCase(Locale.ROOT));
     }
 
     private static Map<String, List<Overload>> load() {

@@ -28,9 +28,10 @@ final class ShownNumerics {
         Numerics numerics = new Numerics(terms);
         List<Item> items = new ArrayList<>(select.items());
         List<Order> keys = new ArrayList<>(query.orderBy());
-        boolean hasStars = items.stream().anyMatch(item -> Blocks.hasStar(item.value()));
+        boolean hasStars = items.stream().anyMatch(item -> SelectTranslator.hasStar(item.value()));
         if (keys.stream()
-                .anyMatch(key -> Blocks.hasStar(key.value()) || (hasStars && key.value() instanceof Expr.Literal))) {
+                .anyMatch(key ->
+                        SelectTranslator.hasStar(key.value()) || (hasStars && key.value() instanceof Expr.Literal))) {
             return query;
         }
         for (int index = 0; index < values.size(); index++) {
@@ -42,7 +43,7 @@ final class ShownNumerics {
                     && Identifiers.same(label, path.getFirst());
             Predicate<Order> isKey = key -> isLabel.test(key.value())
                     || Exprs.ordinal(key.value(), items.size()).orElse(-1) == place;
-            boolean showsScale = !isStored || Kind.of(targets.get(index)) == Kind.TEXT;
+            boolean showsScale = !isStored || TypeKind.of(targets.get(index)) == TypeKind.TEXT;
             if ((value.digits() == null && (!showsScale || value.scale().isEmpty()))
                     || value.traits().isVolatile()
                     || isUsed(select, index, isLabel)

@@ -24,12 +24,13 @@ final class Term {
     private final Expr expr;
     private final Traits traits;
     private final Supplier<String> findSqlType;
-    private final @Nullable Supplier<Kind> findKind;
+    private final @Nullable Supplier<TypeKind> findKind;
     private List<Term> fields = List.of();
     private @Nullable Term digits;
     private Supplier<Optional<Term>> findSpelling = Optional::empty;
     private DigitColumns.@Nullable Origin origin;
     private WholeQuotients.@Nullable Operands quotientOf;
+    private JsonNumbers.@Nullable Part jsonPart;
     private BooleanSupplier findPadded = () -> false;
     private @Nullable Boolean isPadded;
     private BooleanSupplier findMixedScales = () -> false;
@@ -38,10 +39,10 @@ final class Term {
     private BooleanSupplier findOpenScale = () -> false;
     private @Nullable Boolean hasOpenScale;
     private @Nullable String sqlType;
-    private @Nullable Kind kind;
+    private @Nullable TypeKind kind;
 
     /** Without {@code findKind}, the kind is that of DuckDB's type. */
-    Term(Expr expr, Traits traits, Supplier<String> findSqlType, @Nullable Supplier<Kind> findKind) {
+    Term(Expr expr, Traits traits, Supplier<String> findSqlType, @Nullable Supplier<TypeKind> findKind) {
         this.expr = expr;
         this.traits = traits;
         this.findSqlType = findSqlType;
@@ -68,14 +69,14 @@ final class Term {
         return sqlType;
     }
 
-    Kind kind() {
+    TypeKind kind() {
         if (kind == null) {
-            kind = findKind == null ? Kind.of(sqlType()) : findKind.get();
+            kind = findKind == null ? TypeKind.of(sqlType()) : findKind.get();
         }
         return kind;
     }
 
-    Term withKind(Supplier<Kind> other) {
+    Term withKind(Supplier<TypeKind> other) {
         Term term = new Term(expr, traits, this::sqlType, other);
         term.digits = digits;
         term.findSpelling = findSpelling;
@@ -129,13 +130,24 @@ final class Term {
         return this;
     }
 
+    /** Null unless it is JSON that was taken out of other JSON. */
+    JsonNumbers.@Nullable Part jsonPart() {
+        return jsonPart;
+    }
+
+    /** Changes this term, which must be new. */
+    Term asJsonPart(JsonNumbers.Part part) {
+        jsonPart = part;
+        return this;
+    }
+
     /** Its digits if it has any, for a use that needs no DECIMAL. */
     Term orDigits() {
         return digits == null ? this : digits;
     }
 
     Term withDigits(Term text) {
-        Term term = withKind(Kind.NUMERIC).paddedIf(() -> true);
+        Term term = withKind(TypeKind.NUMERIC).paddedIf(() -> true);
         term.digits = text;
         return term;
     }
@@ -205,7 +217,7 @@ final class Term {
         return this;
     }
 
-    Term withKind(Kind other) {
+    Term withKind(TypeKind other) {
         return withKind(() -> other);
     }
 
@@ -215,7 +227,7 @@ final class Term {
     }
 
     Term asRowOf(List<Term> others) {
-        Term row = withKind(Kind.OTHER);
+        Term row = withKind(TypeKind.OTHER);
         row.fields = others;
         return row;
     }
@@ -234,7 +246,7 @@ final class Term {
                         reference,
                         traits.isNeverNull() && !mayAddNulls ? Traits.NEVER_NULL : Traits.VALUE,
                         this::sqlType,
-                        () -> string() == null ? kind() : Kind.TEXT)
+                        () -> string() == null ? kind() : TypeKind.TEXT)
                 .paddedIf(this::isPadded)
                 .mixedIf(this::hasMixedScales)
                 .openIf(this::hasOpenScale);

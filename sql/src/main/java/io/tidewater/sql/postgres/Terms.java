@@ -47,14 +47,14 @@ final class Terms {
     }
 
     /** For a rule whose choice changes the meaning. */
-    Kind require(Term term) {
-        lacksType |= term.kind() == Kind.INVALID;
+    TypeKind require(Term term) {
+        lacksType |= term.kind() == TypeKind.INVALID;
         return term.kind();
     }
 
     /** If the statement is only described, gives an open parameter the type that PostgreSQL tells its client. A value has its own. */
     Term describedAs(Term term, String type) {
-        return isDescribed && term.expr() instanceof Expr.Parameter && term.kind() == Kind.UNKNOWN
+        return isDescribed && term.expr() instanceof Expr.Parameter && term.kind() == TypeKind.UNKNOWN
                 ? cast(term, type)
                 : term;
     }
@@ -66,13 +66,13 @@ final class Terms {
     Term literal(Expr.Literal literal) {
         Term plain = new Term(literal, Term.Traits.CONSTANT, () -> bind(literal, List.of()), null);
         return switch (literal.kind()) {
-            case STRING -> new Term(literal, Term.Traits.CONSTANT, () -> "TEXT", () -> Kind.UNKNOWN);
-            case NULL_LITERAL -> plain.withKind(Kind.UNKNOWN);
-            case NUMERIC -> plain.withKind(Kind.NUMERIC);
+            case STRING -> new Term(literal, Term.Traits.CONSTANT, () -> "TEXT", () -> TypeKind.UNKNOWN);
+            case NULL_LITERAL -> plain.withKind(TypeKind.UNKNOWN);
+            case NUMERIC -> plain.withKind(TypeKind.NUMERIC);
             case INTEGER ->
                 plain.withKind(() -> {
                     int bits = new BigInteger(literal.text().replace("_", "")).bitLength();
-                    return bits < Integer.SIZE ? Kind.INT4 : bits < Long.SIZE ? Kind.INT8 : Kind.NUMERIC;
+                    return bits < Integer.SIZE ? TypeKind.INT4 : bits < Long.SIZE ? TypeKind.INT8 : TypeKind.NUMERIC;
                 });
             default -> plain;
         };
@@ -96,7 +96,7 @@ final class Terms {
         if (type.matches("DECIMAL\\(38,\\d+\\)")) {
             return cast.withType(type);
         }
-        return Kind.of(type) == Kind.OTHER ? cast : cast.withKind(Kind.of(type));
+        return TypeKind.of(type) == TypeKind.OTHER ? cast : cast.withKind(TypeKind.of(type));
     }
 
     Term operation(Operator operator, List<Term> operands) {
@@ -154,12 +154,14 @@ final class Terms {
     private static Term scaledLike(Term term, List<Term> operands) {
         term.openIf(() -> !(term.expr() instanceof Expr.Cast)
                 && operands.stream().anyMatch(Term::hasOpenScale)
-                && (term.kind() == Kind.NUMERIC || term.kind() == Kind.UNKNOWN || common(operands) == Kind.NUMERIC));
+                && (term.kind() == TypeKind.NUMERIC
+                        || term.kind() == TypeKind.UNKNOWN
+                        || common(operands) == TypeKind.NUMERIC));
         term.mixedIf(
                 () -> !(term.expr() instanceof Expr.Cast) && operands.stream().anyMatch(Term::hasMixedScales));
         return term.paddedIf(() -> operands.stream()
                 .anyMatch(operand -> operand.isPadded()
-                        && term.kind() == Kind.NUMERIC
+                        && term.kind() == TypeKind.NUMERIC
                         && Conversions.scaleOf(term) >= Conversions.scaleOf(operand)));
     }
 
@@ -174,7 +176,7 @@ final class Terms {
                 () -> {
                     Map<String, Term> byType = new HashMap<>();
                     alternatives.stream()
-                            .filter(term -> term.kind() != Kind.UNKNOWN)
+                            .filter(term -> term.kind() != TypeKind.UNKNOWN)
                             .forEach(term -> byType.putIfAbsent(term.sqlType(), term));
                     return byType.size() > 1
                             ? operation(Operator.COALESCE, List.copyOf(byType.values()))
@@ -188,13 +190,13 @@ final class Terms {
     /** If the operands are numbers, the term has the type that is common to them. */
     Term asNumberOf(Term term, List<Term> operands) {
         return term.withKind(() -> {
-            Kind common = common(operands);
+            TypeKind common = common(operands);
             return common.isNumber() ? common : term.kind();
         });
     }
 
-    static Kind common(List<Term> operands) {
-        return operands.stream().map(Term::kind).reduce(Kind.UNKNOWN, Kind::with);
+    static TypeKind common(List<Term> operands) {
+        return operands.stream().map(Term::kind).reduce(TypeKind.UNKNOWN, TypeKind::with);
     }
 
     private static Map<Expr, Term> byExpr(List<Term> operands) {

@@ -5,8 +5,8 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.scan.cache.Memo;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.QueryErrors;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Parser;
@@ -82,8 +82,8 @@ public final class Translator {
         Terms terms =
                 new Terms(probe -> bind(probe, deadline), template -> parse(template, deadline), catalog.isDescribed());
         DigitColumns digitColumns = new DigitColumns();
-        Blocks blocks = new Blocks(terms, catalog, dialect, digitColumns);
-        Blocks.Block block = blocks.translate(query, null);
+        SelectTranslator blocks = new SelectTranslator(terms, catalog, dialect, digitColumns);
+        SelectTranslator.Block block = blocks.translate(query, null);
         if (digitColumns.startAdding()) {
             block = blocks.translate(query, null);
         }
@@ -111,7 +111,7 @@ public final class Translator {
         String sql = SqlPrinter.print(probe);
         Supplier<List<ResultColumn>> binding = () -> {
             try {
-                return engine.describe(new Statement(sql, List.of(), Map.of()), deadline)
+                return engine.describe(new EngineStatement(sql, List.of(), Map.of()), deadline)
                         .columns();
             } catch (TidewaterException e) {
                 if (!QueryErrors.isDueToSql(e)) {

@@ -6,9 +6,9 @@ import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.CutExpiry;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.PrimaryKey;
@@ -154,8 +154,8 @@ public final class DeadRows {
     }
 
     /** A SELECT of the keys of the {@link #STORED} rows that a new DELETE may have marked. */
-    Statement selectMarkedKeys() {
-        return Statement.of("SELECT %s FROM %s WHERE CASE %s END"
+    EngineStatement selectMarkedKeys() {
+        return EngineStatement.of("SELECT %s FROM %s WHERE CASE %s END"
                 .formatted(
                         namesOf(key),
                         STORED,
@@ -205,7 +205,7 @@ public final class DeadRows {
     }
 
     /** A SELECT of the wanted rows. It has all its inputs but {@link #STORED}. */
-    Statement select(List<Column> wanted) {
+    EngineStatement select(List<Column> wanted) {
         String change = sign();
         boolean hasBoundaries = added != null || hasDeletions();
         // A list of positions that was read after the window would be sorted along with each row.
@@ -213,7 +213,7 @@ public final class DeadRows {
         // DuckDB would otherwise move the test of the change down, and copy every boundary into each predicate.
         String signed =
                 hasDeletions() ? with(change, "change", withHiddenBy(rows) + BARRIER) : with(change, "change", rows);
-        return new Statement(
+        return new EngineStatement(
                 "SELECT %s FROM %s WHERE change <> 0".formatted(items(wanted), signed) + BARRIER,
                 List.of(),
                 hasBoundaries ? Map.of(BOUNDARIES, boundaries()) : Map.of());

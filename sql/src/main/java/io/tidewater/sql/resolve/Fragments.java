@@ -7,9 +7,9 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
-import io.tidewater.scan.engine.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,21 +23,22 @@ final class Fragments {
     private Fragments() {}
 
     /** The fragment's statement on the result of {@code rows}, which has these columns in order, and no parameters. */
-    static Statement after(Statement rows, List<Column> columns, ScanRequest.Fragment fragment) {
-        Statement last = fragment.statement();
+    static EngineStatement after(EngineStatement rows, List<Column> columns, ScanRequest.Fragment fragment) {
+        EngineStatement last = fragment.statement();
         Map<String, Input> inputs = new HashMap<>(last.inputs());
         inputs.putAll(rows.inputs());
-        return new Statement(
+        return new EngineStatement(
                 "WITH %s(%s) AS NOT MATERIALIZED (%s) FROM (%s)"
                         .formatted(Identifiers.quote(fragment.inputName()), namesOf(columns), rows.sql(), last.sql()),
                 last.parameters(),
                 inputs);
     }
 
-    static Statement over(Input rows, ScanRequest.Fragment fragment) {
+    static EngineStatement over(Input rows, ScanRequest.Fragment fragment) {
         Map<String, Input> inputs = new HashMap<>(fragment.statement().inputs());
         inputs.put(fragment.inputName(), rows);
-        return new Statement(fragment.statement().sql(), fragment.statement().parameters(), inputs);
+        return new EngineStatement(
+                fragment.statement().sql(), fragment.statement().parameters(), inputs);
     }
 
     /** The request's result on these rows, which have its columns. Null if that takes DuckDB. */

@@ -1,7 +1,7 @@
 package io.tidewater.sql.resolve;
 
 import io.tidewater.columns.filter.KeyFilter;
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.lake.ColumnFilter;
@@ -24,8 +24,8 @@ public final class KeyBounds {
     public KeyBounds(List<Column> key) {
         keys = new KeyFilter.Builder(key);
         columns = key.stream()
-                .map(column ->
-                        new ValueBounds(column, Values.isIntegral(column.type()) ? FEW_VALUES : Integer.MAX_VALUE))
+                .map(column -> new ValueBounds(
+                        column, ColumnValues.isIntegral(column.type()) ? FEW_VALUES : Integer.MAX_VALUE))
                 .toList();
     }
 

@@ -12,10 +12,10 @@ import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.ResumedStream;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.extension.Views;
@@ -309,7 +309,7 @@ public final class LiveScans implements Scans {
 
     /** Without a primary key no row depends on another, so the work stays where the rows are. */
     private ScanRequest rowByRow(ScanRequest request, DeadRows dead) {
-        Statement rows = dead.select(request.columns());
+        EngineStatement rows = dead.select(request.columns());
         ScanRequest.Fragment last = request.fragment();
         ScanRequest.Fragment both = last == null
                 ? new ScanRequest.Fragment(DeadRows.STORED, rows, null, true)

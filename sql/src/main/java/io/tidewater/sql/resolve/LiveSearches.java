@@ -5,7 +5,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.batch.ReadRequest;
 import io.tidewater.scan.engine.BatchStream;
-import io.tidewater.scan.engine.Statement;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.sql.extension.Searches;
 import io.tidewater.sql.tree.Expr;
@@ -44,7 +44,7 @@ public final class LiveSearches implements Searches {
                 Expr.Name.of(text.name()),
                 Expr.Literal.of(read.query()),
                 Expr.Literal.of(read.index().stemming().label()));
-        Statement hits = Statement.of(
+        EngineStatement hits = EngineStatement.of(
                 "SELECT %s FROM %s WHERE %s".formatted(Fragments.namesOf(shown), INPUT, SqlPrinter.print(isHit)));
         ScanRequest.Fragment summary = read.summary();
         ScanRequest request = new ScanRequest(

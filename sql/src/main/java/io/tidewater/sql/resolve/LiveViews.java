@@ -5,8 +5,8 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.batch.ReadRequest;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Results;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.sql.extension.Views;
 import java.util.List;
@@ -34,7 +34,7 @@ public final class LiveViews implements Views {
             return stored.partials(read, deadline);
         }
         ScanRequest.Fragment partials =
-                new ScanRequest.Fragment(INPUT, Statement.of(read.plan().partialSql(INPUT)));
+                new ScanRequest.Fragment(INPUT, EngineStatement.of(read.plan().partialSql(INPUT)));
         Function<List<ColumnFilter>, BatchStream> live = more -> scans.scan(
                 new ScanRequest(
                         read.cut(),

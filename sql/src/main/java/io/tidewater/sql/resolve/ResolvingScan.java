@@ -8,10 +8,10 @@ import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.ResumedStream;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -104,13 +104,13 @@ final class ResolvingScan {
         }
         // An engine that is lost reads the rows again from their start.
         Queue<BatchStream> begun = new ConcurrentLinkedQueue<>(List.of(new ResumedStream(first, rows, false)));
-        Statement select = dead.select(request.columns());
+        EngineStatement select = dead.select(request.columns());
         Map<String, Input> inputs = new HashMap<>(select.inputs());
         inputs.put(
                 DeadRows.STORED,
                 new Input.Reopened(
                         Results.columnsOf(columns), () -> Objects.requireNonNullElseGet(begun.poll(), open)));
-        Statement live = new Statement(select.sql(), List.of(), inputs);
+        EngineStatement live = new EngineStatement(select.sql(), List.of(), inputs);
         ScanRequest.Fragment fragment = request.fragment();
         return run(fragment == null ? live : Fragments.after(live, request.columns(), fragment));
     }
@@ -123,7 +123,7 @@ final class ResolvingScan {
                         Objects.requireNonNull(request.fragment()))));
     }
 
-    private BatchStream run(Statement statement) {
+    private BatchStream run(EngineStatement statement) {
         return owner.own(engine.run(statement.asLong(request.isLong()), deadline));
     }
 }

@@ -5,8 +5,8 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.scan.RowMask;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.scan.task.TableRead;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.PrimaryKey;
@@ -57,7 +57,7 @@ public final class TableReads {
                     0,
                     mask == null || mask.keepsAll() ? null : mask);
         }
-        Statement live = dead.select(wanted);
+        EngineStatement live = dead.select(wanted);
         Map<String, Input.Batches> joined = new HashMap<>();
         live.inputs().forEach((name, input) -> joined.put(name, (Input.Batches) input));
         return new TableRead(

@@ -1,6 +1,6 @@
 package io.tidewater.sql.resolve;
 
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
@@ -31,7 +31,7 @@ public final class ValueBounds {
     public ValueBounds(Column column, int maxValues) {
         this.column = column;
         this.maxValues = maxValues;
-        isIntegral = Values.isIntegral(column.type());
+        isIntegral = ColumnValues.isIntegral(column.type());
         values = isIntegral
                         || column.type().equals(ColumnType.TEXT)
                         || column.type().equals(ColumnType.UUID)

@@ -1,6 +1,6 @@
 package io.tidewater.sql.resolve;
 
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /** The same as {@link DeadRows#select}, in Java, for rows that are few and that no DELETE concerns. It saves a lookup a run of DuckDB. */
 public final class Winners {
-    private final Map<Integer, Values> byField = new HashMap<>();
+    private final Map<Integer, ColumnValues> byField = new HashMap<>();
     private final DeadRows dead;
     private final int rowCount;
 
@@ -27,7 +27,8 @@ public final class Winners {
         this.dead = dead;
         this.rowCount = batches.stream().mapToInt(ColumnBatch::rowCount).sum();
         for (int index = 0; index < stored.size(); index++) {
-            Values values = new Values(false).reset(stored.get(index).type());
+            ColumnValues values =
+                    new ColumnValues(false).reset(stored.get(index).type());
             values.reserve(rowCount);
             for (ColumnBatch batch : batches) {
                 values.add(batch.column(index), 0, batch.rowCount());
@@ -106,15 +107,15 @@ public final class Winners {
     }
 
     /** It is SQL's order for whole numbers and times. For other types it only puts equal values together. */
-    private static Comparator<Integer> orderOf(Stream<Values> columns) {
-        return columns.<Comparator<Integer>>map(values -> Values.isBinary(values.type)
+    private static Comparator<Integer> orderOf(Stream<ColumnValues> columns) {
+        return columns.<Comparator<Integer>>map(values -> ColumnValues.isBinary(values.type)
                         ? (left, right) -> values.compareSpans(values.words[left], values.words[right])
                         : Comparator.comparingLong(row -> values.words[row]))
                 .reduce(Comparator::thenComparing)
                 .orElseThrow();
     }
 
-    private Values valuesOf(Column column) {
+    private ColumnValues valuesOf(Column column) {
         return Objects.requireNonNull(byField.get(column.fieldId()));
     }
 }

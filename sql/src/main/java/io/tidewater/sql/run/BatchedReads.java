@@ -13,8 +13,8 @@ import io.tidewater.scan.batch.ReadResult;
 import io.tidewater.scan.coordinator.ScanSource;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.direct.BoundSteps;
 import io.tidewater.sql.direct.DirectStream;
-import io.tidewater.sql.direct.Steps;
 import io.tidewater.sql.plan.Arguments;
 import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Read;
@@ -37,12 +37,12 @@ public final class BatchedReads implements ShortReadPath {
     /** @param lookup if given, it leaves out the dead among the rows that are read */
     private record Batched(ReadRequest<?, ?> read, @Nullable KeyLookup lookup) {}
 
-    private final Readers readers;
+    private final QueryReaders readers;
     private final ScanSource scans;
     private final BatchScheduler scheduler;
     private final Counters counters;
 
-    public BatchedReads(Metrics metrics, Readers readers, ScanSource scans, BatchScheduler scheduler) {
+    public BatchedReads(Metrics metrics, QueryReaders readers, ScanSource scans, BatchScheduler scheduler) {
         this.readers = readers;
         this.scans = scans;
         this.scheduler = scheduler;
@@ -99,9 +99,9 @@ public final class BatchedReads implements ShortReadPath {
                 return null;
             }
             Pruning pruning = Pruning.inJava(arguments);
-            Steps steps = Steps.of(Objects.requireNonNull(plan.steps()), arguments, pruning::exactFilters)
+            BoundSteps steps = BoundSteps.of(Objects.requireNonNull(plan.steps()), arguments, pruning::exactFilters)
                     .orElse(null);
-            Batched request = steps == null ? null : requestOf(pruning, new Requests(arguments));
+            Batched request = steps == null ? null : requestOf(pruning, new ReadRequests(arguments));
             if (steps == null || request == null) {
                 return null;
             }
@@ -112,7 +112,7 @@ public final class BatchedReads implements ShortReadPath {
             });
         }
 
-        private @Nullable Batched requestOf(Pruning pruning, Requests requests) {
+        private @Nullable Batched requestOf(Pruning pruning, ReadRequests requests) {
             Floors floors = readers.catalog().knownFloors(table);
             Pruning.Result pruned = pruning.filters(read.conditions());
             if (floors == null || !pruned.exact()) {
@@ -143,7 +143,7 @@ public final class BatchedReads implements ShortReadPath {
             return request == null ? null : new Batched(request, null);
         }
 
-        private @Nullable Answer finish(Steps steps, ReadResult result, @Nullable KeyLookup lookup) {
+        private @Nullable Answer finish(BoundSteps steps, ReadResult result, @Nullable KeyLookup lookup) {
             List<ColumnBatch> rows = DirectStream.finish(
                     steps, inputTypes, lookup == null ? result.rows() : lookup.finish(result.rows()));
             QueryPage.Head head = new QueryPage.Head(plan.columns(), result.cut(), List.of(), null);

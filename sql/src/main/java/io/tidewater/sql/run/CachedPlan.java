@@ -26,9 +26,13 @@ public final class CachedPlan {
     final @Nullable Plan inJava;
 
     private final @Nullable PlainSelect plain;
+    private final boolean isBatchedLookup;
 
     /** What the router's paths have made of it. Two threads may both set it, to no harm. */
     volatile @Nullable List<ShortReadRouter.Route> routes;
+
+    /** Null unless the statement is flooding this node. Two threads may both set it, to no harm. */
+    volatile @Nullable FloodGate floodGate;
 
     CachedPlan(
             TableDefinition table,
@@ -45,10 +49,19 @@ public final class CachedPlan {
                         && pushedDown.reads().getFirst().needsNoEngine()
                 ? pushedDown
                 : null;
+        this.isBatchedLookup = inJava != null
+                && table.isAppendOnly()
+                && inJava.reads().getFirst() instanceof Read.Scan scan
+                && scan.isNarrow();
     }
 
     public Optional<PlainSelect> plain() {
         return Optional.ofNullable(plain);
+    }
+
+    /** Whether it reads few of a table's rows, in a way that {@link BatchedReads} usually takes. */
+    public boolean isBatchedLookup() {
+        return isBatchedLookup;
     }
 
     /**
@@ -69,7 +82,7 @@ public final class CachedPlan {
         }
         return Pruning.inJava(arguments).exactFilters(conditions).isPresent()
                 && (read instanceof Read.Search search
-                        ? new Requests(arguments).seeksText(search)
+                        ? new ReadRequests(arguments).seeksText(search)
                         : !conditions.isEmpty());
     }
 

@@ -11,8 +11,8 @@ import io.tidewater.spi.table.PrimaryKey;
 import io.tidewater.spi.table.Stemming;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.ViewCompiler;
-import io.tidewater.sql.run.Names.Entry;
-import io.tidewater.sql.statement.Command.ObjectKind;
+import io.tidewater.sql.run.NameResolver.Entry;
+import io.tidewater.sql.statement.ParsedCommand.ObjectKind;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,11 +31,11 @@ final class CatalogTables {
     /** A column of a table or view. */
     record Described(String name, String type, boolean nullable) {}
 
-    private final Names names;
+    private final NameResolver names;
     private final ViewCompiler views;
     private final Supplier<Selects> selects;
 
-    CatalogTables(Names names, ViewCompiler views, Supplier<Selects> selects) {
+    CatalogTables(NameResolver names, ViewCompiler views, Supplier<Selects> selects) {
         this.selects = selects;
         this.names = names;
         this.views = views;

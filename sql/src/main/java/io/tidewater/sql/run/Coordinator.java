@@ -10,7 +10,7 @@ import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.scan.Wait;
+import io.tidewater.scan.QueryWait;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.spi.cluster.Cluster;
@@ -18,15 +18,15 @@ import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.MetType;
-import io.tidewater.spi.sql.QueryResult;
 import io.tidewater.spi.sql.RowWriter;
+import io.tidewater.spi.sql.SqlResult;
 import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.sql.Untyped;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.ViewCompiler;
-import io.tidewater.sql.statement.Command;
 import io.tidewater.sql.statement.CommandParser;
+import io.tidewater.sql.statement.ParsedCommand;
 import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
@@ -39,12 +39,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Runs each kind of statement, with this node as its coordinator. */
 public final class Coordinator implements SqlService, AutoCloseable {
     public static final List<Setting<?>> SETTINGS = Stream.concat(
-                    Admission.SETTINGS.stream(), Stream.of(Ddl.UNDROP_TIME, Selects.SMALL_TABLE_ROWS))
+                    QueryAdmission.SETTINGS.stream(), Stream.of(Ddl.UNDROP_TIME, Selects.SMALL_TABLE_ROWS))
             .toList();
 
     private static final int MAX_SQL_CHARS = 1 << 20;
@@ -54,19 +55,21 @@ public final class Coordinator implements SqlService, AutoCloseable {
     private static final List<ResultColumn> PLAN_COLUMNS = List.of(text("plan"));
     private static final List<ResultColumn> DELETE_COLUMNS =
             List.of(ResultColumn.of("rows", ColumnType.BIGINT), text("token"));
+    private static final List<ResultColumn> COUNT_COLUMNS = List.of(ResultColumn.of("rows", ColumnType.BIGINT));
     private static final List<ResultColumn> STATEMENT_COLUMNS = List.of(text("statement"));
     private static final List<ResultColumn> TABLE_COLUMNS = List.of(text("name"), text("kind"));
     private static final List<ResultColumn> DESCRIPTION_COLUMNS =
             List.of(text("column_name"), text("column_type"), ResultColumn.of("nullable", ColumnType.BOOLEAN));
 
     private final Engine engine;
-    private final Names names;
+    private final NameResolver names;
     private final QueryLog log;
     private final CatalogTables catalogTables;
     private final SystemTables systemTables;
     private final Selects selects;
     private final Inserts inserts;
     private final Ddl ddl;
+    private final CreateTableAs.Services creating;
     private final ShowCreate showCreate;
     private final Semaphore pauses = new Semaphore(MAX_PAUSED);
 
@@ -74,13 +77,13 @@ public final class Coordinator implements SqlService, AutoCloseable {
             NodeContext node,
             Engine engine,
             Cluster cluster,
-            Readers readers,
-            RowWriter writer,
+            QueryReaders readers,
+            Supplier<RowWriter> writer,
             List<SystemTable> otherSystemTables) {
         this.engine = engine;
         Parser parser = new Parser(engine);
         ViewCompiler views = new ViewCompiler(engine);
-        names = new Names(cluster);
+        names = new NameResolver(cluster);
         log = new QueryLog(node, cluster);
         catalogTables = new CatalogTables(names, views, this::selects);
         systemTables = new SystemTables(Stream.concat(
@@ -95,10 +98,16 @@ public final class Coordinator implements SqlService, AutoCloseable {
         inserts = new Inserts(names, parser, selects, writer, node.memory());
         showCreate = new ShowCreate(names, catalogTables, parser, views);
         ddl = new Ddl(cluster, readers, names, parser, views, selects, log, node.settings());
+        creating = new CreateTableAs.Services(
+                node.runId(),
+                cluster,
+                readers.catalog(),
+                ddl,
+                new ResultCopier(parser, selects, writer, node.memory()));
     }
 
     @Override
-    public QueryResult execute(QueryRequest request, Access access, CompletableFuture<?> cancel) {
+    public SqlResult execute(QueryRequest request, Access access, CompletableFuture<?> cancel) {
         RunningQuery admitted = Deadline.awaitWithoutLimit(
                 selects.admission().enter(request, access, () -> begin(request, access, cancel)));
         return guarded(admitted, query -> run(parse(request.sql()), query));
@@ -110,7 +119,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
             Access access,
             CompletableFuture<?> abandoned,
             Executor threads,
-            Function<QueryResult, T> reader) {
+            Function<SqlResult, T> reader) {
         return selects.admission()
                 .enter(request, access, () -> log.begin(request, access))
                 .thenCompose(query -> {
@@ -130,7 +139,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
         private final RunningQuery query;
         private final CompletableFuture<?> abandoned;
         private final Executor threads;
-        private final Function<QueryResult, T> reader;
+        private final Function<SqlResult, T> reader;
         private final CompletableFuture<T> answer;
         private boolean writes;
 
@@ -138,7 +147,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
                 RunningQuery query,
                 CompletableFuture<?> abandoned,
                 Executor threads,
-                Function<QueryResult, T> reader,
+                Function<SqlResult, T> reader,
                 CompletableFuture<T> answer) {
             this.query = query;
             this.abandoned = abandoned;
@@ -151,23 +160,25 @@ public final class Coordinator implements SqlService, AutoCloseable {
         public void run() {
             try {
                 answer.complete(reader.apply(guarded(query, _ -> {
-                    Command command = query.once(Command.class, this::begin);
-                    writes = command instanceof Command.Insert;
-                    if (writes || command instanceof Command.Select) {
+                    ParsedCommand command = query.once(ParsedCommand.class, this::begin);
+                    writes = command instanceof ParsedCommand.Insert;
+                    if (writes || command instanceof ParsedCommand.Select) {
                         query.allowPauses(pauses);
                     }
                     return Coordinator.this.run(command, query);
                 })));
-            } catch (Paused paused) {
+            } catch (StatementPaused paused) {
                 paused.until.thenRun(this::resume);
             } catch (Throwable e) {
                 answer.completeExceptionally(e);
             }
         }
 
-        private Command begin() {
-            Command command = parse(query.sql());
-            if (command instanceof Command.Select || command instanceof Command.Explain) {
+        private ParsedCommand begin() {
+            ParsedCommand command = parse(query.sql());
+            if (command instanceof ParsedCommand.Select
+                    || command instanceof ParsedCommand.Explain
+                    || command instanceof ParsedCommand.CreateTableAs) {
                 abandoned.thenRun(() -> query.end(RunningQuery.cancelled()));
             }
             return command;
@@ -197,7 +208,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
     @Override
     public Insertion evaluate(QueryRequest request, Access access, CompletableFuture<?> cancel) {
         return asQuery(request, access, cancel, query -> {
-            if (!(parse(request.sql()) instanceof Command.Insert insert)) {
+            if (!(parse(request.sql()) instanceof ParsedCommand.Insert insert)) {
                 throw SqlErrors.invalid("Expected an INSERT");
             }
             Inserts.Rows rows = inserts.evaluate(insert, query);
@@ -221,7 +232,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
     private static <T> T guarded(RunningQuery query, Function<RunningQuery, T> work) {
         try {
             return work.apply(query);
-        } catch (Paused paused) {
+        } catch (StatementPaused paused) {
             throw paused;
         } catch (RuntimeException | StackOverflowError e) {
             TidewaterException failure = toError(e, query.sql());
@@ -242,20 +253,23 @@ public final class Coordinator implements SqlService, AutoCloseable {
         Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
         try {
             return switch (parse(sql)) {
-                case Command.Select(int start) -> describe(request, start, access, deadline);
-                case Command.Explain explain ->
+                case ParsedCommand.Select(int start) -> describe(request, start, access, deadline);
+                case ParsedCommand.Explain explain ->
                     new Description(
                             describe(request, explain.start(), access, deadline).parameters(), PLAN_COLUMNS);
-                case Command.Insert insert ->
+                case ParsedCommand.Insert insert ->
                     new Description(inserts.describeParameters(insert, request, access, deadline), List.of());
-                case Command.Delete delete ->
+                case ParsedCommand.Delete delete ->
                     new Description(
                             describe(request, delete.start(), access, deadline).parameters(), List.of());
-                case Command.ShowCreate _ -> new Description(List.of(), STATEMENT_COLUMNS);
-                case Command.ShowTables _ -> new Description(List.of(), TABLE_COLUMNS);
-                case Command.DescribeTable _, Command.DescribeSelect _ ->
+                case ParsedCommand.CreateTableAs create ->
+                    new Description(
+                            describe(request, create.start(), access, deadline).parameters(), List.of());
+                case ParsedCommand.ShowCreate _ -> new Description(List.of(), STATEMENT_COLUMNS);
+                case ParsedCommand.ShowTables _ -> new Description(List.of(), TABLE_COLUMNS);
+                case ParsedCommand.DescribeTable _, ParsedCommand.DescribeSelect _ ->
                     new Description(List.of(), DESCRIPTION_COLUMNS);
-                case Command.Definition _, Command.CancelQuery _ -> new Description(List.of(), List.of());
+                case ParsedCommand.Definition _, ParsedCommand.CancelQuery _ -> new Description(List.of(), List.of());
             };
         } catch (RuntimeException | StackOverflowError e) {
             throw toError(e, sql);
@@ -285,12 +299,13 @@ public final class Coordinator implements SqlService, AutoCloseable {
         try {
             return Optional.ofNullable(
                     switch (parse(sql)) {
-                        case Command.Select(int start) -> shown.apply(start);
-                        case Command.DescribeSelect(int start) -> shown.apply(start);
-                        case Command.Explain explain -> shown.apply(explain.start());
-                        case Command.Delete delete -> shown.apply(delete.start());
-                        case Command.CreateView view -> shown.apply(view.start());
-                        case Command.Insert insert -> inserts.sourceOf(insert, sql, access, deadline);
+                        case ParsedCommand.Select(int start) -> shown.apply(start);
+                        case ParsedCommand.DescribeSelect(int start) -> shown.apply(start);
+                        case ParsedCommand.Explain explain -> shown.apply(explain.start());
+                        case ParsedCommand.Delete delete -> shown.apply(delete.start());
+                        case ParsedCommand.CreateTableAs create -> shown.apply(create.start());
+                        case ParsedCommand.CreateView view -> shown.apply(view.start());
+                        case ParsedCommand.Insert insert -> inserts.sourceOf(insert, sql, access, deadline);
                         default -> null;
                     });
         } catch (TidewaterException e) {
@@ -340,10 +355,10 @@ public final class Coordinator implements SqlService, AutoCloseable {
         return new Description(found.parameters(), found.columns());
     }
 
-    private QueryResult run(Command command, RunningQuery query) {
+    private SqlResult run(ParsedCommand command, RunningQuery query) {
         return switch (command) {
-            case Command.Select(int start) -> {
-                query.beginStep(Wait.Cause.PLANNING);
+            case ParsedCommand.Select(int start) -> {
+                query.beginStep(QueryWait.Cause.PLANNING);
                 Selects.Planned select = selects.planShared(start, query);
                 BatchStream rows = select.start();
                 yield new StatementResult(
@@ -351,11 +366,11 @@ public final class Coordinator implements SqlService, AutoCloseable {
                         head(select.plan().columns(), select.snapshot()),
                         rows,
                         query,
-                        () -> new SpooledOutbox(engine));
+                        () -> new FileRowSpool(engine));
             }
-            case Command.Explain explain -> explain(explain, query);
-            case Command.Insert insert -> done("INSERT", inserts.run(insert, query), query);
-            case Command.Delete delete -> {
+            case ParsedCommand.Explain explain -> explain(explain, query);
+            case ParsedCommand.Insert insert -> done("INSERT", inserts.run(insert, query), query);
+            case ParsedCommand.Delete delete -> {
                 Deletes.Done deleted = ddl.delete(delete, query);
                 yield listing(
                         delete.tag(),
@@ -363,25 +378,26 @@ public final class Coordinator implements SqlService, AutoCloseable {
                         Stream.of(List.of(deleted.rows(), deleted.token().toString())),
                         query);
             }
-            case Command.Definition definition -> {
+            case ParsedCommand.CreateTableAs create -> createTableAs(create, query);
+            case ParsedCommand.Definition definition -> {
                 ddl.run(definition, query);
                 yield done(definition.tag(), head(List.of()), query);
             }
-            case Command.CancelQuery(String queryId) -> {
+            case ParsedCommand.CancelQuery(String queryId) -> {
                 log.cancel(queryId, query);
                 yield done("CANCEL", head(List.of()), query);
             }
-            case Command.ShowTables _ ->
+            case ParsedCommand.ShowTables _ ->
                 listing(
                         "SHOW",
                         head(TABLE_COLUMNS),
                         names.all(query.access()).stream()
                                 .map(entry -> List.of(entry.name(), CatalogTables.kindOf(entry))),
                         query);
-            case Command.ShowCreate show ->
+            case ParsedCommand.ShowCreate show ->
                 listing("SHOW", head(STATEMENT_COLUMNS), Stream.of(List.of(showCreate.statement(show, query))), query);
-            case Command.DescribeTable(List<String> path) -> description(describeTable(path, query), query);
-            case Command.DescribeSelect(int start) ->
+            case ParsedCommand.DescribeTable(List<String> path) -> description(describeTable(path, query), query);
+            case ParsedCommand.DescribeSelect(int start) ->
                 description(
                         CatalogTables.describe(describe(query.request(), start, query.access(), query.deadline())
                                 .columns()),
@@ -389,7 +405,19 @@ public final class Coordinator implements SqlService, AutoCloseable {
         };
     }
 
-    private QueryResult explain(Command.Explain explain, RunningQuery query) {
+    /** Its result is the count of rows, or no row if the table existed. */
+    private SqlResult createTableAs(ParsedCommand.CreateTableAs create, RunningQuery query) {
+        Optional<CreateTableAs.Done> done = new CreateTableAs(creating, create, query).run();
+        // system.queries counts the stored rows, and not the one that reports them.
+        done.ifPresent(_ -> query.addRows(-1));
+        return listing(
+                "CREATE TABLE AS",
+                done.map(made -> head(COUNT_COLUMNS, made.snapshot())).orElseGet(() -> head(COUNT_COLUMNS)),
+                done.stream().map(made -> List.of(made.rows())),
+                query);
+    }
+
+    private SqlResult explain(ParsedCommand.Explain explain, RunningQuery query) {
         Selects.Planned select = selects.plan(selects.parse(query.sql(), explain.start(), query.deadline()), query);
         List<String> totals = new ArrayList<>();
         if (explain.analyze()) {
@@ -410,12 +438,12 @@ public final class Coordinator implements SqlService, AutoCloseable {
         if (SystemTables.isNamedBy(path)) {
             return CatalogTables.describe(systemTables.source(path.getLast()).columns());
         }
-        Names.Entry entry =
+        NameResolver.Entry entry =
                 names.require(CommandParser.tableName(path), query.access(), Access.Right.READ, query.deadline());
         return catalogTables.describe(entry, query.access(), query.deadline());
     }
 
-    private static QueryResult description(List<CatalogTables.Described> columns, RunningQuery query) {
+    private static SqlResult description(List<CatalogTables.Described> columns, RunningQuery query) {
         return listing(
                 "DESCRIBE",
                 head(DESCRIPTION_COLUMNS),
@@ -423,12 +451,12 @@ public final class Coordinator implements SqlService, AutoCloseable {
                 query);
     }
 
-    private static QueryResult listing(
+    private static SqlResult listing(
             String command, QueryPage.Head head, Stream<? extends List<?>> rows, RunningQuery query) {
-        return new StatementResult(command, head, new RowStream(head.columns(), rows), query, () -> null);
+        return new StatementResult(command, head, new ValuesStream(head.columns(), rows), query, () -> null);
     }
 
-    private static QueryResult done(String command, QueryPage.Head head, RunningQuery query) {
+    private static SqlResult done(String command, QueryPage.Head head, RunningQuery query) {
         query.end(null);
         return listing(command, head, Stream.empty(), query);
     }
@@ -437,11 +465,11 @@ public final class Coordinator implements SqlService, AutoCloseable {
         return new QueryPage.Head(columns, Token.of(List.of()), List.of(), null);
     }
 
-    private static QueryPage.Head head(List<ResultColumn> columns, Snapshot snapshot) {
+    private static QueryPage.Head head(List<ResultColumn> columns, StatementSnapshot snapshot) {
         return new QueryPage.Head(columns, snapshot.token(), snapshot.behind(), null);
     }
 
-    private static Command parse(String sql) {
+    private static ParsedCommand parse(String sql) {
         if (sql.length() > MAX_SQL_CHARS) {
             throw new TidewaterException(
                     ErrorCode.TOO_LARGE,
@@ -453,7 +481,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
     private static TidewaterException toError(Throwable failure, String sql) {
         return failure instanceof StackOverflowError
                 ? SqlErrors.tooDeep()
-                : Carets.relocate(TidewaterException.from(failure), sql);
+                : ErrorPositions.relocate(TidewaterException.from(failure), sql);
     }
 
     private static ResultColumn text(String name) {

@@ -11,7 +11,7 @@ import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.sql.Access;
-import io.tidewater.spi.sql.Audit;
+import io.tidewater.spi.sql.AuditLog;
 import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.Deletion;
@@ -19,16 +19,16 @@ import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.PlainView;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
-import io.tidewater.spi.task.Trouble;
-import io.tidewater.sql.plan.Confinement;
+import io.tidewater.spi.task.FailureTracker;
+import io.tidewater.sql.plan.FunctionAllowlist;
 import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.plan.ViewCompiler;
-import io.tidewater.sql.run.Names.Entry;
-import io.tidewater.sql.statement.Command;
-import io.tidewater.sql.statement.Command.ObjectKind;
+import io.tidewater.sql.run.NameResolver.Entry;
 import io.tidewater.sql.statement.CommandParser;
-import io.tidewater.sql.statement.Definitions;
-import io.tidewater.sql.statement.Tokens;
+import io.tidewater.sql.statement.ParsedCommand;
+import io.tidewater.sql.statement.ParsedCommand.ObjectKind;
+import io.tidewater.sql.statement.SqlTokenizer;
+import io.tidewater.sql.statement.TableDefinitions;
 import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.SqlErrors;
 import java.security.SecureRandom;
@@ -55,11 +55,11 @@ final class Ddl {
     private static final long START_PATIENCE_MILLIS = 10_000;
 
     private final SecureRandom random = new SecureRandom();
-    private final TableTurns turns = new TableTurns();
+    private final TableLocks turns = new TableLocks();
     private final Cluster cluster;
     private final Supplier<Cuts> cuts;
     private final Supplier<OptionalLong> clock;
-    private final Names names;
+    private final NameResolver names;
     private final Parser parser;
     private final ViewCompiler views;
     private final Selects selects;
@@ -69,8 +69,8 @@ final class Ddl {
 
     Ddl(
             Cluster cluster,
-            Readers readers,
-            Names names,
+            QueryReaders readers,
+            NameResolver names,
             Parser parser,
             ViewCompiler views,
             Selects selects,
@@ -88,15 +88,15 @@ final class Ddl {
         this.views = views;
     }
 
-    void run(Command.Definition command, RunningQuery query) {
+    void run(ParsedCommand.Definition command, RunningQuery query) {
         audited(() -> runUntilJudged(() -> apply(command, query), query), query);
     }
 
-    Deletes.Done delete(Command.Delete command, RunningQuery query) {
+    Deletes.Done delete(ParsedCommand.Delete command, RunningQuery query) {
         List<Deletes.Done> done = new ArrayList<>();
         if (command.erases()) {
             // Its condition names whose rows go, so it stays out of the log.
-            Audit.run(
+            AuditLog.run(
                     query.access(),
                     "ERASE FROM " + command.table(),
                     () -> runInTurn(command, () -> done.add(applyErase(command, query)), query));
@@ -107,12 +107,12 @@ final class Ddl {
         return done.getLast();
     }
 
-    private Deletes.Done applyErase(Command.Delete command, RunningQuery query) {
+    private Deletes.Done applyErase(ParsedCommand.Delete command, RunningQuery query) {
         TableDefinition table = names.require(command.table(), query.access(), Access.Right.ERASE, query.deadline())
                 .require(ObjectKind.TABLE)
                 .table();
         Erases.Prepared prepared = withoutEffect(() -> erases.prepare(command, table, query), query);
-        Audit.run(
+        AuditLog.run(
                 query.access(),
                 "erase %d rows of %s as its version %d"
                         .formatted(
@@ -152,7 +152,7 @@ final class Ddl {
                     },
                     query);
         } catch (TidewaterException e) {
-            Trouble.report("Noting the positions at which an ERASE came in force", e);
+            FailureTracker.report("Noting the positions at which an ERASE came in force", e);
         }
     }
 
@@ -166,7 +166,7 @@ final class Ddl {
         }
     }
 
-    private Deletes.Done applyDelete(Command.Delete command, RunningQuery query) {
+    private Deletes.Done applyDelete(ParsedCommand.Delete command, RunningQuery query) {
         TableDefinition table = names.require(command.table(), query.access(), Access.Right.DELETE, query.deadline())
                 .require(ObjectKind.TABLE)
                 .table();
@@ -174,7 +174,7 @@ final class Ddl {
         Deletion deletion = prepared.deletion();
         if (deletion != null) {
             // The statement's own text lacks the values of its parameters and subqueries.
-            Audit.run(
+            AuditLog.run(
                     query.access(),
                     "delete %d rows of %s where %s"
                             .formatted(prepared.done().rows(), table.name(), deletion.predicate()),
@@ -183,13 +183,13 @@ final class Ddl {
         return prepared.done();
     }
 
-    private void audited(Runnable change, RunningQuery query) {
-        Audit.run(query.access(), Tokens.condense(query.sql(), Audit.MAX_CHARS), change);
+    static void audited(Runnable change, RunningQuery query) {
+        AuditLog.run(query.access(), SqlTokenizer.condense(query.sql(), AuditLog.MAX_CHARS), change);
     }
 
     /** Of statements that scan a table side by side, all but one would have to scan it again. */
-    private void runInTurn(Command.Delete command, Runnable change, RunningQuery query) {
-        TableTurns.Turn turn = turns.join(command.table());
+    private void runInTurn(ParsedCommand.Delete command, Runnable change, RunningQuery query) {
+        TableLocks.Turn turn = turns.join(command.table());
         try {
             withoutEffect(() -> query.await(turn.start()), query);
             runUntilJudged(change, query);
@@ -198,7 +198,7 @@ final class Ddl {
         }
     }
 
-    private void runUntilJudged(Runnable change, RunningQuery query) {
+    void runUntilJudged(Runnable change, RunningQuery query) {
         boolean uncertain = false;
         long version = currentVersion(query, Outcome.NOT_WRITTEN);
         for (int attempt = 1; ; attempt++) {
@@ -249,35 +249,44 @@ final class Ddl {
                 query);
     }
 
-    private void apply(Command.Definition command, RunningQuery query) {
+    private void apply(ParsedCommand.Definition command, RunningQuery query) {
         switch (command) {
-            case Command.CreateTable create -> {
-                query.access().require(Access.Right.ADMIN, create.name());
-                TableDefinition table = Definitions.create(create, newId());
-                if (isFree(create.name(), create.ifNotExists(), ObjectKind.TABLE)) {
-                    requireRightToName(query);
+            case ParsedCommand.CreateTable create -> {
+                TableDefinition table = TableDefinitions.create(create, newId());
+                if (mayCreate(create, query)) {
                     propose(() -> cluster.createTable(table, query.deadline()), query);
                     awaitPartitions(table, query);
                 }
             }
-            case Command.CreateView create
+            case ParsedCommand.CreateView create
             when create.kind() == ObjectKind.PLAIN_VIEW -> createPlainView(create, query);
-            case Command.CreateView create -> createView(create, query);
-            case Command.CreateIndex create -> {
+            case ParsedCommand.CreateView create -> createView(create, query);
+            case ParsedCommand.CreateIndex create -> {
                 TableDefinition table = table(create.table(), query);
                 if (isFree(create.name(), create.ifNotExists(), ObjectKind.INDEX)) {
-                    replace(Definitions.addIndex(table, create, newId()), query);
+                    replace(TableDefinitions.addIndex(table, create, newId()), query);
                 }
             }
-            case Command.AlterTable alter -> alter(alter, query);
-            case Command.Drop drop ->
+            case ParsedCommand.AlterTable alter -> alter(alter, query);
+            case ParsedCommand.Drop drop ->
                 find(drop.name(), drop.ifExists(), query).ifPresent(entry -> drop(drop, entry, query));
-            case Command.Undrop(String name) -> undrop(dropped(name, query).getFirst(), query);
-            case Command.Purge(String name) -> purge(dropped(name, query), query);
+            case ParsedCommand.Undrop(String name) ->
+                undrop(dropped(name, query).getFirst(), query);
+            case ParsedCommand.Purge(String name) -> purge(dropped(name, query), query);
         }
     }
 
-    private void createView(Command.CreateView create, RunningQuery query) {
+    /** False if the table exists and that is allowed. */
+    boolean mayCreate(ParsedCommand.CreateTable create, RunningQuery query) {
+        query.access().require(Access.Right.ADMIN, create.name());
+        boolean isFree = isFree(create.name(), create.ifNotExists(), ObjectKind.TABLE);
+        if (isFree) {
+            requireRightToName(query);
+        }
+        return isFree;
+    }
+
+    private void createView(ParsedCommand.CreateView create, RunningQuery query) {
         String statement = SqlDialect.trimmed(query.sql());
         String tableName =
                 CommandParser.tableName(ViewCompiler.tableOf(parser.parse(statement, create.start(), query.deadline()))
@@ -290,11 +299,11 @@ final class Ddl {
                     statement.substring(create.start()).strip(),
                     table.schema().version());
             views.compile(table, view, query.deadline());
-            replace(Definitions.addView(table, view), query);
+            replace(TableDefinitions.addView(table, view), query);
         }
     }
 
-    private void createPlainView(Command.CreateView create, RunningQuery query) {
+    private void createPlainView(ParsedCommand.CreateView create, RunningQuery query) {
         String statement = SqlDialect.trimmed(query.sql());
         ParsedSelect select = selects.parse(statement, create.start(), query.deadline());
         List<String> sources = select.references().values().stream()
@@ -315,7 +324,7 @@ final class Ddl {
         if (old.isPresent() || isFree(create.name(), create.ifNotExists(), ObjectKind.PLAIN_VIEW)) {
             for (ResultColumn column :
                     selects.describe(select, query.access(), query.deadline()).columns()) {
-                if (Confinement.isClockWord(column.name())) {
+                if (FunctionAllowlist.isClockWord(column.name())) {
                     throw SqlErrors.invalid("The name %s is reserved; give the column another with AS", column.name());
                 }
             }
@@ -324,32 +333,33 @@ final class Ddl {
             PlainView view = new PlainView(newId(), create.name(), sql, sources);
             old.ifPresentOrElse(
                     entry -> replacePlainView(entry, table, view, query),
-                    () -> replace(Definitions.addPlainView(table, view), query));
+                    () -> replace(TableDefinitions.addPlainView(table, view), query));
         }
     }
 
     private void replacePlainView(Entry old, TableDefinition table, PlainView view, RunningQuery query) {
         if (old.table().id() == table.id()) {
-            replace(Definitions.replacePlainView(old.table(), old.plainView(), view), query);
+            replace(TableDefinitions.replacePlainView(old.table(), old.plainView(), view), query);
         } else {
-            Definitions.Move move = Definitions.movePlainView(old.table(), old.plainView(), table, view);
+            TableDefinitions.Move move = TableDefinitions.movePlainView(old.table(), old.plainView(), table, view);
             propose(() -> cluster.moveViews(move.from(), move.to(), query.deadline()), query);
         }
     }
 
-    private void alter(Command.AlterTable alter, RunningQuery query) {
+    private void alter(ParsedCommand.AlterTable alter, RunningQuery query) {
         Optional<Entry> entry = find(alter.name(), alter.ifExists(), query);
         if (entry.isEmpty()) {
             return;
         }
         TableDefinition table = entry.get().require(ObjectKind.TABLE).table();
-        if (alter.change() instanceof Command.RenameTable(String newName) && !newName.equalsIgnoreCase(table.name())) {
+        if (alter.change() instanceof ParsedCommand.RenameTable(String newName)
+                && !newName.equalsIgnoreCase(table.name())) {
             query.access().require(Access.Right.ADMIN, newName);
             isFree(newName, false, ObjectKind.TABLE);
             requireRightToName(query);
         }
         Deadline deadline = query.deadline();
-        TableDefinition altered = Definitions.alter(
+        TableDefinition altered = TableDefinitions.alter(
                 table,
                 alter.change(),
                 view -> views.compile(table, view, deadline).tableColumns());
@@ -358,15 +368,15 @@ final class Ddl {
         }
     }
 
-    private void drop(Command.Drop drop, Entry entry, RunningQuery query) {
+    private void drop(ParsedCommand.Drop drop, Entry entry, RunningQuery query) {
         // DROP VIEW takes either kind.
         boolean anyView = drop.kind() == ObjectKind.PLAIN_VIEW && entry.kind() == ObjectKind.VIEW;
         TableDefinition table = (anyView ? entry : entry.require(drop.kind())).table();
         if (entry.kind() == ObjectKind.PLAIN_VIEW) {
-            replace(Definitions.dropPlainView(table, entry.plainView()), query);
+            replace(TableDefinitions.dropPlainView(table, entry.plainView()), query);
         } else if (drop.kind() != ObjectKind.TABLE) {
-            replace(Definitions.dropStage(table, entry.name()), query);
-        } else if (drop.restrict() && Names.entries(table).count() > 1) {
+            replace(TableDefinitions.dropStage(table, entry.name()), query);
+        } else if (drop.restrict() && NameResolver.entries(table).count() > 1) {
             throw SqlErrors.invalid("%s has views or indexes; without RESTRICT they are dropped with it", table.name());
         } else if (drop.purge() || undropMillis == 0) {
             erase(table, query);
@@ -385,13 +395,13 @@ final class Ddl {
     }
 
     private void undrop(TableDefinition table, RunningQuery query) {
-        Names.entries(table)
+        NameResolver.entries(table)
                 .flatMap(entry -> names.findKnown(entry.name()).stream())
                 .findFirst()
                 .ifPresent(taken -> {
                     throw SqlErrors.invalid(
                             "A %s named %s has been made since the drop; rename or drop it first",
-                            Names.label(taken.kind()), taken.name());
+                            NameResolver.label(taken.kind()), taken.name());
                 });
         replace(table.withDropped(null), query);
     }
@@ -419,7 +429,7 @@ final class Ddl {
         }
     }
 
-    private static void propose(Supplier<CompletableFuture<?>> change, RunningQuery query) {
+    static void propose(Supplier<CompletableFuture<?>> change, RunningQuery query) {
         TidewaterException ended = query.failure();
         if (ended != null) {
             throw new TidewaterException(ended.problem().withOutcome(Outcome.NOT_WRITTEN), ended);
@@ -469,7 +479,7 @@ final class Ddl {
         if (taken.isPresent() && !(mayExist && taken.get().kind() == kind)) {
             throw SqlErrors.invalid(
                     "A %s named %s already exists",
-                    Names.label(taken.get().kind()), taken.get().name());
+                    NameResolver.label(taken.get().kind()), taken.get().name());
         }
         return taken.isEmpty();
     }
@@ -479,7 +489,7 @@ final class Ddl {
         query.access().require(Access.Right.ADMIN, "");
     }
 
-    private long newId() {
+    long newId() {
         return random.nextLong(1, Long.MAX_VALUE);
     }
 }

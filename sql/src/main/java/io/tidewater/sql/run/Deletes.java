@@ -16,7 +16,7 @@ import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.DeletePlan;
 import io.tidewater.sql.plan.ParsedSelect;
-import io.tidewater.sql.statement.Command;
+import io.tidewater.sql.statement.ParsedCommand;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,7 +55,7 @@ final class Deletes {
     }
 
     /** Blocks until every row that it has seen is durable. It holds only for this revision of the table. */
-    Prepared prepare(Command.Delete delete, TableDefinition table, RunningQuery query) {
+    Prepared prepare(ParsedCommand.Delete delete, TableDefinition table, RunningQuery query) {
         Survey survey = survey(delete, table, query);
         if (survey.rows == 0) {
             Token seen = query.await(cuts.get().forClient(Token.of(List.of(survey.cut))));
@@ -78,7 +78,7 @@ final class Deletes {
                 new Done(survey.rows, tokenOf(next, query)));
     }
 
-    Survey survey(Command.Delete delete, TableDefinition table, RunningQuery query) {
+    Survey survey(ParsedCommand.Delete delete, TableDefinition table, RunningQuery query) {
         QueryRequest request = query.request();
         if (!request.at().isEmpty() || !request.since().isEmpty() || request.follow() != null) {
             throw new TidewaterException(

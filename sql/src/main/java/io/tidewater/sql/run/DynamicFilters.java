@@ -1,15 +1,15 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.spi.lake.ColumnFilter;
-import io.tidewater.sql.plan.Alternatives;
+import io.tidewater.sql.plan.AlternativePlans;
+import io.tidewater.sql.plan.ColumnOrigin;
 import io.tidewater.sql.plan.Conditions;
-import io.tidewater.sql.plan.Origin;
 import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.resolve.LiveScans;
 import java.util.ArrayList;
@@ -50,19 +50,20 @@ final class DynamicFilters {
     }
 
     /** A table that has become a lookup is small, and may lead in turn. */
-    void apply(Alternatives statement) {
+    void apply(AlternativePlans statement) {
         scans.forEach((input, scan) -> statement.hintsFor(input).stream()
                 .flatMap(hint -> inputs.exactFilters(List.of(hint)).stream())
                 .filter(filters -> LiveScans.isLookup(scan.table(), filters) && !isLookup(scan))
                 .findFirst()
                 .ifPresent(filters -> inputs.narrow(scan, filters.getFirst(), "the statement's conditions")));
-        List<List<Origin>> pending = new ArrayList<>(statement.joinedColumns());
+        List<List<ColumnOrigin>> pending = new ArrayList<>(statement.joinedColumns());
         pending.removeIf(joined -> !scans.containsKey(joined.getFirst().input()));
         while (!pending.isEmpty()) {
-            List<Origin> joined = Collections.min(pending, Comparator.comparingLong(each -> rowsOf(each.getFirst())));
+            List<ColumnOrigin> joined =
+                    Collections.min(pending, Comparator.comparingLong(each -> rowsOf(each.getFirst())));
             pending.remove(joined);
-            Origin leader = joined.getFirst();
-            List<Origin> followers = joined.stream()
+            ColumnOrigin leader = joined.getFirst();
+            List<ColumnOrigin> followers = joined.stream()
                     .skip(1)
                     .filter(follower -> isWorthTrying(leader, follower))
                     .toList();
@@ -76,7 +77,7 @@ final class DynamicFilters {
         }
     }
 
-    private boolean isWorthTrying(Origin leader, Origin follower) {
+    private boolean isWorthTrying(ColumnOrigin leader, ColumnOrigin follower) {
         Read.Scan large = scans.get(follower.input());
         Read.Scan small = scanOf(leader);
         if (large == null
@@ -92,7 +93,7 @@ final class DynamicFilters {
     }
 
     /** Empty if they are many. */
-    private Optional<List<Object>> valuesOf(Origin leader) {
+    private Optional<List<Object>> valuesOf(ColumnOrigin leader) {
         Read.Scan scan = scanOf(leader);
         ColumnType type = leader.column().type();
         int column = scan.columns().stream()
@@ -121,7 +122,7 @@ final class DynamicFilters {
         // A filter without values passes all rows. Any value will do instead, since the join drops its rows.
         return Optional.of(
                 keys.isEmpty()
-                        ? List.of(Values.isIntegral(type) ? (Object) 0L : new UUID(0, 0).toString())
+                        ? List.of(ColumnValues.isIntegral(type) ? (Object) 0L : new UUID(0, 0).toString())
                         : List.copyOf(keys));
     }
 
@@ -133,7 +134,7 @@ final class DynamicFilters {
         };
     }
 
-    private long rowsOf(Origin column) {
+    private long rowsOf(ColumnOrigin column) {
         return isLookup(scanOf(column)) ? 0 : rows.applyAsLong(column.input());
     }
 
@@ -141,7 +142,7 @@ final class DynamicFilters {
         return LiveScans.isLookup(scan.table(), inputs.filters(scan).filters());
     }
 
-    private Read.Scan scanOf(Origin column) {
+    private Read.Scan scanOf(ColumnOrigin column) {
         return Objects.requireNonNull(scans.get(column.input()));
     }
 }

@@ -7,8 +7,8 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.QueryErrors;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.ErasureCondition;
@@ -16,7 +16,7 @@ import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.PrimaryKey;
 import io.tidewater.spi.table.TableDefinition;
-import io.tidewater.sql.statement.Command;
+import io.tidewater.sql.statement.ParsedCommand;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -52,7 +52,7 @@ final class Erases {
     }
 
     /** Blocks until every row that it has seen is durable. It holds only for this revision of the table. */
-    Prepared prepare(Command.Delete erase, TableDefinition table, RunningQuery query) {
+    Prepared prepare(ParsedCommand.Delete erase, TableDefinition table, RunningQuery query) {
         int maxPending = Math.clamp(MAX_PENDING_RANGES / table.partitionCount(), 1, MAX_PENDING);
         if (table.erasures().pending().size() >= maxPending) {
             throw QueryErrors.overloaded(
@@ -98,7 +98,7 @@ final class Erases {
                 null,
                 ErasureCondition.columnsFor(time.stream().toList(), List.of(condition), table),
                 filters,
-                new ScanRequest.Fragment(INPUT, Statement.of(sql)),
+                new ScanRequest.Fragment(INPUT, EngineStatement.of(sql)),
                 true);
         SortedMap<Integer, LongSummaryStatistics> positions = new TreeMap<>();
         LongSummaryStatistics days = new LongSummaryStatistics();

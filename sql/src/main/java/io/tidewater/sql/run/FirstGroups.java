@@ -1,8 +1,8 @@
 package io.tidewater.sql.run;
 
 import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.columns.vector.Columns;
-import io.tidewater.columns.vector.Values;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
@@ -69,7 +69,7 @@ final class FirstGroups implements BatchStream {
                 int[] kept = IntStream.range(0, batch.rowCount()).toArray();
                 Columns.Loader<RuntimeException> inOrder = (fieldId, into) ->
                         into.add(batch.column(fieldId - Column.FIRST_USER_FIELD_ID), 0, batch.rowCount());
-                int keptCount = wanted.narrow(Columns.of(inOrder, new Values(false)), kept, kept.length);
+                int keptCount = wanted.narrow(Columns.of(inOrder, new ColumnValues(false)), kept, kept.length);
                 for (int at = 0; at < keptCount && groups.size() < count && keyBytes <= MAX_KEY_BYTES; at++) {
                     List<@Nullable Object> keys = keysOf(read, batch, kept[at]);
                     keyBytes += groups.add(keys) ? heapBytes(keys) : 0;
@@ -122,7 +122,7 @@ final class FirstGroups implements BatchStream {
         List<@Nullable Object> keys = new ArrayList<>();
         for (int key = 0; key < read.plan().groupKeyCount(); key++) {
             ColumnVector column = batch.column(key);
-            if (column.isNull(row) || !Values.isIntegral(column.type())) {
+            if (column.isNull(row) || !ColumnValues.isIntegral(column.type())) {
                 keys.add(column.valueAt(row));
             } else {
                 keys.add(column.type().widthBytes() == Integer.BYTES ? column.intAt(row) : column.longAt(row));

@@ -7,15 +7,15 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.CutExpiry;
+import io.tidewater.scan.QueryWait;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.ScanStatistics;
 import io.tidewater.scan.Scans;
-import io.tidewater.scan.Wait;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.QueryErrors;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.scan.split.Splits;
 import io.tidewater.scan.task.Part;
 import io.tidewater.scan.task.TableRead;
@@ -24,16 +24,16 @@ import io.tidewater.scan.worker.LocalTables;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.extension.Views;
-import io.tidewater.sql.plan.Alternatives;
+import io.tidewater.sql.plan.AlternativePlans;
 import io.tidewater.sql.plan.Arguments;
+import io.tidewater.sql.plan.ColumnOrigin;
 import io.tidewater.sql.plan.Conditions;
-import io.tidewater.sql.plan.Origin;
 import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.plan.Split;
 import io.tidewater.sql.resolve.LiveScans;
 import io.tidewater.sql.resolve.TableReads;
-import io.tidewater.sql.resolve.Unerased;
+import io.tidewater.sql.resolve.UnerasedReaders;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -72,12 +72,12 @@ final class Inputs {
 
     private final Engine engine;
     private final Arguments arguments;
-    private final Readers readers;
-    private final Unerased unerased;
+    private final QueryReaders readers;
+    private final UnerasedReaders unerased;
     private final SystemTables systemTables;
     private final RunningQuery query;
-    private final Snapshot snapshot;
-    private final Requests requests;
+    private final StatementSnapshot snapshot;
+    private final ReadRequests requests;
     private final Pruning pruning;
     private final Map<String, Input> broadcast = new HashMap<>();
     private final Map<String, MeteredStream> opened = new ConcurrentHashMap<>();
@@ -88,11 +88,11 @@ final class Inputs {
 
     Inputs(
             Engine engine,
-            Readers readers,
-            Unerased unerased,
+            QueryReaders readers,
+            UnerasedReaders unerased,
             SystemTables systemTables,
             RunningQuery query,
-            Snapshot snapshot,
+            StatementSnapshot snapshot,
             Arguments arguments) {
         this.engine = engine;
         this.arguments = arguments;
@@ -101,7 +101,7 @@ final class Inputs {
         this.systemTables = systemTables;
         this.query = query;
         this.snapshot = snapshot;
-        this.requests = new Requests(arguments);
+        this.requests = new ReadRequests(arguments);
         this.pruning = new Pruning(engine, arguments, query.deadline());
     }
 
@@ -116,7 +116,7 @@ final class Inputs {
      * @param mayRead whether the small sides of joins are read for that
      */
     Plan adapt(Plan plan, long smallRows, boolean mayRead) {
-        Alternatives alternatives = plan.alternatives();
+        AlternativePlans alternatives = plan.alternatives();
         Splits runner = readers.splits();
         if (alternatives == null
                 || runner == null
@@ -259,13 +259,14 @@ final class Inputs {
 
     private BatchStream run(Parts planned) {
         Split split = planned.split();
-        Map<String, Column> keys = split.by().stream().collect(Collectors.toMap(Origin::input, Origin::column));
+        Map<String, Column> keys =
+                split.by().stream().collect(Collectors.toMap(ColumnOrigin::input, ColumnOrigin::column));
         Map<String, TableRead> reads = split.reads().stream()
                 .collect(Collectors.toMap(
                         Read::input, scan -> tableRead(scan, keys.get(scan.input()), query.deadline())));
         return Objects.requireNonNull(readers.splits())
                 .run(
-                        new Statement(split.sql(), arguments.values(), Map.of()),
+                        new EngineStatement(split.sql(), arguments.values(), Map.of()),
                         reads,
                         split.columns(),
                         planned.parts(),
@@ -400,9 +401,9 @@ final class Inputs {
                 switch (read) {
                     case Read.Scan _ ->
                         stream.statistics().orElse(ScanStatistics.NONE).longest();
-                    case Read.View _ -> new Wait(Wait.Cause.VIEW, "", stream.micros());
-                    case Read.Search _ -> new Wait(Wait.Cause.SEARCH, "", stream.micros());
-                    case Read.Internal _ -> Wait.NONE;
+                    case Read.View _ -> new QueryWait(QueryWait.Cause.VIEW, "", stream.micros());
+                    case Read.Search _ -> new QueryWait(QueryWait.Cause.SEARCH, "", stream.micros());
+                    case Read.Internal _ -> QueryWait.NONE;
                 });
         stream.close();
     }
@@ -447,6 +448,6 @@ final class Inputs {
         long tableId = search.table().id();
         return requests.search(search, pruned, snapshot.cut(tableId), snapshot.only(tableId))
                 .map(read -> mayWait(readers.searches().matches(read, query.deadline())))
-                .orElseGet(() -> new RowStream(search.columns(), Stream.empty()));
+                .orElseGet(() -> new ValuesStream(search.columns(), Stream.empty()));
     }
 }

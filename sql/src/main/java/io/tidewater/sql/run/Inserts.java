@@ -24,9 +24,9 @@ import io.tidewater.spi.sql.RowWriter;
 import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.ParsedSelect;
-import io.tidewater.sql.statement.Command;
-import io.tidewater.sql.statement.Definitions;
+import io.tidewater.sql.statement.ParsedCommand;
 import io.tidewater.sql.statement.PlainValues;
+import io.tidewater.sql.statement.TableDefinitions;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Functions;
@@ -45,6 +45,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -56,13 +57,13 @@ final class Inserts {
     /** What to write, and the cut at which it was read. */
     record Rows(TableDefinition table, ColumnBatch batch, Token cut, List<Laggard> behind) {}
 
-    private final Names names;
+    private final NameResolver names;
     private final Parser parser;
     private final Selects selects;
-    private final RowWriter writer;
+    private final Supplier<RowWriter> writer;
     private final MemoryPool pool;
 
-    Inserts(Names names, Parser parser, Selects selects, RowWriter writer, MemoryPool pool) {
+    Inserts(NameResolver names, Parser parser, Selects selects, Supplier<RowWriter> writer, MemoryPool pool) {
         this.pool = pool;
         this.names = names;
         this.parser = parser;
@@ -71,14 +72,14 @@ final class Inserts {
     }
 
     /** The head has no acknowledgment if there were no rows to write. */
-    QueryPage.Head run(Command.Insert insert, RunningQuery query) {
+    QueryPage.Head run(ParsedCommand.Insert insert, RunningQuery query) {
         Rows rows = query.once(Rows.class, () -> evaluate(insert, query));
         WriteAck ack = rows.batch().rowCount() == 0 ? null : write(rows.table(), rows.batch(), query);
         query.addRows(rows.batch().rowCount());
         return new QueryPage.Head(List.of(), rows.cut(), rows.behind(), ack);
     }
 
-    Rows evaluate(Command.Insert insert, RunningQuery query) {
+    Rows evaluate(ParsedCommand.Insert insert, RunningQuery query) {
         try {
             TableDefinition table = target(insert, query.access(), query.deadline());
             List<Column> columns = columns(insert, table);
@@ -102,7 +103,7 @@ final class Inserts {
     }
 
     List<ResultColumn> describeParameters(
-            Command.Insert insert, QueryRequest request, Access access, Deadline deadline) {
+            ParsedCommand.Insert insert, QueryRequest request, Access access, Deadline deadline) {
         String sql = request.sql();
         List<Column> columns = columns(insert, target(insert, access, deadline));
         Query source = parser.parse(sql, insert.start(), deadline);
@@ -117,7 +118,7 @@ final class Inserts {
                 .parameters();
     }
 
-    Selects.Typed sourceOf(Command.Insert insert, String sql, Access access, Deadline deadline) {
+    Selects.Typed sourceOf(ParsedCommand.Insert insert, String sql, Access access, Deadline deadline) {
         return sourceOf(
                 parser.parse(sql, insert.start(), deadline),
                 SqlDialect.of(sql),
@@ -137,7 +138,7 @@ final class Inserts {
     }
 
     private Rows compute(
-            Command.Insert insert,
+            ParsedCommand.Insert insert,
             TableDefinition table,
             List<Column> columns,
             RunningQuery query,
@@ -163,7 +164,7 @@ final class Inserts {
         try {
             CompletableFuture<WriteAck> written = query.once(
                     WriteAck.class,
-                    () -> writer.write(table, batch, query.request().level(), query.deadline()));
+                    () -> writer.get().write(table, batch, query.request().level(), query.deadline()));
             query.pauseFor(written);
             return query.await(written);
         } catch (TidewaterException e) {
@@ -177,15 +178,15 @@ final class Inserts {
         }
     }
 
-    private TableDefinition target(Command.Insert insert, Access access, Deadline deadline) {
+    private TableDefinition target(ParsedCommand.Insert insert, Access access, Deadline deadline) {
         return names.require(insert.table(), access, Access.Right.WRITE, deadline)
-                .require(Command.ObjectKind.TABLE)
+                .require(ParsedCommand.ObjectKind.TABLE)
                 .table();
     }
 
-    private static List<Column> columns(Command.Insert insert, TableDefinition table) {
+    private static List<Column> columns(ParsedCommand.Insert insert, TableDefinition table) {
         List<Column> columns = insert.columns().stream()
-                .map(name -> Definitions.column(table.schema(), name))
+                .map(name -> TableDefinitions.column(table.schema(), name))
                 .toList();
         if (Set.copyOf(columns).size() != columns.size()) {
             throw SqlErrors.invalid("INSERT names a column twice");
@@ -223,7 +224,8 @@ final class Inserts {
         return source.withBody(select.withItems(items));
     }
 
-    private static String converting(String sql, List<Column> columns) {
+    /** The SELECT with the two readings of each of its values. */
+    static String converting(String sql, List<Column> columns) {
         return pairs(index -> new Expr.Positional(index + 1), columns).stream()
                 .map(SqlPrinter::print)
                 .collect(Collectors.joining(", ", "SELECT ", " FROM (" + sql + ")"));
@@ -285,12 +287,7 @@ final class Inserts {
     private static ColumnBatch collect(BatchStream pairs, List<Column> columns, RequestMemory memory) {
         BatchBuilder rows = BatchBuilder.forWrite(columns, memory::growTo);
         for (ColumnBatch batch = pairs.next(); batch != null; batch = pairs.next()) {
-            int before = rows.rowCount();
-            for (int index = 0; index < columns.size(); index++) {
-                ColumnVector converted = batch.column(2 * index);
-                requireConverted(converted, batch.column(2 * index + 1), columns.get(index), before);
-                rows.column(index).addRows(converted, 0, batch.rowCount());
-            }
+            addConverted(batch, columns, rows.rowCount(), rows);
             if (rows.sizeBytes() > ColumnBatch.MAX_WRITE_BYTES) {
                 throw Problem.of(
                                 ErrorCode.TOO_LARGE,
@@ -302,7 +299,16 @@ final class Inserts {
         return rows.buildForWrite();
     }
 
-    private static void requireConverted(ColumnVector converted, ColumnVector wasNull, Column column, int rowsBefore) {
+    /** Adds a batch of a SELECT that is {@link #converting}, or fails at a bad value. */
+    static void addConverted(ColumnBatch pairs, List<Column> columns, long rowsBefore, BatchBuilder rows) {
+        for (int index = 0; index < columns.size(); index++) {
+            ColumnVector converted = pairs.column(2 * index);
+            requireConverted(converted, pairs.column(2 * index + 1), columns.get(index), rowsBefore);
+            rows.column(index).addRows(converted, 0, pairs.rowCount());
+        }
+    }
+
+    private static void requireConverted(ColumnVector converted, ColumnVector wasNull, Column column, long rowsBefore) {
         for (int row = 0; converted.hasNulls() && row < converted.rowCount(); row++) {
             if (converted.isNull(row) && !(wasNull.booleanAt(row) && column.nullable())) {
                 throw BatchCheck.invalidValue(

@@ -8,8 +8,8 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.StoredTypes;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.QueryErrors;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.sql.plan.Arguments;
 import io.tidewater.sql.plan.Conditions.Condition;
@@ -122,7 +122,7 @@ public final class Pruning {
             items.add(Item.of(new Expr.Cast(value, type.toString(), true)));
         }
         String sql = arguments.print(Query.of(Select.of(items, new Relation.None(), null)));
-        try (BatchStream result = engine.run(new Statement(sql, arguments.values(), Map.of()), deadline)) {
+        try (BatchStream result = engine.run(new EngineStatement(sql, arguments.values(), Map.of()), deadline)) {
             List<Optional<ColumnType>> types = result.columns().stream()
                     .map(column -> StoredTypes.named(column.sqlType()))
                     .toList();

@@ -6,7 +6,7 @@ import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.wire.Method;
-import io.tidewater.scan.Wait;
+import io.tidewater.scan.QueryWait;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.Latency;
 import io.tidewater.spi.node.NodeContext;
@@ -15,7 +15,7 @@ import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
-import io.tidewater.sql.statement.Tokens;
+import io.tidewater.sql.statement.SqlTokenizer;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -109,7 +109,7 @@ final class QueryLog implements AutoCloseable {
             query.addTables(List.of(table));
             query.addRows(rows);
             if (lastNode != null) {
-                query.noteWait(new Wait(Wait.Cause.TRIP, lastNode, query.elapsedMicros()));
+                query.noteWait(new QueryWait(QueryWait.Cause.TRIP, lastNode, query.elapsedMicros()));
             }
             query.end(null);
             ended(query);
@@ -265,7 +265,7 @@ final class QueryLog implements AutoCloseable {
         return new Summary(
                 query.id(),
                 query.state().name().toLowerCase(Locale.ROOT),
-                erases ? "ERASE ..." : shorten(Tokens.condense(query.sql(), MAX_SQL_CHARS)),
+                erases ? "ERASE ..." : shorten(SqlTokenizer.condense(query.sql(), MAX_SQL_CHARS)),
                 query.tables().stream().map(TableDefinition::name).distinct().toList(),
                 query.tables().stream().map(TableDefinition::id).toList(),
                 query.startedAt().toEpochMilli(),
@@ -278,7 +278,7 @@ final class QueryLog implements AutoCloseable {
 
     private static boolean isErase(String sql) {
         try {
-            return Tokens.firstKeyword(sql).equals("ERASE");
+            return SqlTokenizer.firstKeyword(sql).equals("ERASE");
         } catch (TidewaterException _) {
             return false;
         }

@@ -4,7 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryRequest;
-import io.tidewater.scan.Wait;
+import io.tidewater.scan.QueryWait;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.table.TableDefinition;
 import java.time.Instant;
@@ -50,9 +50,9 @@ final class RunningQuery {
     private @Nullable Semaphore pauses;
     private @Nullable Runnable beforeLongWait;
     private volatile boolean isLong;
-    private Wait.Cause step = Wait.Cause.OTHER;
+    private QueryWait.Cause step = QueryWait.Cause.OTHER;
     private long stepStartMicros;
-    private Wait longest = Wait.NONE;
+    private QueryWait longest = QueryWait.NONE;
     private volatile State state = State.PLANNING;
     private volatile List<TableDefinition> tables = List.of();
     private volatile @Nullable TidewaterException failure;
@@ -128,24 +128,26 @@ final class RunningQuery {
     }
 
     /** Puts the time until the next step down to this cause. Under OTHER, its reads account for the time themselves. */
-    synchronized void beginStep(Wait.Cause cause) {
+    synchronized void beginStep(QueryWait.Cause cause) {
         long micros = elapsedMicros();
-        if (step != Wait.Cause.OTHER) {
-            noteWait(new Wait(step, "", micros - stepStartMicros));
+        if (step != QueryWait.Cause.OTHER) {
+            noteWait(new QueryWait(step, "", micros - stepStartMicros));
         }
         step = cause;
         stepStartMicros = micros;
     }
 
-    synchronized void noteWait(Wait wait) {
+    synchronized void noteWait(QueryWait wait) {
         longest = longest.longer(wait);
     }
 
     /** What it has waited for longest, unless that explains too little of its time. */
-    synchronized Wait longestWait() {
+    synchronized QueryWait longestWait() {
         long micros = elapsedMicros();
-        Wait known = step == Wait.Cause.OTHER ? longest : longest.longer(new Wait(step, "", micros - stepStartMicros));
-        return known.micros() >= micros / 4 ? known : new Wait(Wait.Cause.OTHER, "", micros);
+        QueryWait known = step == QueryWait.Cause.OTHER
+                ? longest
+                : longest.longer(new QueryWait(step, "", micros - stepStartMicros));
+        return known.micros() >= micros / 4 ? known : new QueryWait(QueryWait.Cause.OTHER, "", micros);
     }
 
     synchronized void advance(State next) {
@@ -208,7 +210,7 @@ final class RunningQuery {
     }
 
     /**
-     * Throws {@link Paused} if the future, which must come from {@link #once}, takes more than a moment. So the statement must
+     * Throws {@link StatementPaused} if the future, which must come from {@link #once}, takes more than a moment. So the statement must
      * hold no turn or stream yet.
      */
     void pauseFor(CompletableFuture<?> future) {
@@ -229,7 +231,7 @@ final class RunningQuery {
         if (places == null || !places.tryAcquire()) {
             return;
         }
-        throw new Paused(over.completeOnTimeout(true, deadline.remainingMillis(), TimeUnit.MILLISECONDS)
+        throw new StatementPaused(over.completeOnTimeout(true, deadline.remainingMillis(), TimeUnit.MILLISECONDS)
                 .thenRun(places::release));
     }
 

@@ -8,13 +8,13 @@ import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Identifiers;
-import io.tidewater.scan.Wait;
+import io.tidewater.scan.QueryWait;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.engine.Results;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.node.NodeContext;
@@ -25,8 +25,8 @@ import io.tidewater.spi.sql.Untyped;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.spi.task.Threads;
+import io.tidewater.sql.direct.BoundSteps;
 import io.tidewater.sql.direct.DirectStream;
-import io.tidewater.sql.direct.Steps;
 import io.tidewater.sql.plan.Arguments;
 import io.tidewater.sql.plan.DeletePlan;
 import io.tidewater.sql.plan.Literals;
@@ -44,11 +44,11 @@ import io.tidewater.sql.resolve.DeadRows;
 import io.tidewater.sql.resolve.LiveScans;
 import io.tidewater.sql.resolve.LiveSearches;
 import io.tidewater.sql.resolve.LiveViews;
-import io.tidewater.sql.resolve.Unerased;
-import io.tidewater.sql.run.Names.Entry;
-import io.tidewater.sql.statement.Command;
-import io.tidewater.sql.statement.Command.ObjectKind;
+import io.tidewater.sql.resolve.UnerasedReaders;
+import io.tidewater.sql.run.NameResolver.Entry;
 import io.tidewater.sql.statement.CommandParser;
+import io.tidewater.sql.statement.ParsedCommand;
+import io.tidewater.sql.statement.ParsedCommand.ObjectKind;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -75,21 +75,21 @@ final class Selects {
     record Typed(ParsedSelect statement, List<String> types) {}
 
     private final Engine engine;
-    private final Readers readers;
-    private final Names names;
+    private final QueryReaders readers;
+    private final NameResolver names;
     private final ViewCompiler views;
     private final SystemTables systemTables;
     private final Planner planner;
     private final PlanCache planCache;
-    private final Admission admission;
+    private final QueryAdmission admission;
     private final long smallRows;
 
     Selects(
             NodeContext node,
             Cluster cluster,
             Engine engine,
-            Readers readers,
-            Names names,
+            QueryReaders readers,
+            NameResolver names,
             ViewCompiler views,
             SystemTables systemTables) {
         this.engine = engine;
@@ -99,7 +99,7 @@ final class Selects {
         this.systemTables = systemTables;
         this.planner = new Planner(engine);
         this.planCache = new PlanCache(cluster, this::planForCache, Threads.platform("short-plan", 1));
-        this.admission = new Admission(node, cluster);
+        this.admission = new QueryAdmission(node, cluster);
         this.smallRows = node.settings().get(SMALL_TABLE_ROWS);
     }
 
@@ -108,9 +108,9 @@ final class Selects {
         private final ParsedSelect statement;
         private final RunningQuery query;
         private final Arguments arguments;
-        private final Snapshot snapshot;
+        private final StatementSnapshot snapshot;
         private final Map<String, Source> sources;
-        private final Unerased unerased;
+        private final UnerasedReaders unerased;
         private final LiveScans scans;
         private final Inputs inputs;
 
@@ -132,17 +132,18 @@ final class Selects {
                 query.addTables(Stream.concat(Stream.ofNullable(target).map(Target::table), tables.stream())
                         .toList());
             }
-            Since.requireChangesAskedFor(query.request(), tables);
-            Since.requireIncremental(
+            SinceCuts.requireChangesAskedFor(query.request(), tables);
+            SinceCuts.requireIncremental(
                     query.request(),
                     parsed,
                     () -> signed(
                             sources(parsed, entries, table -> table.schema().version(), deadline),
                             query.request(),
                             deadline));
-            query.beginStep(Wait.Cause.CUT);
-            snapshot = new Snapshot(tables.stream().map(TableDefinition::id).toList(), readers, smallRows, query);
-            query.beginStep(Wait.Cause.PLANNING);
+            query.beginStep(QueryWait.Cause.CUT);
+            snapshot = new StatementSnapshot(
+                    tables.stream().map(TableDefinition::id).toList(), readers, smallRows, query);
+            query.beginStep(QueryWait.Cause.PLANNING);
             sources = signed(
                     sources(parsed, entries, table -> snapshot.cut(table.id()).schemaVersion(), deadline),
                     query.request(),
@@ -154,7 +155,7 @@ final class Selects {
                     .map(table ->
                             names.withSchema(table, snapshot.cut(table.id()).schemaVersion(), deadline))
                     .toList();
-            unerased = new Unerased(
+            unerased = new UnerasedReaders(
                     readers.scans(),
                     readers.views(),
                     readers.searches(),
@@ -177,13 +178,13 @@ final class Selects {
                     unerased,
                     engine,
                     tables.stream()
-                            .map(table -> Since.startOf(query.request(), table, snapshot.cut(table.id())))
+                            .map(table -> SinceCuts.startOf(query.request(), table, snapshot.cut(table.id())))
                             .toList(),
                     readers.deadLists());
         }
 
-        private Readers ofLiveRows() {
-            return new Readers(
+        private QueryReaders ofLiveRows() {
+            return new QueryReaders(
                     readers.cuts(),
                     readers.catalog(),
                     scans,
@@ -201,12 +202,12 @@ final class Selects {
             return plan;
         }
 
-        Snapshot snapshot() {
+        StatementSnapshot snapshot() {
             return snapshot;
         }
 
         /** Reads dead rows too. */
-        Unerased unerased() {
+        UnerasedReaders unerased() {
             return unerased;
         }
 
@@ -282,18 +283,19 @@ final class Selects {
         }
 
         /** The plan's steps, if they can stand for its SQL with these parameters. */
-        Optional<Steps> steps() {
-            return Optional.ofNullable(plan.steps()).flatMap(steps -> Steps.of(steps, arguments, inputs::exactFilters));
+        Optional<BoundSteps> steps() {
+            return Optional.ofNullable(plan.steps())
+                    .flatMap(steps -> BoundSteps.of(steps, arguments, inputs::exactFilters));
         }
 
         /** Waits for the query's turn and starts it. */
         BatchStream start() {
-            prepare();
+            prepare(false);
             return unerased.guard(open());
         }
 
         private BatchStream open() {
-            Steps steps = steps().orElse(null);
+            BoundSteps steps = steps().orElse(null);
             if (steps == null) {
                 return run(plan.sql(), inputs.of(plan, statement.hasJoins()));
             }
@@ -304,20 +306,26 @@ final class Selects {
 
         /** Like {@link #start}, but for a write. {@code enclose} may put the coordinator's SQL inside more. */
         BatchStream startWithin(UnaryOperator<String> enclose) {
-            prepare();
-            Statement enclosed =
-                    new Statement(enclose.apply(plan.sql()), arguments.values(), inputs.of(plan, statement.hasJoins()));
+            prepare(false);
+            EngineStatement enclosed = new EngineStatement(
+                    enclose.apply(plan.sql()), arguments.values(), inputs.of(plan, statement.hasJoins()));
             return unerased.guard(query.hold(engine.runForWrite(enclosed, query.deadline()), BatchStream::close));
         }
 
-        private void prepare() {
+        /** Likewise for any number of rows. It takes its turn as a long query, however little it reads, since it waits for the store. */
+        BatchStream startForCopy(UnaryOperator<String> enclose) {
+            prepare(true);
+            return unerased.guard(run(enclose.apply(plan.sql()), inputs.of(plan, statement.hasJoins())));
+        }
+
+        private void prepare(boolean staysLong) {
             boolean isLong = isLong();
-            query.beginStep(Wait.Cause.TURN);
-            inputs.whenFetching(admission.admit(query, isLong));
-            query.beginStep(Wait.Cause.CUT);
+            query.beginStep(QueryWait.Cause.TURN);
+            inputs.whenFetching(admission.admit(query, isLong || staysLong));
+            query.beginStep(QueryWait.Cause.CUT);
             query.access().requireValid();
             snapshot.renewIfOld();
-            query.beginStep(Wait.Cause.OTHER);
+            query.beginStep(QueryWait.Cause.OTHER);
             plan = isLong ? inputs.adapt(plan, smallRows, true) : plan;
             if (!inputs.collectBroadcast(plan)) {
                 plan = planner.plan(statement, sources, Set.of(), arguments, query.deadline());
@@ -331,7 +339,7 @@ final class Selects {
         }
 
         private BatchStream run(String sql, Map<String, Input> named) {
-            Statement last = new Statement(sql, arguments.values(), named, query.isLong());
+            EngineStatement last = new EngineStatement(sql, arguments.values(), named, query.isLong());
             return query.hold(engine.runForClient(last, query.deadline()), BatchStream::close);
         }
     }
@@ -367,7 +375,7 @@ final class Selects {
         return plan(parse(query.sql(), start, query.deadline()), query);
     }
 
-    Admission admission() {
+    QueryAdmission admission() {
         return admission;
     }
 
@@ -382,7 +390,7 @@ final class Selects {
 
     /** Empty unless it is a SELECT of one table or materialized view. */
     private Optional<CachedPlan> planForCache(Literals text, Deadline deadline) {
-        if (!(CommandParser.parse(text.sql()) instanceof Command.Select(int start))) {
+        if (!(CommandParser.parse(text.sql()) instanceof ParsedCommand.Select(int start))) {
             return Optional.empty();
         }
         ParsedSelect statement = parse(text.sql(), start, deadline);
@@ -496,12 +504,12 @@ final class Selects {
         if (request != null && request.changes()) {
             sources.replaceAll((_, source) -> switch (source) {
                 case Source.Table table
-                when Since.readsChanges(request, table.definition()) -> {
+                when SinceCuts.readsChanges(request, table.definition()) -> {
                     requireNoSign(table.definition().name(), table.columns());
                     yield new Source.Table(table.definition(), table.fields(), true);
                 }
                 case Source.View(TableDefinition table, ViewDefinition view, ViewPlan plan)
-                when Since.readsChanges(request, table) -> {
+                when SinceCuts.readsChanges(request, table) -> {
                     requireNoSign(view.name(), plan.columns());
                     requireNoSign(
                             table.name(),

@@ -9,6 +9,8 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.KeyOwners;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.scan.ReadQueue;
+import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.ShortReads;
 import io.tidewater.spi.stage.Cuts;
@@ -16,7 +18,7 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.Arguments;
 import io.tidewater.sql.plan.Literals;
 import io.tidewater.sql.run.ShortReadPath.Answer;
-import io.tidewater.sql.statement.Tokens;
+import io.tidewater.sql.statement.SqlTokenizer;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
@@ -119,6 +121,25 @@ public final class ShortReadRouter implements ShortReads {
             if (plan == null || !request.readsFreshly() || !access.allows(Access.Right.READ, plan.table)) {
                 return DECLINED;
             }
+            FloodGate gate = plan.floodGate;
+            if (gate == null) {
+                return route(plan, statement);
+            }
+            long nowNanos = System.nanoTime();
+            if (gate.isOver(nowNanos)) {
+                plan.floodGate = null;
+                return route(plan, statement);
+            }
+            if (!gate.admits(access, leftMillis(), nowNanos)) {
+                routesOf(plan, statement.sql()).getLast().counters().refused().increment();
+                return CompletableFuture.failedFuture(QueryErrors.overloaded(
+                        "This statement comes far more often than it can be answered", gate.backoffMillis(nowNanos)));
+            }
+            return DECLINED.thenCompose(_ -> route(plan, statement))
+                    .whenComplete((page, _) -> gate.ended(access, page != null && page.isPresent(), System.nanoTime()));
+        }
+
+        private CompletableFuture<Optional<QueryPage>> route(CachedPlan plan, Literals statement) {
             CompletableFuture<Optional<QueryPage>> answer =
                     offer(plan, statement, routesOf(plan, statement.sql()).iterator());
             if (answer == null && !statement.sql().equals(written.sql())) {
@@ -135,7 +156,7 @@ public final class ShortReadRouter implements ShortReads {
                 Route route = routes.next();
                 CompletableFuture<Optional<Answer>> running = begin(route, plan, statement.params());
                 if (running != null) {
-                    return running.whenComplete((_, failure) -> countRefusal(route, failure))
+                    return running.whenComplete((_, failure) -> noteRefusal(plan, route, failure))
                             .thenCompose(answer -> {
                                 if (answer.isPresent() && mayHaveTokens(cutOf(answer.get()), request.after())) {
                                     return finish(route, plan.table, answer.get());
@@ -208,15 +229,19 @@ public final class ShortReadRouter implements ShortReads {
 
     private static boolean mayBeSelect(String sql) {
         try {
-            return FIRST_KEYWORDS.contains(Tokens.firstKeyword(sql));
+            return FIRST_KEYWORDS.contains(SqlTokenizer.firstKeyword(sql));
         } catch (TidewaterException _) {
             return false;
         }
     }
 
-    private static void countRefusal(Route route, @Nullable Throwable failure) {
+    private static void noteRefusal(CachedPlan plan, Route route, @Nullable Throwable failure) {
         if (failure != null && TidewaterException.from(failure).code() == ErrorCode.OVERLOADED) {
             route.counters().refused().increment();
+            Long hintMillis = TidewaterException.from(failure).problem().retryAfterMillis();
+            if (plan.floodGate == null && hintMillis != null && hintMillis >= ReadQueue.LEAST_BACKOFF_MILLIS) {
+                plan.floodGate = new FloodGate(System.nanoTime());
+            }
         }
     }
 

@@ -11,11 +11,11 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.plan.ViewPlan;
-import io.tidewater.sql.run.Names.Entry;
-import io.tidewater.sql.statement.Command;
-import io.tidewater.sql.statement.Command.ObjectKind;
+import io.tidewater.sql.run.NameResolver.Entry;
 import io.tidewater.sql.statement.CreateStatements;
-import io.tidewater.sql.statement.Tokens;
+import io.tidewater.sql.statement.ParsedCommand;
+import io.tidewater.sql.statement.ParsedCommand.ObjectKind;
+import io.tidewater.sql.statement.SqlTokenizer;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Parser;
@@ -34,19 +34,19 @@ import java.util.stream.IntStream;
 final class ShowCreate {
     private static final String INPUT = "view_rows";
 
-    private final Names names;
+    private final NameResolver names;
     private final CatalogTables catalog;
     private final Parser parser;
     private final ViewCompiler views;
 
-    ShowCreate(Names names, CatalogTables catalog, Parser parser, ViewCompiler views) {
+    ShowCreate(NameResolver names, CatalogTables catalog, Parser parser, ViewCompiler views) {
         this.names = names;
         this.catalog = catalog;
         this.parser = parser;
         this.views = views;
     }
 
-    String statement(Command.ShowCreate show, RunningQuery query) {
+    String statement(ParsedCommand.ShowCreate show, RunningQuery query) {
         Entry entry = names.require(show.name(), query.access(), Access.Right.READ, query.deadline());
         // As in DROP, VIEW stands for either kind.
         if (show.kind() != ObjectKind.PLAIN_VIEW || entry.kind() != ObjectKind.VIEW) {
@@ -142,7 +142,7 @@ final class ShowCreate {
     private static boolean areAlike(ViewPlan old, ViewPlan again, Map<String, String> newNames) {
         return old.columns().equals(again.columns())
                 && fieldIds(old).equals(fieldIds(again))
-                && Tokens.differOnlyBy(old.partialSql(INPUT), again.partialSql(INPUT), newNames)
+                && SqlTokenizer.differOnlyBy(old.partialSql(INPUT), again.partialSql(INPUT), newNames)
                 && old.finalSql(INPUT).equals(again.finalSql(INPUT));
     }
 

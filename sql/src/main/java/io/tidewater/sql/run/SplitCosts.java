@@ -1,6 +1,6 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.columns.vector.Values;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.Deadline;
 import io.tidewater.scan.split.KeySpread;
 import io.tidewater.scan.split.Splits;
@@ -8,8 +8,8 @@ import io.tidewater.scan.task.Part;
 import io.tidewater.scan.task.TableRead;
 import io.tidewater.scan.worker.LocalTables;
 import io.tidewater.spi.table.TableDefinition;
-import io.tidewater.sql.plan.Alternatives;
-import io.tidewater.sql.plan.Origin;
+import io.tidewater.sql.plan.AlternativePlans;
+import io.tidewater.sql.plan.ColumnOrigin;
 import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.plan.Split;
 import io.tidewater.sql.resolve.LiveScans;
@@ -26,7 +26,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses one run's splits and their parts, by the sizes of its tables. No answer depends on these figures. */
-final class SplitCosts implements Alternatives.Costs {
+final class SplitCosts implements AlternativePlans.Costs {
     /** Reading a row only to drop it costs about this share of joining or grouping it. */
     private static final double SKIPPING_COST = 0.3;
 
@@ -56,7 +56,7 @@ final class SplitCosts implements Alternatives.Costs {
             Split.Option option,
             int parts,
             double repeatedShare,
-            @Nullable Origin ranged) {}
+            @Nullable ColumnOrigin ranged) {}
 
     private final Splits splits;
     private final Map<String, Read.Scan> scans;
@@ -66,7 +66,7 @@ final class SplitCosts implements Alternatives.Costs {
     private final Deadline deadline;
     private final int nodeCount;
     private final Map<String, LocalTables.Size> sizes = new HashMap<>();
-    private final Map<Origin, KeySpread> spreads = new HashMap<>();
+    private final Map<ColumnOrigin, KeySpread> spreads = new HashMap<>();
     private final Map<String, List<Part>> parts = new HashMap<>();
 
     /** @param scans those of the ordinary plan, by name */
@@ -103,7 +103,7 @@ final class SplitCosts implements Alternatives.Costs {
     @Override
     public void take(Split.Option option, Split split) {
         Verdict verdict = judge(option).orElseThrow();
-        Origin ranged = verdict.ranged();
+        ColumnOrigin ranged = verdict.ranged();
         parts.put(
                 split.input(),
                 ranged == null
@@ -132,12 +132,12 @@ final class SplitCosts implements Alternatives.Costs {
                         .allMatch(by -> TableReads.canSplitBy(scanOf(by.input()).table(), by.column()))) {
             return Optional.empty();
         }
-        Origin largest = Collections.max(option.by(), Comparator.comparingLong(by -> rowsOf(by.input())));
+        ColumnOrigin largest = Collections.max(option.by(), Comparator.comparingLong(by -> rowsOf(by.input())));
         boolean isRanged = isSortedBy(largest) && sizeOf(largest.input()).fileRows() > 0;
         double shared = 0;
         double repeated = option.inputs().stream().mapToLong(this::rowsOf).sum();
         double bytes = 0;
-        for (Origin by : option.by()) {
+        for (ColumnOrigin by : option.by()) {
             Read.Scan scan = scanOf(by.input());
             long rows = rowsOf(by.input());
             shared += rows;
@@ -160,7 +160,7 @@ final class SplitCosts implements Alternatives.Costs {
     }
 
     /** Partial aggregates where the rows are fetch no file, and may be kept. They lose only if they send a group for each of many keys. */
-    private boolean beatsSummingUp(Split.Option option, Origin largest, boolean isRanged) {
+    private boolean beatsSummingUp(Split.Option option, ColumnOrigin largest, boolean isRanged) {
         List<String> summed = option.inputs().stream()
                 .filter(input -> isSummedUp(scanOf(input)) && rowsOf(input) > smallRows)
                 .toList();
@@ -172,7 +172,10 @@ final class SplitCosts implements Alternatives.Costs {
                                 == scanOf(largest.input()).table().keyFieldId()
                         && size.hotRows() < size.fileRows()
                         && size.matchingFileRows() * PARTIAL_ROW_COST > size.fileRows()
-                        && option.by().stream().map(Origin::input).toList().containsAll(summed)
+                        && option.by().stream()
+                                .map(ColumnOrigin::input)
+                                .toList()
+                                .containsAll(summed)
                         && spreadOf(largest).hasMoreValuesThan(smallRows));
     }
 
@@ -181,9 +184,9 @@ final class SplitCosts implements Alternatives.Costs {
         return !scan.givesRows() && (scan.table().primaryKey() == null || hasLists.test(scan.table()));
     }
 
-    private boolean isSortedBy(Origin by) {
+    private boolean isSortedBy(ColumnOrigin by) {
         TableDefinition table = scanOf(by.input()).table();
-        return Values.isIntegral(by.column().type())
+        return ColumnValues.isIntegral(by.column().type())
                 && by.column().fieldId() == (table.keyColumn().isPresent() ? table.keyFieldId() : table.timeFieldId());
     }
 
@@ -205,7 +208,7 @@ final class SplitCosts implements Alternatives.Costs {
         });
     }
 
-    private KeySpread spreadOf(Origin by) {
+    private KeySpread spreadOf(ColumnOrigin by) {
         long fileRows = sizeOf(by.input()).fileRows();
         return spreads.computeIfAbsent(
                 by,

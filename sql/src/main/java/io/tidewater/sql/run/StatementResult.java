@@ -4,30 +4,30 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.scan.engine.BatchStream;
-import io.tidewater.spi.sql.Outbox;
-import io.tidewater.spi.sql.QueryResult;
+import io.tidewater.spi.sql.RowSpool;
+import io.tidewater.spi.sql.SqlResult;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A statement's rows. Reaching their end, failing and closing all end the statement. */
-final class StatementResult implements QueryResult {
+final class StatementResult implements SqlResult {
     private final String command;
     private final QueryPage.Head head;
     private final BatchStream rows;
     private final RunningQuery query;
-    private final Supplier<@Nullable Outbox> outboxes;
+    private final Supplier<@Nullable RowSpool> rowSpools;
 
     StatementResult(
             String command,
             QueryPage.Head head,
             BatchStream rows,
             RunningQuery query,
-            Supplier<@Nullable Outbox> outboxes) {
+            Supplier<@Nullable RowSpool> rowSpools) {
         this.command = command;
         this.head = head;
         this.rows = rows;
         this.query = query;
-        this.outboxes = outboxes;
+        this.rowSpools = rowSpools;
     }
 
     @Override
@@ -54,7 +54,7 @@ final class StatementResult implements QueryResult {
             }
             return batch;
         } catch (RuntimeException e) {
-            query.end(Carets.relocate(TidewaterException.from(e), query.sql()));
+            query.end(ErrorPositions.relocate(TidewaterException.from(e), query.sql()));
             throw query.reasonOr(TidewaterException.from(e));
         }
     }
@@ -65,8 +65,8 @@ final class StatementResult implements QueryResult {
     }
 
     @Override
-    public @Nullable Outbox newOutbox() {
-        return outboxes.get();
+    public @Nullable RowSpool newRowSpool() {
+        return rowSpools.get();
     }
 
     @Override

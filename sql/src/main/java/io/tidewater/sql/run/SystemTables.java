@@ -33,7 +33,7 @@ final class SystemTables {
     }
 
     BatchStream rows(Source.Internal source, Access access, Deadline deadline) {
-        return new RowStream(source.columns(), table(source.name()).rows(access, deadline));
+        return new ValuesStream(source.columns(), table(source.name()).rows(access, deadline));
     }
 
     private SystemTable table(String name) {

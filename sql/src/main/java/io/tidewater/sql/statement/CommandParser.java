@@ -4,8 +4,8 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.StoredTypes;
 import io.tidewater.spi.table.Stemming;
-import io.tidewater.sql.statement.Command.ObjectKind;
-import io.tidewater.sql.statement.Tokens.Token;
+import io.tidewater.sql.statement.ParsedCommand.ObjectKind;
+import io.tidewater.sql.statement.SqlTokenizer.Token;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
@@ -24,17 +24,17 @@ public final class CommandParser {
     private static final int REAL_PRECISION = 24;
     private static final Set<String> SMALL_INTEGERS = Set.of("smallint", "int2", "tinyint");
 
-    private final Tokens tokens;
+    private final SqlTokenizer tokens;
 
     private CommandParser(String sql) {
-        tokens = new Tokens(sql);
+        tokens = new SqlTokenizer(sql);
     }
 
-    public static Command parse(String sql) {
+    public static ParsedCommand parse(String sql) {
         if (sql.indexOf('\0') >= 0) {
             throw SqlErrors.at(sql.replace('\0', '?'), sql.indexOf('\0'), "SQL text cannot hold a NUL character");
         }
-        Nesting.check(sql);
+        NestingLimit.check(sql);
         return new CommandParser(sql).command();
     }
 
@@ -48,22 +48,22 @@ public final class CommandParser {
         return path.getLast();
     }
 
-    private Command command() {
+    private ParsedCommand command() {
         if (isAtQuery()) {
-            return new Command.Select(0);
+            return new ParsedCommand.Select(0);
         }
         String keyword = tokens.keyword();
         Token first = tokens.take();
         return switch (keyword) {
             case "EXPLAIN" -> {
                 boolean analyze = tokens.accept("ANALYZE") || tokens.accept("ANALYSE") || tokens.accept("( ANALYZE )");
-                yield new Command.Explain(analyze, queryStart());
+                yield new ParsedCommand.Explain(analyze, queryStart());
             }
             case "INSERT" -> insert();
             case "DELETE", "ERASE" -> {
                 int start = tokens.peek().start();
                 tokens.expect("FROM");
-                yield new Command.Delete(tableName(path()), start, keyword.equals("ERASE"));
+                yield new ParsedCommand.Delete(tableName(path()), start, keyword.equals("ERASE"));
             }
             case "CREATE" -> create();
             case "ALTER" -> ended(alter());
@@ -71,27 +71,29 @@ public final class CommandParser {
             case "UNDROP", "PURGE" -> {
                 tokens.expect("TABLE");
                 String name = tableName(path());
-                yield ended(keyword.equals("UNDROP") ? new Command.Undrop(name) : new Command.Purge(name));
+                yield ended(keyword.equals("UNDROP") ? new ParsedCommand.Undrop(name) : new ParsedCommand.Purge(name));
             }
             case "SHOW" -> {
                 if (tokens.accept("CREATE")) {
-                    yield ended(new Command.ShowCreate(objectKind(), tableName(path())));
+                    yield ended(new ParsedCommand.ShowCreate(objectKind(), tableName(path())));
                 }
                 if (!tokens.accept("TABLES")) {
                     throw tokens.expected("TABLES or CREATE");
                 }
-                yield ended(new Command.ShowTables());
+                yield ended(new ParsedCommand.ShowTables());
             }
             case "DESCRIBE", "DESC" -> {
                 tokens.accept("TABLE");
-                yield isAtQuery() ? new Command.DescribeSelect(queryStart()) : ended(new Command.DescribeTable(path()));
+                yield isAtQuery()
+                        ? new ParsedCommand.DescribeSelect(queryStart())
+                        : ended(new ParsedCommand.DescribeTable(path()));
             }
             case "CANCEL" -> {
                 tokens.expect("QUERY");
-                if (tokens.peek().kind() != Tokens.Kind.STRING) {
+                if (tokens.peek().kind() != SqlTokenizer.Kind.STRING) {
                     throw tokens.expected("a query_id from system.queries, in single quotes");
                 }
-                yield ended(new Command.CancelQuery(tokens.take().text()));
+                yield ended(new ParsedCommand.CancelQuery(tokens.take().text()));
             }
             case "UPDATE", "MERGE", "TRUNCATE" ->
                 throw tokens.errorAt(
@@ -106,17 +108,17 @@ public final class CommandParser {
         };
     }
 
-    private Command insert() {
+    private ParsedCommand insert() {
         tokens.expect("INTO");
         String table = tableName(path());
         boolean listsColumns = tokens.isAt("(")
                 && !tokens.isAt("( (")
                 && QUERY_WORDS.stream().noneMatch(word -> tokens.isAt("( " + word));
         List<String> columns = listsColumns ? list(() -> tokens.name("a column's name")) : List.of();
-        return new Command.Insert(table, columns, queryStart());
+        return new ParsedCommand.Insert(table, columns, queryStart());
     }
 
-    private Command create() {
+    private ParsedCommand create() {
         boolean orReplace = tokens.accept("OR REPLACE");
         if (orReplace && !tokens.isAt("VIEW")) {
             throw tokens.errorAt(
@@ -126,14 +128,14 @@ public final class CommandParser {
             throw tokens.errorAt(tokens.peek(), "Write OR REPLACE or IF NOT EXISTS, but not both");
         }
         if (tokens.accept("TABLE")) {
-            return ended(createTable());
+            return createTable();
         }
         boolean materialized = tokens.accept("MATERIALIZED VIEW");
         if (materialized || tokens.accept("VIEW")) {
             boolean ifNotExists = tokens.accept("IF NOT EXISTS");
             String name = tableName(path());
             tokens.expect("AS");
-            return new Command.CreateView(
+            return new ParsedCommand.CreateView(
                     materialized ? ObjectKind.VIEW : ObjectKind.PLAIN_VIEW, name, ifNotExists, orReplace, queryStart());
         }
         if (!tokens.accept("SEARCH INDEX")) {
@@ -154,12 +156,22 @@ public final class CommandParser {
             stemming = Stemming.named(tokens.take().text());
             tokens.expect(")");
         }
-        return ended(new Command.CreateIndex(name, ifNotExists, table, column, stemming));
+        return ended(new ParsedCommand.CreateIndex(name, ifNotExists, table, column, stemming));
     }
 
-    private Command createTable() {
+    private ParsedCommand createTable() {
         boolean ifNotExists = tokens.accept("IF NOT EXISTS");
         String name = tableName(path());
+        if (tokens.hasAhead("AS")) {
+            if (tokens.isAt("(")) {
+                throw tokens.errorAt(
+                        tokens.peek(),
+                        "A list of columns is not supported in CREATE TABLE AS; name and cast them in its SELECT");
+            }
+            ParsedCommand.CreateTable table = tableOptions().create(name, ifNotExists, List.of(), List.of());
+            tokens.expect("AS");
+            return new ParsedCommand.CreateTableAs(table, queryStart());
+        }
         List<Column> columns = new ArrayList<>();
         List<List<String>> primaryKeys = list(() -> tableElement(columns)).stream()
                 .filter(names -> !names.isEmpty())
@@ -168,12 +180,20 @@ public final class CommandParser {
             throw SqlErrors.invalid(
                     "A table has only one primary key. For one of several columns, write PRIMARY KEY (a, b)");
         }
+        return ended(tableOptions()
+                .create(
+                        name,
+                        ifNotExists,
+                        List.copyOf(columns),
+                        primaryKeys.isEmpty() ? List.of() : primaryKeys.getFirst()));
+    }
+
+    private TableOptions tableOptions() {
         TableOptions options = new TableOptions(tokens);
         if (tokens.accept("WITH")) {
             list(options::read);
         }
-        return options.create(
-                name, ifNotExists, List.copyOf(columns), primaryKeys.isEmpty() ? List.of() : primaryKeys.getFirst());
+        return options;
     }
 
     /** Reads a column, which it adds, or a table's constraint. Returns the primary key that it declares, or no names. */
@@ -257,18 +277,18 @@ public final class CommandParser {
                                 + " TIMESTAMP, TIMESTAMPTZ, TEXT, BLOB or UUID"));
     }
 
-    private Command alter() {
+    private ParsedCommand alter() {
         tokens.expect("TABLE");
         boolean ifExists = tokens.accept("IF EXISTS");
-        return new Command.AlterTable(tableName(path()), ifExists, change());
+        return new ParsedCommand.AlterTable(tableName(path()), ifExists, change());
     }
 
-    private Command.Change change() {
+    private ParsedCommand.Change change() {
         if (tokens.accept("RENAME TO")) {
-            return new Command.RenameTable(tableName(path()));
+            return new ParsedCommand.RenameTable(tableName(path()));
         }
         if (tokens.accept("RESET ( retention )")) {
-            return new Command.SetRetention(0);
+            return new ParsedCommand.SetRetention(0);
         }
         if (tokens.accept("SET (")) {
             if (!tokens.accept("retention =")) {
@@ -276,7 +296,7 @@ public final class CommandParser {
             }
             long millis = TableOptions.retentionMillis(tokens);
             tokens.expect(")");
-            return new Command.SetRetention(millis);
+            return new ParsedCommand.SetRetention(millis);
         }
         String action = tokens.keyword();
         if (!Set.of("ADD", "DROP", "RENAME", "ALTER").contains(action)) {
@@ -287,7 +307,7 @@ public final class CommandParser {
         return columnChange(action);
     }
 
-    private Command.Change columnChange(String action) {
+    private ParsedCommand.Change columnChange(String action) {
         if (action.equals("ADD")) {
             boolean ifNotExists = tokens.accept("IF NOT EXISTS");
             Column column = column(0);
@@ -295,7 +315,7 @@ public final class CommandParser {
             if (!column.nullable()) {
                 throw SqlErrors.invalid("An added column cannot be NOT NULL, since earlier rows have no value for it");
             }
-            return new Command.AddColumn(column.name(), column.type(), ifNotExists);
+            return new ParsedCommand.AddColumn(column.name(), column.type(), ifNotExists);
         }
         if (tokens.isAt("PRIMARY KEY") || tokens.isAt("CONSTRAINT")) {
             throw tokens.errorAt(tokens.peek(), "A table's constraints cannot change");
@@ -303,15 +323,15 @@ public final class CommandParser {
         boolean ifExists = action.equals("DROP") && tokens.accept("IF EXISTS");
         String name = tokens.name("a column's name");
         if (action.equals("DROP")) {
-            return new Command.DropColumn(name, ifExists);
+            return new ParsedCommand.DropColumn(name, ifExists);
         }
         if (action.equals("RENAME")) {
             tokens.expect("TO");
-            return new Command.RenameColumn(name, tokens.name("the new name"));
+            return new ParsedCommand.RenameColumn(name, tokens.name("the new name"));
         }
         tokens.accept("SET DATA");
         tokens.expect("TYPE");
-        return new Command.WidenColumn(name, type());
+        return new ParsedCommand.WidenColumn(name, type());
     }
 
     private ObjectKind objectKind() {
@@ -327,12 +347,13 @@ public final class CommandParser {
         throw tokens.expected("TABLE, VIEW, MATERIALIZED VIEW or SEARCH INDEX");
     }
 
-    private Command drop() {
+    private ParsedCommand drop() {
         ObjectKind kind = objectKind();
         boolean ifExists = tokens.accept("IF EXISTS");
         String name = tableName(path());
         boolean restrict = !tokens.accept("CASCADE") && tokens.accept("RESTRICT");
-        return new Command.Drop(kind, name, ifExists, restrict, kind == ObjectKind.TABLE && tokens.accept("PURGE"));
+        return new ParsedCommand.Drop(
+                kind, name, ifExists, restrict, kind == ObjectKind.TABLE && tokens.accept("PURGE"));
     }
 
     private List<String> path() {
@@ -367,7 +388,7 @@ public final class CommandParser {
         return tokens.peek().start();
     }
 
-    private Command ended(Command command) {
+    private ParsedCommand ended(ParsedCommand command) {
         tokens.expectEnd();
         return command;
     }

@@ -42,7 +42,7 @@ public final class CreateStatements {
                 + String.join(", ", options) + ")";
     }
 
-    public static String view(Command.ObjectKind kind, String name, String select) {
+    public static String view(ParsedCommand.ObjectKind kind, String name, String select) {
         return "CREATE %s %s AS %s".formatted(kind.words(), name(name), select);
     }
 

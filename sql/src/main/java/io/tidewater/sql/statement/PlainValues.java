@@ -27,14 +27,14 @@ public final class PlainValues {
     private static final int MAX_NUMBER_CHARS = 64;
     private static final Pattern FRACTION = Pattern.compile("-?\\d{1,38}\\.\\d{1,200}");
 
-    private final Tokens tokens;
+    private final SqlTokenizer tokens;
     private final List<@Nullable Object> parameters;
     private final BatchBuilder rows;
     private final SqlDialect dialect;
     private int lastParameter;
 
     private PlainValues(String values, BatchBuilder rows, List<@Nullable Object> parameters) {
-        this.tokens = new Tokens(values);
+        this.tokens = new SqlTokenizer(values);
         this.parameters = parameters;
         this.rows = rows;
         dialect = SqlDialect.of(values);
@@ -65,7 +65,7 @@ public final class PlainValues {
             }
         } while (tokens.accept(","));
         tokens.accept(";");
-        return tokens.peek().kind() == Tokens.Kind.END && lastParameter == parameters.size();
+        return tokens.peek().kind() == SqlTokenizer.Kind.END && lastParameter == parameters.size();
     }
 
     private boolean readValue(ColumnBuilder column) {
@@ -76,22 +76,22 @@ public final class PlainValues {
             return add(column, Boolean.valueOf(tokens.take().text()));
         }
         if (tokens.accept("$")) {
-            int number = tokens.peek().kind() == Tokens.Kind.NUMBER
+            int number = tokens.peek().kind() == SqlTokenizer.Kind.NUMBER
                     ? Integer.parseInt(tokens.take().text())
                     : 0;
             lastParameter = Math.max(lastParameter, number);
             return number >= 1 && number <= parameters.size() && add(column, parameters.get(number - 1));
         }
         if (column.column().type().equals(ColumnType.BLOB) && tokens.accept("FROM_HEX (")) {
-            Tokens.Token digits = tokens.take();
-            return digits.kind() == Tokens.Kind.STRING
+            SqlTokenizer.Token digits = tokens.take();
+            return digits.kind() == SqlTokenizer.Kind.STRING
                     && tokens.accept(")")
                     && add(column, HexFormat.of().parseHex(digits.text()));
         }
         boolean negative = tokens.accept("-");
         boolean typed = !negative && tokens.accept(column.column().type().toString());
-        Tokens.Token token = tokens.take();
-        if (token.kind() == Tokens.Kind.NUMBER && !typed && token.text().length() <= MAX_NUMBER_CHARS) {
+        SqlTokenizer.Token token = tokens.take();
+        if (token.kind() == SqlTokenizer.Kind.NUMBER && !typed && token.text().length() <= MAX_NUMBER_CHARS) {
             String text = (negative ? "-" : "") + token.text();
             // An exponent makes a DOUBLE in DuckDB, and a numeric with all its digits in PostgreSQL.
             if (text.contains("e") || text.contains("E")) {
@@ -102,7 +102,7 @@ public final class PlainValues {
             return add(column, new BigDecimal(text));
         }
         tokens.accept(": : " + column.column().type());
-        return token.kind() == Tokens.Kind.STRING && !negative && add(column, token.text());
+        return token.kind() == SqlTokenizer.Kind.STRING && !negative && add(column, token.text());
     }
 
     private boolean add(ColumnBuilder column, @Nullable Object value) {

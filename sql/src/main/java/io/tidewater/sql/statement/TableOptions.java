@@ -1,7 +1,7 @@
 package io.tidewater.sql.statement;
 
 import io.tidewater.core.schema.Column;
-import io.tidewater.sql.statement.Tokens.Token;
+import io.tidewater.sql.statement.SqlTokenizer.Token;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +18,7 @@ final class TableOptions {
     private static final Duration MAX_RETENTION = Duration.ofDays(365_000);
     private static final Pattern AGE = Pattern.compile("(\\d{1,9}) ?([smhdwy]|(?:second|minute|hour|day|week|year)s?)");
 
-    private final Tokens tokens;
+    private final SqlTokenizer tokens;
     private final Set<String> given = new HashSet<>();
     private int partitions = DEFAULT_PARTITIONS;
     private @Nullable String time;
@@ -26,7 +26,7 @@ final class TableOptions {
     private @Nullable String version;
     private long retentionMillis;
 
-    TableOptions(Tokens tokens) {
+    TableOptions(SqlTokenizer tokens) {
         this.tokens = tokens;
     }
 
@@ -50,17 +50,17 @@ final class TableOptions {
         return option;
     }
 
-    Command create(String name, boolean ifNotExists, List<Column> columns, List<String> primaryKey) {
-        return new Command.CreateTable(
+    ParsedCommand.CreateTable create(String name, boolean ifNotExists, List<Column> columns, List<String> primaryKey) {
+        return new ParsedCommand.CreateTable(
                 name, ifNotExists, columns, primaryKey, version, partitions, time, key, retentionMillis);
     }
 
     /** Reads an age such as {@code '90 days'} or {@code '12h'}. */
-    static long retentionMillis(Tokens tokens) {
+    static long retentionMillis(SqlTokenizer tokens) {
         tokens.accept("INTERVAL");
         Token value = tokens.take();
         Matcher age = AGE.matcher(value.text().toLowerCase(Locale.ROOT));
-        if (value.kind() == Tokens.Kind.STRING && age.matches()) {
+        if (value.kind() == SqlTokenizer.Kind.STRING && age.matches()) {
             Duration unit = switch (age.group(2).charAt(0)) {
                 case 's' -> Duration.ofSeconds(1);
                 case 'm' -> Duration.ofMinutes(1);
@@ -89,6 +89,6 @@ final class TableOptions {
     }
 
     private String columnName() {
-        return tokens.peek().kind() == Tokens.Kind.STRING ? tokens.take().text() : tokens.name("a column's name");
+        return tokens.peek().kind() == SqlTokenizer.Kind.STRING ? tokens.take().text() : tokens.name("a column's name");
     }
 }

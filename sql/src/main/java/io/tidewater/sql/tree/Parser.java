@@ -11,7 +11,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.scan.engine.Engine;
-import io.tidewater.scan.engine.Statement;
+import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.spi.sql.SqlDialect;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -105,7 +105,8 @@ public final class Parser {
     }
 
     private JsonNode serialize(String call, String sql, ObjectMapper json, Deadline deadline) {
-        Statement statement = new Statement("SELECT CAST(%s AS TEXT)".formatted(call), List.of(sql), Map.of());
+        EngineStatement statement =
+                new EngineStatement("SELECT CAST(%s AS TEXT)".formatted(call), List.of(sql), Map.of());
         String text =
                 engine.run(statement, deadline).drain().getFirst().column(0).textAt(0);
         if (text.length() > MAX_JSON_CHARS) {

@@ -78,16 +78,17 @@ class PrimaryKeyDefinitionTest {
         TableDefinition table =
                 alter(change).withFloors(1, false).skipping(9).withDropped(null).withPlainViews(List.of());
 
-        assertThat(Definitions.dropStage(table, "none").primaryKey())
+        assertThat(TableDefinitions.dropStage(table, "none").primaryKey())
                 .isEqualTo(create(READS).primaryKey());
     }
 
     private static TableDefinition create(String definition) {
-        return Definitions.create((Command.CreateTable) CommandParser.parse("CREATE TABLE t " + definition), 1);
+        return TableDefinitions.create(
+                (ParsedCommand.CreateTable) CommandParser.parse("CREATE TABLE t " + definition), 1);
     }
 
     private static TableDefinition alter(String change) {
-        Command.AlterTable command = (Command.AlterTable) CommandParser.parse("ALTER TABLE t " + change);
-        return Definitions.alter(create(READS), command.change(), _ -> List.of());
+        ParsedCommand.AlterTable command = (ParsedCommand.AlterTable) CommandParser.parse("ALTER TABLE t " + change);
+        return TableDefinitions.alter(create(READS), command.change(), _ -> List.of());
     }
 }

@@ -21,8 +21,8 @@ class RetentionChangesTest {
         TableDefinition table = new TableDefinition(1, "t", 1, 1, List.of(schema), 3, 0, 0, List.of(view), List.of());
         List<Integer> layouts = new ArrayList<>();
         for (int days : List.of(30, 60, 0, 30, 2)) {
-            table = Definitions.alter(
-                    table, new Command.SetRetention(Duration.ofDays(days).toMillis()), _ -> List.of());
+            table = TableDefinitions.alter(
+                    table, new ParsedCommand.SetRetention(Duration.ofDays(days).toMillis()), _ -> List.of());
             layouts.add(table.views().getFirst().layoutChanges());
         }
         assertThat(layouts).containsExactly(1, 1, 2, 3, 4);

@@ -18,7 +18,7 @@ final class Database {
     private static final int MAX_IDLE_SESSIONS = 16;
 
     /** The last one used comes first, since it most likely has the statement prepared. */
-    private final BlockingDeque<Session> idle = new LinkedBlockingDeque<>(MAX_IDLE_SESSIONS);
+    private final BlockingDeque<DuckSession> idle = new LinkedBlockingDeque<>(MAX_IDLE_SESSIONS);
 
     private final long database;
     private final ExtraThreads extraThreads;
@@ -40,10 +40,10 @@ final class Database {
         });
     }
 
-    void withSession(Consumer<Session> work) {
-        Session session = idle.pollFirst();
+    void withSession(Consumer<DuckSession> work) {
+        DuckSession session = idle.pollFirst();
         if (session == null) {
-            session = new Session(database, extraThreads);
+            session = new DuckSession(database, extraThreads);
         }
         try {
             work.accept(session);

@@ -1,11 +1,11 @@
 package io.tidewater.scan.engine.duck;
 
-import static io.tidewater.scan.engine.Carriers.HUGEINT;
-import static io.tidewater.scan.engine.Carriers.HUGEINT_CARRIER;
+import static io.tidewater.scan.engine.CarrierTypes.HUGEINT;
+import static io.tidewater.scan.engine.CarrierTypes.HUGEINT_CARRIER;
 
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.scan.engine.Carriers;
+import io.tidewater.scan.engine.CarrierTypes;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +100,7 @@ final class DuckTypes {
     /** A new logical type, laid out as the column's carrier. The caller destroys it. */
     static long create(ResultColumn column) {
         ColumnType type = column.carrier();
-        if (Carriers.isHugeInteger(column)) {
+        if (CarrierTypes.isHugeInteger(column)) {
             return Duck.CREATE_LOGICAL_TYPE.call(HUGEINT_ID);
         }
         if (type.kind() == ColumnType.Kind.DECIMAL) {

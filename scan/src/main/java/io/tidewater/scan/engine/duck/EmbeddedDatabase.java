@@ -105,7 +105,7 @@ public final class EmbeddedDatabase {
             if (Duck.failed(Duck.EXECUTE_PENDING.call(pending.get(JAVA_LONG, 0), result.address()))) {
                 throw DuckErrors.of(Duck.text(Duck.RESULT_ERROR.call(result.address())));
             }
-            return Objects.requireNonNull(Prepared.columnsOf(result.address(), null), sql);
+            return Objects.requireNonNull(DuckStatement.columnsOf(result.address(), null), sql);
         }
 
         /** Null at the end, after which it must not be called. */
@@ -113,7 +113,7 @@ public final class EmbeddedDatabase {
             while (ready.isEmpty()) {
                 long chunk = Duck.FETCH_CHUNK.callWithResult(result);
                 if (chunk == 0) {
-                    Prepared.requireEnded(result);
+                    DuckStatement.requireEnded(result);
                     return null;
                 }
                 try {

@@ -72,7 +72,7 @@ public final class EngineMain {
         try {
             EngineSocket socket = new EngineSocket(server.accept());
             threads.execute(() -> serveOne(server, database));
-            Call.serve(socket, database, threads, yielding);
+            EngineCall.serve(socket, database, threads, yielding);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -2,8 +2,8 @@ package io.tidewater.scan.engine.duck;
 
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.scan.engine.Parameters;
-import io.tidewater.scan.engine.wire.Request;
+import io.tidewater.scan.engine.ParameterRow;
+import io.tidewater.scan.engine.wire.EngineRequest;
 import java.lang.foreign.Arena;
 import java.util.List;
 
@@ -12,12 +12,12 @@ import java.util.List;
  * a table function stands for each source.
  */
 final class InputFunction {
-    private static final String NAME = Request.ROWS_FUNCTION;
+    private static final String NAME = EngineRequest.ROWS_FUNCTION;
 
     /** DuckDB binds on the thread that called it, and tells a replacement scan nothing about the connection. */
-    static final ScopedValue<Session> BINDING = ScopedValue.newInstance();
+    static final ScopedValue<DuckSession> BINDING = ScopedValue.newInstance();
 
-    static final Handles<Session> SESSIONS = new Handles<>();
+    static final Handles<DuckSession> SESSIONS = new Handles<>();
     private static final Handles<InputScan> CURSORS = new Handles<>();
     private static final int SLOT_BITS = 20;
     private static final long ROWS_PER_THREAD = 100_000;
@@ -53,14 +53,14 @@ final class InputFunction {
     }
 
     private static void replace(long info, String name) {
-        Request.Relation relation = BINDING.get().relations().named(name);
+        EngineRequest.Relation relation = BINDING.get().relations().named(name);
         if (relation == null) {
             return;
         }
         boolean isPlain = relation.plainSlot() >= 0;
         try (Arena arena = Arena.ofConfined()) {
             long value = DuckValues.create(
-                    Parameters.toRow(List.of(isPlain ? relation.plainSlot() : relation.select()))
+                    ParameterRow.toRow(List.of(isPlain ? relation.plainSlot() : relation.select()))
                             .column(0),
                     arena);
             Duck.REPLACEMENT_SCAN_SET_FUNCTION_NAME.callWithText(info, isPlain ? NAME : "query", 0);
@@ -73,8 +73,8 @@ final class InputFunction {
         long parameter = Duck.BIND_GET_PARAMETER.call(info, 0);
         int slot = (int) Duck.GET_INT32.call(parameter);
         Duck.DESTROY_VALUE.destroy(parameter);
-        Session session = BINDING.get();
-        Request.Source source = session.relations().source(slot);
+        DuckSession session = BINDING.get();
+        EngineRequest.Source source = session.relations().source(slot);
         List<String> names = session.relations().columnNames(slot);
         List<ResultColumn> columns = source.columns();
         for (int index = 0; index < columns.size(); index++) {

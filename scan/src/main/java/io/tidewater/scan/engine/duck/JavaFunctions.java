@@ -57,7 +57,7 @@ final class JavaFunctions {
                 .map(type -> ResultColumn.of("", type))
                 .toList();
         BatchBuilder results = new BatchBuilder(List.of(new Column(0, function.name(), function.result(), true)));
-        new VectorReader(arguments, Garbage::dropped)
+        new VectorReader(arguments, GcTrigger::dropped)
                 .read(chunk, batch -> function.body().apply(batch, results.column(0)));
         int rows = results.rowCount();
         if (rows != Duck.DATA_CHUNK_GET_SIZE.call(chunk)) {

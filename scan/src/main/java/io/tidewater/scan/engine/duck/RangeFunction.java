@@ -3,7 +3,7 @@ package io.tidewater.scan.engine.duck;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.engine.RangeLookup;
-import io.tidewater.scan.engine.wire.Request;
+import io.tidewater.scan.engine.wire.EngineRequest;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
@@ -20,18 +20,18 @@ final class RangeFunction {
 
     private RangeFunction() {}
 
-    static void hold(Request.Ranges ranges) {
+    static void hold(EngineRequest.Ranges ranges) {
         RANGES.put(ranges.handle(), new RangeLookup(ranges.positions()));
     }
 
-    static void release(Request.Ranges ranges) {
+    static void release(EngineRequest.Ranges ranges) {
         RANGES.remove(ranges.handle());
     }
 
     static void register(long connection, Arena arena) {
         JavaFunctions.register(
                 connection,
-                Request.RANGES_FUNCTION,
+                EngineRequest.RANGES_FUNCTION,
                 List.of(ColumnType.BIGINT, ColumnType.INTEGER, ColumnType.BIGINT),
                 ColumnType.BOOLEAN,
                 (_, chunk, output) -> apply(chunk, output),

@@ -1,20 +1,20 @@
 package io.tidewater.scan.engine.duck;
 
-import io.tidewater.scan.engine.wire.Request;
+import io.tidewater.scan.engine.wire.EngineRequest;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the table names of one running statement stand for, and the call through which their rows come. */
-record Relations(Request request, Call call) {
-    Request.@Nullable Relation named(String name) {
+record Relations(EngineRequest request, EngineCall call) {
+    EngineRequest.@Nullable Relation named(String name) {
         return request.relations().stream()
                 .filter(relation -> relation.name().equalsIgnoreCase(name))
                 .findFirst()
                 .orElse(null);
     }
 
-    Request.Source source(int slot) {
+    EngineRequest.Source source(int slot) {
         return request.sources().get(slot);
     }
 
@@ -22,7 +22,7 @@ record Relations(Request request, Call call) {
     boolean areLargeAndAtHand() {
         return request.isLong()
                 && request.readsFiles()
-                && request.sources().stream().allMatch(Request.Source::isAtHand);
+                && request.sources().stream().allMatch(EngineRequest.Source::isAtHand);
     }
 
     /** A plain source's columns have their own names, and any other's are numbered. */
@@ -42,6 +42,8 @@ record Relations(Request request, Call call) {
                 : List.of(
                         sql,
                         request.relations(),
-                        request.sources().stream().map(Request.Source::columns).toList());
+                        request.sources().stream()
+                                .map(EngineRequest.Source::columns)
+                                .toList());
     }
 }

@@ -55,7 +55,7 @@ public final class EngineSocket implements Closeable {
         out = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES));
     }
 
-    public synchronized void send(Request request) throws IOException {
+    public synchronized void send(EngineRequest request) throws IOException {
         out.writeBoolean(request.describes());
         writeText(request.sql());
         writeBatch(request.parameters());
@@ -78,53 +78,53 @@ public final class EngineSocket implements Closeable {
         out.flush();
     }
 
-    public Request readRequest() throws IOException {
-        return new Request(
+    public EngineRequest readRequest() throws IOException {
+        return new EngineRequest(
                 in.readBoolean(),
                 readText(),
                 readBatch(),
-                readList(() -> new Request.Relation(readText(), readText(), in.readInt())),
-                readList(() -> new Request.Source(readList(this::readColumn), in.readLong(), in.readBoolean())),
-                readList(() -> new Request.Ranges(in.readLong(), readRanges())),
+                readList(() -> new EngineRequest.Relation(readText(), readText(), in.readInt())),
+                readList(() -> new EngineRequest.Source(readList(this::readColumn), in.readLong(), in.readBoolean())),
+                readList(() -> new EngineRequest.Ranges(in.readLong(), readRanges())),
                 in.readBoolean(),
                 in.readBoolean());
     }
 
-    public synchronized void send(Portion portion) throws IOException {
-        out.writeInt(portion.scan());
-        out.writeInt(portion.rowCount());
-        writeBatch(portion.batch());
-        out.writeBoolean(portion.isLast());
+    public synchronized void send(InputChunk inputChunk) throws IOException {
+        out.writeInt(inputChunk.scan());
+        out.writeInt(inputChunk.rowCount());
+        writeBatch(inputChunk.batch());
+        out.writeBoolean(inputChunk.isLast());
         out.flush();
     }
 
-    public Portion readPortion() throws IOException {
-        return new Portion(in.readInt(), in.readInt(), readBatch(), in.readBoolean());
+    public InputChunk readInputChunk() throws IOException {
+        return new InputChunk(in.readInt(), in.readInt(), readBatch(), in.readBoolean());
     }
 
-    public synchronized void send(Reply reply) throws IOException {
+    public synchronized void send(EngineReply reply) throws IOException {
         switch (reply) {
-            case Reply.Bound _ -> out.write('B');
-            case Reply.ParameterTypes(var types) -> {
+            case EngineReply.Bound _ -> out.write('B');
+            case EngineReply.ParameterTypes(var types) -> {
                 out.write('P');
                 writeList(types, this::writeColumn);
             }
-            case Reply.Columns(var columns) -> {
+            case EngineReply.Columns(var columns) -> {
                 out.write('C');
                 writeList(columns, this::writeColumn);
             }
-            case Reply.Rows(var batch) -> {
+            case EngineReply.Rows(var batch) -> {
                 out.write('R');
                 writeBatch(batch);
             }
-            case Reply.Wanted(int scan, int slot, var columns) -> {
+            case EngineReply.Wanted(int scan, int slot, var columns) -> {
                 out.write('W');
                 out.writeInt(scan);
                 out.writeInt(slot);
                 writeList(columns, out::writeInt);
             }
-            case Reply.Done _ -> out.write('D');
-            case Reply.Failed(var code, var message) -> {
+            case EngineReply.Done _ -> out.write('D');
+            case EngineReply.Failed(var code, var message) -> {
                 out.write('F');
                 writeText(code.name());
                 writeText(message);
@@ -133,16 +133,16 @@ public final class EngineSocket implements Closeable {
         out.flush();
     }
 
-    public Reply readReply() throws IOException {
+    public EngineReply readReply() throws IOException {
         allowedBytes = MAX_REPLY_BYTES;
         return switch (in.readByte()) {
-            case 'B' -> new Reply.Bound();
-            case 'P' -> new Reply.ParameterTypes(readList(this::readColumn));
-            case 'C' -> new Reply.Columns(readList(this::readColumn));
-            case 'R' -> new Reply.Rows(readBatch());
-            case 'W' -> new Reply.Wanted(in.readInt(), in.readInt(), readList(in::readInt));
-            case 'D' -> new Reply.Done();
-            case 'F' -> new Reply.Failed(ErrorCode.valueOf(readText()), readText());
+            case 'B' -> new EngineReply.Bound();
+            case 'P' -> new EngineReply.ParameterTypes(readList(this::readColumn));
+            case 'C' -> new EngineReply.Columns(readList(this::readColumn));
+            case 'R' -> new EngineReply.Rows(readBatch());
+            case 'W' -> new EngineReply.Wanted(in.readInt(), in.readInt(), readList(in::readInt));
+            case 'D' -> new EngineReply.Done();
+            case 'F' -> new EngineReply.Failed(ErrorCode.valueOf(readText()), readText());
             default -> throw new IOException("The engine sent what is no reply");
         };
     }

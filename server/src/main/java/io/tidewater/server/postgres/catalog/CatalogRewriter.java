@@ -98,11 +98,13 @@ public final class CatalogRewriter {
     }
 
     private static boolean isRelation(String name) {
-        return Definitions.RELATIONS.containsKey(name) || LIVE_RELATIONS.contains(name);
+        return CatalogDefinitions.RELATIONS.containsKey(name) || LIVE_RELATIONS.contains(name);
     }
 
     private static boolean isFunction(String name) {
-        return Definitions.FUNCTIONS.containsKey(name) || name.equals("current_setting") || name.equals("set_config");
+        return CatalogDefinitions.FUNCTIONS.containsKey(name)
+                || name.equals("current_setting")
+                || name.equals("set_config");
     }
 
     private String translate(String sql) {
@@ -123,7 +125,7 @@ public final class CatalogRewriter {
                     context.cursors().stream()
                             .map(Lexer::quote)
                             .collect(Collectors.joining(", ", "SELECT unnest(CAST([", "] AS TEXT[])) AS name"));
-                default -> translate(Definitions.RELATIONS.getOrDefault(path, ""));
+                default -> translate(CatalogDefinitions.RELATIONS.getOrDefault(path, ""));
             };
             relations.put(name, sql);
         }
@@ -138,7 +140,7 @@ public final class CatalogRewriter {
         if (function.equals("set_config")) {
             return unchangedSetting(arguments);
         }
-        String expanded = ARGUMENT.matcher(translate(Definitions.FUNCTIONS.getOrDefault(function, "")))
+        String expanded = ARGUMENT.matcher(translate(CatalogDefinitions.FUNCTIONS.getOrDefault(function, "")))
                 .replaceAll(match -> {
                     int index = Integer.parseInt(match.group(1)) - 1;
                     if (index < 0) {

@@ -7,9 +7,9 @@ import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.server.format.Microseconds;
 import io.tidewater.server.postgres.statement.Lexer;
-import io.tidewater.server.postgres.types.Parameters;
+import io.tidewater.server.postgres.types.BindParameters;
 import io.tidewater.server.postgres.types.TextFormat;
-import io.tidewater.server.postgres.wire.Message;
+import io.tidewater.server.postgres.wire.FrontendMessage;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.Arrays;
@@ -210,7 +210,8 @@ final class CopyDecoder extends CopyRows {
         try {
             switch (column.column().type().kind()) {
                 case BLOB -> column.add(TextFormat.parseBytes(new String(characters, 0, count)));
-                case BOOLEAN -> column.addBoolean(Parameters.parseBoolean(new String(characters, 0, count).strip()));
+                case BOOLEAN ->
+                    column.addBoolean(BindParameters.parseBoolean(new String(characters, 0, count).strip()));
                 case UUID -> {
                     char[] text = BARE_UUID
                             .matcher(new String(characters, 0, count))
@@ -254,7 +255,7 @@ final class CopyDecoder extends CopyRows {
         }
         for (int index = 0; index < length; index++) {
             if (field[index] < 0) {
-                String text = Message.decode(ByteBuffer.wrap(field, 0, length));
+                String text = FrontendMessage.decode(ByteBuffer.wrap(field, 0, length));
                 text.getChars(0, text.length(), characters, 0);
                 return text.length();
             }

@@ -1,7 +1,7 @@
 package io.tidewater.server.postgres.copy;
 
 import io.netty.buffer.ByteBuf;
-import io.tidewater.server.postgres.types.Parameters;
+import io.tidewater.server.postgres.types.BindParameters;
 import io.tidewater.server.postgres.wire.SqlState;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
@@ -58,7 +58,7 @@ public record CopyFormat(boolean binary, boolean csv, char delimiter, char quote
             return Header.MATCH;
         }
         try {
-            return Parameters.parseBoolean(text) ? Header.PRESENT : Header.NONE;
+            return BindParameters.parseBoolean(text) ? Header.PRESENT : Header.NONE;
         } catch (IllegalArgumentException _) {
             throw SqlState.INVALID_VALUE.error("HEADER must be true, false or match");
         }

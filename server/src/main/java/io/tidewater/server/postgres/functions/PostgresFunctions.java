@@ -16,8 +16,8 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.server.format.TimeWords;
+import io.tidewater.server.postgres.types.LiteralParser;
 import io.tidewater.server.postgres.types.PostgresType;
-import io.tidewater.server.postgres.types.Spelling;
 import io.tidewater.server.postgres.types.TextFormat;
 import io.tidewater.spi.sql.ScalarFunction;
 import java.math.BigDecimal;
@@ -106,7 +106,7 @@ public final class PostgresFunctions implements ScalarFunction.Library {
         }
         return ISO_TIME.matcher(text).matches()
                 ? text
-                : Spelling.of(text).valueAs(type, text).orElse(text).toString();
+                : LiteralParser.of(text).valueAs(type, text).orElse(text).toString();
     }
 
     private static String output(PostgresType type, ColumnBatch arguments, int row) {

@@ -21,7 +21,7 @@ import io.tidewater.server.service.Services;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.MetType;
-import io.tidewater.spi.sql.QueryResult;
+import io.tidewater.spi.sql.SqlResult;
 import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.Untyped;
 import io.tidewater.spi.table.PlainView;
@@ -51,7 +51,7 @@ final class Backend {
     private static final long GRACE_MILLIS = 1_000;
 
     private final Services services;
-    private final Session session;
+    private final PostgresSession session;
     private final Dialect dialect;
     private final OwnWrites ownWrites = new OwnWrites();
 
@@ -59,7 +59,7 @@ final class Backend {
     private Token lastWrite = Token.of(List.of());
     private Token lastCut = Token.of(List.of());
 
-    Backend(Services services, Session session) {
+    Backend(Services services, PostgresSession session) {
         this.services = services;
         this.session = session;
         dialect = new Dialect(session, services.cluster());
@@ -90,7 +90,7 @@ final class Backend {
         if (known.description != null && known.version == version) {
             return known.description;
         }
-        Unrolled flat = Unrolled.of(sql.text(), declaredOids, List.of());
+        UnrolledStatement flat = UnrolledStatement.of(sql.text(), declaredOids, List.of());
         String text = isRead ? dialect.query(flat) : dialect.change(flat);
         SqlService.Description found = flat.rollUp(explaining(sql, () -> {
             UntypedValues untyped = new UntypedValues(flat.withSql(text), List.of(), true);
@@ -106,7 +106,7 @@ final class Backend {
 
     /** The cut whose columns the statement would see now. It is empty for today's, as in a block that has yet to choose one. */
     private List<Token> cutToDescribe(String sql) {
-        Block block = session.block();
+        TransactionBlock block = session.block();
         if (block != null && session.variables().readsAtDurable()) {
             return durableCut(sql, deadline());
         }
@@ -130,7 +130,7 @@ final class Backend {
             this.cancel = cancel;
         }
 
-        Unrolled convert(Unrolled statement, List<@Nullable Object> parameters) {
+        UnrolledStatement convert(UnrolledStatement statement, List<@Nullable Object> parameters) {
             return Errors.whileReading(() -> new UntypedValues(statement, parameters, false).convert(this));
         }
 
@@ -171,22 +171,26 @@ final class Backend {
             CompletableFuture<T> result = services.workers().query(work);
             withGrace(deadline).await(CompletableFuture.anyOf(result, cancel));
             if (cancel.isDone()) {
-                throw Session.cancelled();
+                throw PostgresSession.cancelled();
             }
             return result.join();
         }
     }
 
-    Rows read(Statement.Sql sql, List<Integer> declaredOids, List<@Nullable Object> parameters) {
+    RowCursor read(Statement.Sql sql, List<Integer> declaredOids, List<@Nullable Object> parameters) {
         CompletableFuture<Void> cancel = session.startWork();
         Deadline deadline = deadline();
-        Unrolled query = translate(sql.text(), declaredOids, parameters);
-        QueryResult result = Errors.whileReading(() -> atCut(sql, query.sql(), deadline, (at, access) -> {
-            Unrolled typed = new Typing(at, deadline, cancel).convert(query, parameters);
+        UnrolledStatement query = translate(sql.text(), declaredOids, parameters);
+        SqlResult result = Errors.whileReading(() -> atCut(sql, query.sql(), deadline, (at, access) -> {
+            UnrolledStatement typed = new Typing(at, deadline, cancel).convert(query, parameters);
             return execute(request(typed.sql(), typed.values(), at, deadline), access, cancel);
         }));
-        return new Rows(
-                result.head().columns(), () -> explaining(sql, result::next), result::letGo, result::newOutbox, cancel);
+        return new RowCursor(
+                result.head().columns(),
+                () -> explaining(sql, result::next),
+                result::letGo,
+                result::newRowSpool,
+                cancel);
     }
 
     /** Returns the command tag. */
@@ -197,13 +201,13 @@ final class Backend {
         }
         CompletableFuture<Void> cancel = session.startWork();
         Deadline deadline = deadline();
-        Unrolled written = unroll(change.sql().text(), declaredOids, parameters);
-        Unrolled flat = written.withSql(dialect.change(written));
+        UnrolledStatement written = unroll(change.sql().text(), declaredOids, parameters);
+        UnrolledStatement flat = written.withSql(dialect.change(written));
         boolean inserts = change.keyword().equals("insert");
         if (inserts && (session.block() != null || session.implicit().isOpen())) {
             return insertInTransaction(change, flat, parameters, deadline, cancel);
         }
-        Block block = session.block();
+        TransactionBlock block = session.block();
         boolean deletes = change.keyword().equals("delete") || change.keyword().equals("erase");
         if (deletes && block != null) {
             throw SqlState.ACTIVE_TRANSACTION.error(change.keyword().toUpperCase(Locale.ROOT)
@@ -220,17 +224,19 @@ final class Backend {
                     "%s cannot be rolled back, so it cannot run at this point of a transaction; commit first, and send it before any INSERT"
                             .formatted(change.keyword().toUpperCase(Locale.ROOT)));
         }
-        List<Token> at = inserts
+        boolean copies =
+                change.keyword().equals("create") && isTableAs(change.sql().text());
+        boolean selects = inserts || copies;
+        List<Token> at = selects
                 ? cutThatIsSet(flat.sql(), deadline)
                 : session.variables().at();
-        if ((inserts || deletes) && at.isEmpty()) {
+        if ((selects || deletes) && at.isEmpty()) {
             awaitOwnWrites(flat.sql(), deadline);
         }
         // A view that is being created has no cut.
-        Typing typing = new Typing(inserts ? at : List.of(), deadline, cancel);
-        Unrolled typed = explaining(change.sql(), () -> typing.convert(flat, parameters));
-        try (QueryResult result =
-                execute(request(typed.sql(), typed.values(), at, deadline), session.access(), cancel)) {
+        Typing typing = new Typing(selects ? at : List.of(), deadline, cancel);
+        UnrolledStatement typed = explaining(change.sql(), () -> typing.convert(flat, parameters));
+        try (SqlResult result = execute(request(typed.sql(), typed.values(), at, deadline), session.access(), cancel)) {
             if (deletes) {
                 noteWrite(result.head().cut(), Level.DURABLE);
                 return result.command() + " " + result.readDeletedRows();
@@ -241,10 +247,25 @@ final class Backend {
             } else if (writes && !inserts) {
                 session.noteDefinition(result.command());
             }
+            if (copies) {
+                ColumnBatch count = result.next();
+                // Only reaching the end finishes the statement.
+                result.next();
+                return count == null
+                        ? result.command()
+                        : "SELECT " + count.column(0).longAt(0);
+            }
             return inserts ? "INSERT 0 " + (ack == null ? 0 : ack.rows()) : result.command();
         } catch (TidewaterException e) {
             throw explain(noteFailure(e), change.sql());
         }
+    }
+
+    private static boolean isTableAs(String create) {
+        List<Lexeme> words = Lexer.all(create);
+        return words.size() > 1
+                && words.get(1).is("table")
+                && words.stream().takeWhile(word -> !word.is("(")).anyMatch(word -> word.is("as") || word.is("with"));
     }
 
     private static boolean isOrReplace(String create) {
@@ -265,7 +286,7 @@ final class Backend {
 
     /** The watermarks of the tables that the statement names, once they include {@code tidewater.after}. A block keeps its first. */
     private List<Token> durableCut(String sql, Deadline deadline) {
-        Block block = session.block();
+        TransactionBlock block = session.block();
         Map<Long, Cut> cuts = block == null ? new HashMap<>() : block.durableCuts;
         List<TableDefinition> named = tablesWith(namesIn(sql));
         List<Token> after = session.variables().after();
@@ -328,7 +349,7 @@ final class Backend {
     void commit(TableDefinition table, ColumnBatch batch, Level level, CompletableFuture<Void> cancel) {
         session.access().require(Access.Right.WRITE, table);
         if (cancel.isDone()) {
-            throw Session.cancelled();
+            throw PostgresSession.cancelled();
         }
         Deadline deadline = deadline();
         try {
@@ -350,19 +371,21 @@ final class Backend {
         }
     }
 
-    private Unrolled unroll(String sql, List<Integer> declaredOids, List<@Nullable Object> parameters) {
+    private UnrolledStatement unroll(String sql, List<Integer> declaredOids, List<@Nullable Object> parameters) {
         return LongNumerics.spellOut(
-                Unrolled.of(sql, declaredOids, parameters), session.variables().dialect());
+                UnrolledStatement.of(sql, declaredOids, parameters),
+                session.variables().dialect());
     }
 
-    private Unrolled translate(String sql, List<Integer> declaredOids, List<@Nullable Object> parameters) {
-        Translations.Known known = Unrolled.isFlat(declaredOids, parameters) && !LongNumerics.areAmong(parameters)
-                ? translations.of(sql, declaredOids)
-                : new Translations.Known();
+    private UnrolledStatement translate(String sql, List<Integer> declaredOids, List<@Nullable Object> parameters) {
+        Translations.Known known =
+                UnrolledStatement.isFlat(declaredOids, parameters) && !LongNumerics.areAmong(parameters)
+                        ? translations.of(sql, declaredOids)
+                        : new Translations.Known();
         if (known.text != null) {
-            return new Unrolled(known.text, declaredOids, parameters, Set.of());
+            return new UnrolledStatement(known.text, declaredOids, parameters, Set.of());
         }
-        Unrolled flat = unroll(sql, declaredOids, parameters);
+        UnrolledStatement flat = unroll(sql, declaredOids, parameters);
         String text = dialect.query(flat);
         known.text = dialect.wasTimeless() ? text : null;
         return flat.withSql(text);
@@ -370,12 +393,12 @@ final class Backend {
 
     private String insertInTransaction(
             Statement.Change change,
-            Unrolled statement,
+            UnrolledStatement statement,
             List<@Nullable Object> parameters,
             Deadline deadline,
             CompletableFuture<Void> cancel) {
         SqlService.Insertion insertion = atCut(change.sql(), statement.sql(), deadline, (at, access) -> {
-            Unrolled typed = new Typing(at, deadline, cancel).convert(statement, parameters);
+            UnrolledStatement typed = new Typing(at, deadline, cancel).convert(statement, parameters);
             QueryRequest request = request(typed.sql(), typed.values(), at, deadline);
             return services.workers().await(() -> services.sql().evaluate(request, access, cancel));
         });
@@ -388,7 +411,7 @@ final class Backend {
 
     /** Gives the work the cut to read at: the one that is set, the block's, or none for the newest. */
     private <T> T atCut(Statement.Sql sql, String text, Deadline deadline, BiFunction<List<Token>, Access, T> work) {
-        Block block = session.block();
+        TransactionBlock block = session.block();
         List<Token> at = cutThatIsSet(text, deadline);
         boolean atBlocksCut = block != null && at.isEmpty();
         if (block != null && atBlocksCut) {
@@ -402,18 +425,18 @@ final class Backend {
             List<Token> cut = at;
             return block == null
                     ? work.apply(cut, session.access())
-                    : block.meanings.guard(session.access(), access -> work.apply(cut, access));
+                    : block.pinnedNames.guard(session.access(), access -> work.apply(cut, access));
         } catch (TidewaterException e) {
             throw atBlocksCut
                             && e.code() == ErrorCode.INVALID_TOKEN
                             && session.variables().after().isEmpty()
-                    ? Block.outsideCut(e)
+                    ? TransactionBlock.outsideCut(e)
                     : explain(e, sql);
         }
     }
 
     private QueryRequest request(String sql, List<@Nullable Object> parameters, List<Token> at, Deadline deadline) {
-        Variables variables = session.variables();
+        SessionVariables variables = session.variables();
         return new QueryRequest(
                 sql,
                 parameters,
@@ -428,8 +451,8 @@ final class Backend {
                 variables.withoutErased());
     }
 
-    private QueryResult execute(QueryRequest request, Access access, CompletableFuture<Void> cancel) {
-        QueryResult result = services.execute(request, access, cancel);
+    private SqlResult execute(QueryRequest request, Access access, CompletableFuture<Void> cancel) {
+        SqlResult result = services.execute(request, access, cancel);
         try {
             noteCut(result.head().cut());
         } catch (RuntimeException e) {
@@ -446,7 +469,7 @@ final class Backend {
         lastCut = cut.cuts().isEmpty() ? lastCut : cut;
     }
 
-    private Token cutFor(Block block, Set<String> names, Deadline deadline) {
+    private Token cutFor(TransactionBlock block, Set<String> names, Deadline deadline) {
         List<TableDefinition> named = tablesWith(names);
         block.requireReadable(named, session.variables());
         if (!block.hasCut() && !named.isEmpty()) {
@@ -484,7 +507,7 @@ final class Backend {
         return work -> {
             Errors.whileReading(() -> withGrace(deadline).await(CompletableFuture.anyOf(work, cancel)));
             if (cancel.isDone()) {
-                throw Session.cancelled();
+                throw PostgresSession.cancelled();
             }
         };
     }

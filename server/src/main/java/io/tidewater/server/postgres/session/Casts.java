@@ -3,8 +3,8 @@ package io.tidewater.server.postgres.session;
 import io.tidewater.server.format.TimeWords;
 import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Lexer;
-import io.tidewater.server.postgres.types.Parameters;
-import io.tidewater.server.postgres.types.Spelling;
+import io.tidewater.server.postgres.types.BindParameters;
+import io.tidewater.server.postgres.types.LiteralParser;
 import io.tidewater.server.postgres.wire.SqlState;
 import java.math.BigDecimal;
 import java.util.List;
@@ -15,7 +15,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The constants that DuckDB reads otherwise than PostgreSQL: <code>'{a}'::text[]</code> as no list, {@code '\x0102'::bytea} as one byte
+ * Reads the cast around a string or a parameter, and respells the constants that DuckDB reads otherwise than PostgreSQL:
+ * <code>'{a}'::text[]</code> as no list, {@code '\x0102'::bytea} as one byte
  * and two digits, and the escape of a code point as plain letters.
  */
 final class Casts {
@@ -48,14 +49,32 @@ final class Casts {
 
     private static final Pattern ESCAPE = Pattern.compile("(?s)\\\\(?:u(\\p{XDigit}{4})|U(\\p{XDigit}{8})|.)");
 
+    private static final List<String> LONG_NAMES = List.of(
+            "double precision",
+            "character varying",
+            "time with time zone",
+            "time without time zone",
+            "timestamp with time zone",
+            "timestamp without time zone");
+
     /**
-     * A cast of one lexeme to a type without a precision, in any of its spellings.
+     * A cast of one lexeme, in any of its spellings.
      *
      * @param first the index of its first lexeme
+     * @param size as in {@code (12,2)}, or empty
      */
-    record Cast(int first, int last, String type, boolean isArray) {
+    record Cast(int first, int last, String name, String size, boolean isArray) {
+        /** Of the value, or of each element. */
+        String type() {
+            return name + size;
+        }
+
         boolean isToNumeric() {
-            return type.equals("numeric") || type.equals("decimal");
+            return name.equals("numeric") || name.equals("decimal");
+        }
+
+        boolean isToBareNumeric() {
+            return isToNumeric() && size.isEmpty();
         }
     }
 
@@ -70,28 +89,53 @@ final class Casts {
             end++;
         }
         boolean isCall = is(lexemes, first - 2, "cast") && is(lexemes, first - 1, "(") && is(lexemes, end, "as");
-        int name = is(lexemes, end + 1, "pg_catalog") && is(lexemes, end + 2, ".") ? end + 3 : end + 1;
-        if ((isCall || is(lexemes, end, "::"))
-                && name < lexemes.size()
-                && lexemes.get(name).kind() == Lexeme.Kind.WORD) {
-            boolean isArray = is(lexemes, name + 1, "[") && is(lexemes, name + 2, "]");
-            int next = name + (isArray ? 3 : 1);
-            if (isCall ? !is(lexemes, next, ")") : is(lexemes, next, "(") || is(lexemes, next, "[")) {
+        if (isCall || is(lexemes, end, "::")) {
+            Cast cast = typeAt(lexemes, end + 1);
+            if (cast == null || (isCall && !is(lexemes, cast.last() + 1, ")"))) {
                 return null;
             }
-            String type = lexemes.get(name).value();
-            int last = isCall ? next : next - 1;
+            int last = cast.last() + (isCall ? 1 : 0);
             // A driver that writes a value with its cast may put it before the statement's own.
-            boolean isRepeated = is(lexemes, last + 1, "::")
-                    && is(lexemes, last + 2, type)
-                    && !is(lexemes, last + 3, "(")
-                    && is(lexemes, last + 3, "[") == isArray
-                    && (!isArray || is(lexemes, last + 4, "]"));
-            return new Cast(isCall ? first - 2 : first, isRepeated ? last + (isArray ? 4 : 2) : last, type, isArray);
+            Cast next = is(lexemes, last + 1, "::") ? typeAt(lexemes, last + 2) : null;
+            if (next != null && next.type().equals(cast.type()) && next.isArray() == cast.isArray()) {
+                last = next.last();
+            }
+            return new Cast(isCall ? first - 2 : first, last, cast.name(), cast.size(), cast.isArray());
         }
         boolean followsType = lexemes.get(at).kind() == Lexeme.Kind.STRING
                 && List.of("bytea", "numeric", "decimal", "float").stream().anyMatch(type -> is(lexemes, at - 1, type));
-        return followsType ? new Cast(at - 1, at, lexemes.get(at - 1).value(), false) : null;
+        return followsType ? new Cast(at - 1, at, lexemes.get(at - 1).value(), "", false) : null;
+    }
+
+    /** The type that starts at this index. Null unless it is a plain one, or an array of one dimension. */
+    private static @Nullable Cast typeAt(List<Lexeme> lexemes, int first) {
+        int at = is(lexemes, first, "pg_catalog") && is(lexemes, first + 1, ".") ? first + 2 : first;
+        if (at >= lexemes.size() || lexemes.get(at).kind() != Lexeme.Kind.WORD) {
+            return null;
+        }
+        StringBuilder name = new StringBuilder(lexemes.get(at++).value());
+        while (at < lexemes.size() && continuesName(name.toString(), lexemes.get(at))) {
+            name.append(' ').append(lexemes.get(at++).value());
+        }
+        StringBuilder size = new StringBuilder();
+        if (is(lexemes, at, "(")) {
+            do {
+                size.append(lexemes.get(at++).value());
+            } while (is(lexemes, at, ",")
+                    || (at < lexemes.size() && lexemes.get(at).kind() == Lexeme.Kind.NUMBER));
+            if (!is(lexemes, at++, ")")) {
+                return null;
+            }
+            size.append(')');
+        }
+        boolean isArray = is(lexemes, at, "[") && is(lexemes, at + 1, "]");
+        at += isArray ? 2 : 0;
+        return is(lexemes, at, "[") ? null : new Cast(first, at - 1, name.toString(), size.toString(), isArray);
+    }
+
+    private static boolean continuesName(String name, Lexeme next) {
+        return next.kind() == Lexeme.Kind.WORD
+                && LONG_NAMES.stream().anyMatch(whole -> (whole + " ").startsWith(name + " " + next.value() + " "));
     }
 
     /** Lexemes from {@code first} to {@code last}, and what stands for them. */
@@ -113,7 +157,7 @@ final class Casts {
         if (depth == 0 || !(any || none)) {
             return null;
         }
-        String elements = Parameters.elementsOf(lexemes.get(at).value()).stream()
+        String elements = BindParameters.elementsOf(lexemes.get(at).value()).stream()
                 .map(element -> element == null ? "NULL" : Lexer.quote(element.toString()))
                 .collect(Collectors.joining(", "));
         return new Span(
@@ -135,14 +179,14 @@ final class Casts {
         if (operand.kind() != Lexeme.Kind.STRING || (cast.isArray() && !text.startsWith("{"))) {
             return Optional.empty();
         }
-        return cast.isArray() ? Optional.of(list(Parameters.elementsOf(text), cast)) : bytes(text, cast);
+        return cast.isArray() ? Optional.of(list(BindParameters.elementsOf(text), cast)) : bytes(text, cast);
     }
 
     /** The string at this index without its word, if a time's type stands before it, as in {@code TIME '02:00 PM'}. */
     static Optional<String> typedTime(List<Lexeme> lexemes, int at) {
         String text = lexemes.get(at).value();
         if (followsTimeType(lexemes, at) && !is(lexemes, at - 3, "at")) {
-            Spelling.requireKnownWords(text);
+            LiteralParser.requireKnownWords(text);
         } else if (!is(lexemes, at - 1, "interval")) {
             return Optional.empty();
         }
@@ -186,7 +230,7 @@ final class Casts {
     }
 
     private static Optional<String> bytes(String text, Cast cast) {
-        return cast.type().equals("bytea") && Parameters.isHex(text)
+        return cast.type().equals("bytea") && BindParameters.isHex(text)
                 ? Optional.of("from_hex('%s')".formatted(text.substring(2)))
                 : Optional.empty();
     }
@@ -197,7 +241,7 @@ final class Casts {
                 .map(element -> element == null
                         ? "NULL"
                         : bytes(element.toString(), cast)
-                                .orElse(Lexer.quote(element.toString()) + (cast.isToNumeric() ? "::numeric" : "")))
+                                .orElse(Lexer.quote(element.toString()) + (cast.isToBareNumeric() ? "::numeric" : "")))
                 .collect(Collectors.joining(", ", "[", "]::%s[]".formatted(cast.type())));
     }
 

@@ -3,20 +3,21 @@ package io.tidewater.server.postgres.session;
 import io.tidewater.server.postgres.catalog.CatalogRewriter;
 import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Lexer;
-import io.tidewater.server.postgres.types.Parameters;
+import io.tidewater.server.postgres.types.BindParameters;
 import io.tidewater.server.postgres.types.PostgresType;
+import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.sql.SqlDialect;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -26,21 +27,21 @@ import java.util.stream.Stream;
 final class Dialect implements CatalogRewriter.Context {
     private static final Pattern MAY_CHANGE = Pattern.compile("(?i)::|\\$|\\\\|float|\\[]|'\\{"
             + "|:\\d\\d?(?:\\.\\d++)?(?:[-+][\\d:]++)?\\s*+[a-y]|\\.\\d{7}|[-/:.]\\d++\\s++[a-z]");
-    private static final Pattern NUMERIC = Pattern.compile("(?i)numeric|decimal");
-    private static final Pattern HAS_EXPRESSIONS = Pattern.compile("(?i)insert|delete|erase|view");
+    private static final Pattern HAS_EXPRESSIONS = Pattern.compile("(?i)insert|delete|erase|view|\\bas\\b");
+    private static final Pattern NUMERIC_OR_ARRAY = Pattern.compile("(?i)numeric|decimal|\\[]");
     private static final int MAX_PRECISION = 38;
 
-    private final Session session;
+    private final PostgresSession session;
     private final Cluster cluster;
     private boolean consulted;
 
-    Dialect(Session session, Cluster cluster) {
+    Dialect(PostgresSession session, Cluster cluster) {
         this.session = session;
         this.cluster = cluster;
     }
 
     /** Casts the parameters whose types the client has given, and supplies PostgreSQL's catalog. */
-    String query(Unrolled statement) {
+    String query(UnrolledStatement statement) {
         String sql = statement.sql();
         consulted = false;
         String respelled = mayChange(sql) ? respell(statement, Lexer.all(sql), new BitSet()) : sql;
@@ -62,7 +63,7 @@ final class Dialect implements CatalogRewriter.Context {
     }
 
     /** An INSERT's parameters have their declared types as a query's do. There are no values if it is only described. */
-    String change(Unrolled statement) {
+    String change(UnrolledStatement statement) {
         String sql = statement.sql();
         if (mayChange(sql)) {
             List<Lexeme> lexemes = Lexer.all(sql);
@@ -94,7 +95,7 @@ final class Dialect implements CatalogRewriter.Context {
      * The places of the parameters that are a whole value in a row of VALUES, and so are converted straight to their columns' types.
      * A cast would change nothing for them, and would make a long INSERT slow.
      */
-    private static BitSet storedAsTheyAre(List<Lexeme> lexemes, Unrolled statement) {
+    private static BitSet storedAsTheyAre(List<Lexeme> lexemes, UnrolledStatement statement) {
         ValueRows rows = ValueRows.of(lexemes);
         BitSet places = new BitSet();
         for (int at = 0; at < lexemes.size(); at++) {
@@ -109,7 +110,7 @@ final class Dialect implements CatalogRewriter.Context {
     }
 
     /** Only its type says that the offset in the text of a {@code timestamptz} counts. */
-    private static boolean mayHaveOffset(Unrolled statement, int index) {
+    private static boolean mayHaveOffset(UnrolledStatement statement, int index) {
         return index >= 0
                 && index < statement.values().size()
                 && statement.declaredOids().get(index) == PostgresType.TIMESTAMPTZ.oid()
@@ -119,10 +120,10 @@ final class Dialect implements CatalogRewriter.Context {
                 && !text.endsWith("Z");
     }
 
-    private String respell(Unrolled statement, List<Lexeme> lexemes, BitSet uncast) {
+    private String respell(UnrolledStatement statement, List<Lexeme> lexemes, BitSet uncast) {
         String sql = statement.sql();
         StringBuilder result = new StringBuilder();
-        BitSet united = UnitedParameters.placesIn(lexemes);
+        BitSet united = SetOperationParameters.placesIn(lexemes);
         int copied = 0;
         boolean isPostgres = session.variables().dialect() == SqlDialect.POSTGRES;
         for (int index = 0; index < lexemes.size(); index++) {
@@ -170,56 +171,62 @@ final class Dialect implements CatalogRewriter.Context {
     }
 
     /** DuckDB's bare {@code numeric} has three places. A decimal needs no cast, but only some decimal type for when it is described. */
-    private Optional<String> respell(Lexeme operand, Casts.Cast cast, Unrolled statement) {
+    private Optional<String> respell(Lexeme operand, Casts.Cast cast, UnrolledStatement statement) {
         if (operand.kind() != Lexeme.Kind.PARAMETER) {
             return Casts.respell(operand, cast);
         }
         int index = operand.parameterNumber() - 1;
         if (index < 0
                 || cast.isArray()
-                || !cast.isToNumeric()
+                || !cast.isToBareNumeric()
                 || typed(operand, statement.declaredOids()).isPresent()) {
             return Optional.empty();
         }
-        if (index < statement.declaredOids().size()
-                && statement.declaredOids().get(index) == PostgresType.NUMERIC.oid()) {
+        if (asDeclaredNumeric(operand, statement.declaredOids()).isPresent()) {
             return Optional.of("coalesce(%s, NULL::DECIMAL(1,0))".formatted(operand.value()));
         }
         consulted = true;
-        int scale = index < statement.values().size() && statement.values().get(index) instanceof String text
-                ? Casts.scaleOf(text)
-                : 0;
+        // A client that was told the type of another use sends a number.
+        Object value = index < statement.values().size() ? statement.values().get(index) : null;
+        if (value instanceof Double || value instanceof Float) {
+            throw SqlState.SYNTAX_ERROR.error(
+                    "%s is both a float and a numeric here; write %<s::float8::numeric".formatted(operand.value()));
+        }
+        int scale = Casts.scaleOf(String.valueOf(value));
         return Optional.of("CAST(%s AS DECIMAL(%d,%d))"
                 .formatted(operand.value(), MAX_PRECISION, Math.clamp(scale, 0, MAX_PRECISION)));
     }
 
-    /** A parameter that is always cast to a bare {@code numeric} is one, unless the client has given it a type. */
-    static List<Integer> withNumericCasts(String sql, List<Integer> declaredOids) {
-        if (!sql.contains("$") || !NUMERIC.matcher(sql).find()) {
+    /** Gives a parameter without a type that of its casts: an array if any use is cast to one, and {@code numeric} if all are, and one has no scale. */
+    static List<Integer> withTypesOfCasts(String sql, List<Integer> declaredOids) {
+        if (!sql.contains("$") || !NUMERIC_OR_ARRAY.matcher(sql).find()) {
             return declaredOids;
         }
-        List<Integer> oids = new ArrayList<>(declaredOids);
         List<Lexeme> lexemes = Lexer.all(sql);
-        Set<Integer> usedOtherwise = IntStream.range(0, lexemes.size())
-                .filter(at -> lexemes.get(at).kind() == Lexeme.Kind.PARAMETER && !isCastToNumeric(lexemes, at))
-                .mapToObj(at -> lexemes.get(at).parameterNumber())
-                .collect(Collectors.toSet());
+        Map<Integer, Integer> found = new HashMap<>();
+        Set<Integer> numerics = new HashSet<>();
+        Set<Integer> others = new HashSet<>();
         for (int at = 0; at < lexemes.size(); at++) {
-            if (isCastToNumeric(lexemes, at)
-                    && !usedOtherwise.contains(lexemes.get(at).parameterNumber())) {
-                int index = lexemes.get(at).parameterNumber() - 1;
-                oids.addAll(Collections.nCopies(Math.max(0, index + 1 - oids.size()), Parameters.UNSPECIFIED));
-                oids.set(
-                        index,
-                        oids.get(index) == Parameters.UNSPECIFIED ? PostgresType.NUMERIC.oid() : oids.get(index));
+            int index = lexemes.get(at).kind() == Lexeme.Kind.PARAMETER
+                    ? lexemes.get(at).parameterNumber() - 1
+                    : -1;
+            Casts.Cast cast = index < 0 ? null : Casts.of(lexemes, at);
+            if (cast != null && cast.isArray() && (cast.first() == at || cast.isToNumeric())) {
+                PostgresType.withName(cast.name()).ifPresent(type -> found.putIfAbsent(index, type.arrayOid()));
+            } else if (cast == null || cast.isArray() || !cast.isToNumeric()) {
+                others.add(index);
+            } else if (cast.isToBareNumeric()) {
+                numerics.add(index);
             }
         }
+        numerics.removeAll(others);
+        numerics.forEach(index -> found.putIfAbsent(index, PostgresType.NUMERIC.oid()));
+        List<Integer> oids = new ArrayList<>(declaredOids);
+        found.forEach((index, oid) -> {
+            oids.addAll(Collections.nCopies(Math.max(0, index + 1 - oids.size()), BindParameters.UNSPECIFIED));
+            oids.set(index, oids.get(index) == BindParameters.UNSPECIFIED ? oid : oids.get(index));
+        });
         return oids;
-    }
-
-    private static boolean isCastToNumeric(List<Lexeme> lexemes, int at) {
-        Casts.Cast cast = lexemes.get(at).kind() == Lexeme.Kind.PARAMETER ? Casts.of(lexemes, at) : null;
-        return cast != null && lexemes.get(at).parameterNumber() > 0 && cast.isToNumeric() && !cast.isArray();
     }
 
     /** A bare {@code float} has 64 bits in PostgreSQL, and 32 in DuckDB. This is the type of a new column, which is in no expression. */
@@ -227,7 +234,8 @@ final class Dialect implements CatalogRewriter.Context {
         if (!is(lexemes, at, "float")
                 || is(lexemes, at + 1, "(")
                 || !is(lexemes, 0, "create", "alter")
-                || !is(lexemes, 1, "table")) {
+                || !is(lexemes, 1, "table")
+                || lexemes.stream().limit(at).anyMatch(lexeme -> lexeme.is("as"))) {
             return false;
         }
         boolean followsName = is(lexemes, at - 2, "(", ",", "column", "exists") || is(lexemes, at - 1, "type");
@@ -250,8 +258,8 @@ final class Dialect implements CatalogRewriter.Context {
     /** Without the cast it would be described with the type of the other sides' column. */
     private static Optional<String> asDeclaredText(Lexeme parameter, List<Integer> declaredOids) {
         int index = parameter.parameterNumber() - 1;
-        int oid = index < 0 || index >= declaredOids.size() ? Parameters.UNSPECIFIED : declaredOids.get(index);
-        return oid == Parameters.UNSPECIFIED || oid == PostgresType.NUMERIC.oid()
+        int oid = index < 0 || index >= declaredOids.size() ? BindParameters.UNSPECIFIED : declaredOids.get(index);
+        return oid == BindParameters.UNSPECIFIED || oid == PostgresType.NUMERIC.oid()
                 ? Optional.empty()
                 : Optional.of("CAST(%s AS TEXT)".formatted(parameter.value()));
     }
@@ -260,7 +268,7 @@ final class Dialect implements CatalogRewriter.Context {
         int index = parameter.parameterNumber() - 1;
         return index < 0 || index >= declaredOids.size()
                 ? Optional.empty()
-                : Parameters.castFor(declaredOids.get(index))
+                : BindParameters.castFor(declaredOids.get(index))
                         .map(type -> "CAST(%s AS %s)".formatted(parameter.value(), type));
     }
 }

@@ -4,7 +4,7 @@ import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
-import io.tidewater.server.postgres.wire.Allowance;
+import io.tidewater.server.postgres.wire.MemoryReservation;
 import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.table.TableDefinition;
@@ -20,7 +20,7 @@ final class HeldRows implements AutoCloseable {
     private static final long FREE_BYTES = 32 << 10;
 
     private final TableDefinition table;
-    private final Allowance memory;
+    private final MemoryReservation memory;
 
     /** Most transactions have one batch, so the first is copied into {@link #rows} only when a second comes. */
     private @Nullable ColumnBatch only;
@@ -31,7 +31,7 @@ final class HeldRows implements AutoCloseable {
     /** The most that {@link #rows} has held, which it still has room for. */
     private long peakBytes;
 
-    HeldRows(TableDefinition table, Allowance memory) {
+    HeldRows(TableDefinition table, MemoryReservation memory) {
         this.table = table;
         this.rows = new BatchBuilder(table.schema().columns());
         this.memory = memory;

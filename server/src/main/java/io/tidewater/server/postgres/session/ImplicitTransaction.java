@@ -3,27 +3,27 @@ package io.tidewater.server.postgres.session;
 import io.tidewater.core.Level;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.server.postgres.wire.Allowance;
+import io.tidewater.server.postgres.wire.MemoryReservation;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The extended protocol's statements up to a Sync, outside a block. Their rows are written together or not at all, as in PostgreSQL,
- * because drivers report all entries since their last Sync as failed when one fails. Unlike a {@link Block}, it has no cut of its own.
+ * because drivers report all entries since their last Sync as failed when one fails. Unlike a {@link TransactionBlock}, it has no cut of its own.
  * Settings are undone with it too, and so are those of a simple query.
  */
 final class ImplicitTransaction {
     /** What the settings go back to after a failure, and after a success, when those of SET LOCAL end. */
-    record Settings(Variables before, Variables lasting) {}
+    record Settings(SessionVariables before, SessionVariables lasting) {}
 
-    private final Allowance memory;
+    private final MemoryReservation memory;
     private @Nullable Settings settings;
     private boolean isOpen;
     private @Nullable HeldRows held;
     private Level level = Level.ACCEPTED;
 
-    ImplicitTransaction(Allowance memory) {
+    ImplicitTransaction(MemoryReservation memory) {
         this.memory = memory;
     }
 
@@ -64,12 +64,12 @@ final class ImplicitTransaction {
         }
     }
 
-    void noteSetting(Variables current, UnaryOperator<Variables> lastingChange) {
+    void noteSetting(SessionVariables current, UnaryOperator<SessionVariables> lastingChange) {
         Settings old = settings == null ? new Settings(current, current) : settings;
         settings = new Settings(old.before(), lastingChange.apply(old.lasting()));
     }
 
-    Settings takeSettings(Variables current) {
+    Settings takeSettings(SessionVariables current) {
         Settings taken = settings == null ? new Settings(current, current) : settings;
         settings = null;
         return taken;

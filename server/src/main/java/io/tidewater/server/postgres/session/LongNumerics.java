@@ -2,7 +2,7 @@ package io.tidewater.server.postgres.session;
 
 import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Lexer;
-import io.tidewater.server.postgres.types.Parameters;
+import io.tidewater.server.postgres.types.BindParameters;
 import io.tidewater.spi.sql.SqlDialect;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -18,7 +18,7 @@ final class LongNumerics {
 
     static boolean areAmong(List<@Nullable Object> values) {
         for (Object value : values) {
-            if (Parameters.exceedsDecimal(value)) {
+            if (BindParameters.exceedsDecimal(value)) {
                 return true;
             }
         }
@@ -26,7 +26,7 @@ final class LongNumerics {
     }
 
     /** Makes each a constant, which has any number of digits. One that a column or a cast will round is text. */
-    static Unrolled spellOut(Unrolled statement, SqlDialect dialect) {
+    static UnrolledStatement spellOut(UnrolledStatement statement, SqlDialect dialect) {
         if (!areAmong(statement.values())) {
             return statement;
         }
@@ -37,11 +37,11 @@ final class LongNumerics {
         Map<Integer, String> replacements = new HashMap<>();
         for (int index = 0; index < statement.values().size(); index++) {
             Object value = statement.values().get(index);
-            String digits = value instanceof BigDecimal number && Parameters.exceedsDecimal(number)
+            String digits = value instanceof BigDecimal number && BindParameters.exceedsDecimal(number)
                     ? number.toPlainString()
                     : null;
             if (digits != null && dialect != SqlDialect.POSTGRES) {
-                throw Parameters.tooManyDigits();
+                throw BindParameters.tooManyDigits();
             }
             if (digits == null || stored.contains(index + 1)) {
                 values.add(digits == null ? value : digits);
@@ -59,15 +59,15 @@ final class LongNumerics {
                 String text = replacements.getOrDefault(lexeme.parameterNumber(), lexeme.value());
                 Casts.Cast cast = Casts.of(lexemes, at);
                 // Dialect writes coalesce for such a cast, and the column must keep the label that was described.
-                String constant = cast != null && cast.isToNumeric() ? " coalesce(%s, NULL)" : " (%s)";
+                String constant = cast != null && cast.isToBareNumeric() ? " coalesce(%s, NULL)" : " (%s)";
                 sql.append(statement.sql(), copied, lexeme.start())
                         .append(text.startsWith("$") ? text : constant.formatted(text));
-                Unrolled.requireRoom(sql.length());
+                UnrolledStatement.requireRoom(sql.length());
                 copied = lexeme.end();
             }
         }
         sql.append(statement.sql(), copied, statement.sql().length());
-        return new Unrolled(sql.toString(), oids, values, Set.of());
+        return new UnrolledStatement(sql.toString(), oids, values, Set.of());
     }
 
     /** The numbers of the parameters that are only used as whole values of an INSERT, or cast to a scale. */
@@ -76,11 +76,8 @@ final class LongNumerics {
         Map<Integer, Boolean> isStored = new HashMap<>();
         for (int at = 0; at < lexemes.size(); at++) {
             if (lexemes.get(at).kind() == Lexeme.Kind.PARAMETER) {
-                boolean isCast = at + 3 < lexemes.size()
-                        && (lexemes.get(at + 1).is("::") || lexemes.get(at + 1).is("as"))
-                        && (lexemes.get(at + 2).is("numeric")
-                                || lexemes.get(at + 2).is("decimal"))
-                        && lexemes.get(at + 3).is("(");
+                Casts.Cast cast = Casts.of(lexemes, at);
+                boolean isCast = cast != null && cast.isToNumeric() && !cast.isToBareNumeric();
                 boolean isValue = lexemes.getFirst().is("insert") && rows.columnOf(at) >= 0;
                 isStored.merge(lexemes.get(at).parameterNumber(), isCast || isValue, Boolean::logicalAnd);
             }

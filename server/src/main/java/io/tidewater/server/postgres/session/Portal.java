@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement with its parameters, and its result once it has begun. A cursor is a portal with a name. */
 public final class Portal {
-    final Prepared prepared;
+    final PreparedQuery prepared;
     final List<@Nullable Object> parameters;
     /** Which columns are binary, as {@link RowEncoder#spread} reads it. */
     final List<Boolean> formats;
@@ -27,9 +27,9 @@ public final class Portal {
     long rowsSent;
 
     @Nullable
-    Rows rows;
+    RowCursor rows;
 
-    public Portal(Prepared prepared, List<@Nullable Object> parameters, List<Boolean> formats) {
+    public Portal(PreparedQuery prepared, List<@Nullable Object> parameters, List<Boolean> formats) {
         this.prepared = prepared;
         this.parameters = parameters;
         this.formats = formats;
@@ -37,7 +37,7 @@ public final class Portal {
 
     /** For a statement of a simple query. */
     public static Portal ofSimple(Statement statement) {
-        Portal portal = new Portal(new Prepared(statement, List.of()), List.of(), List.of());
+        Portal portal = new Portal(new PreparedQuery(statement, List.of()), List.of(), List.of());
         portal.isSimple = true;
         return portal;
     }

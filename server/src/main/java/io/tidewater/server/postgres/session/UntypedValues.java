@@ -2,18 +2,20 @@ package io.tidewater.server.postgres.session;
 
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.server.format.TextValues;
 import io.tidewater.server.format.TimeWords;
-import io.tidewater.server.postgres.session.Places.Place;
+import io.tidewater.server.postgres.session.LexicalContext.Place;
 import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Lexer;
-import io.tidewater.server.postgres.types.Parameters;
+import io.tidewater.server.postgres.types.BindParameters;
+import io.tidewater.server.postgres.types.LiteralParser;
 import io.tidewater.server.postgres.types.PostgresType;
-import io.tidewater.server.postgres.types.Spelling;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.sql.MetType;
 import io.tidewater.spi.sql.MetType.How;
 import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.spi.sql.SqlService;
+import io.tidewater.spi.sql.TimeText;
 import io.tidewater.spi.sql.Untyped;
 import io.tidewater.spi.sql.WordedText;
 import java.math.BigDecimal;
@@ -49,6 +51,9 @@ final class UntypedValues {
     }
 
     private static final List<String> DAYS = List.of("DATE", "TIMESTAMP", "TIMESTAMPTZ");
+    /** A time of day that PostgreSQL may carry into the next day. */
+    private static final Pattern END_OF_DAY = Pattern.compile("(?i)[ T](24:0|(11|23):59:(60|59\\.999999[5-9]))");
+
     private static final Pattern IN_UTC = Pattern.compile("[\\d-]++[T ]\\d\\d:\\d\\d:[\\d.]++\\+00(:00)?");
 
     /**
@@ -58,18 +63,18 @@ final class UntypedValues {
      * @param parameter its index, or negative for a string
      * @param text null if the statement is only described
      */
-    private record Use(int at, int parameter, @Nullable String text, Spelling spelling, boolean isText) {
+    private record Use(int at, int parameter, @Nullable String text, LiteralParser spelling, boolean isText) {
         boolean isMisread() {
             return text != null && spelling.isMisread(text);
         }
 
         /** Left to itself, the planner would keep its offset. */
         boolean isZonedParameter() {
-            return parameter >= 0 && text != null && spelling == Spelling.MOMENT && !spelling.isPlain(text);
+            return parameter >= 0 && text != null && spelling == LiteralParser.MOMENT && !spelling.isPlain(text);
         }
     }
 
-    private final Unrolled statement;
+    private final UnrolledStatement statement;
     private final List<Lexeme> lexemes;
     private final @Nullable Place[] places;
     private final @Nullable ValueRows rows;
@@ -79,7 +84,7 @@ final class UntypedValues {
     private final Map<Integer, Long> counts;
 
     /** @param given the values as the client sent them, before their arrays were unrolled. There are none if it is only described */
-    UntypedValues(Unrolled statement, List<@Nullable Object> given, boolean isDescribed) {
+    UntypedValues(UnrolledStatement statement, List<@Nullable Object> given, boolean isDescribed) {
         this.statement = statement;
         isPostgres = SqlDialect.of(statement.sql()) == SqlDialect.POSTGRES;
         boolean mayHaveAny = statement.sql().contains("'")
@@ -87,7 +92,7 @@ final class UntypedValues {
                 || isDescribed
                 || given.stream().anyMatch(value -> textOf(value) != null);
         lexemes = mayHaveAny ? Lexer.all(statement.sql()) : List.of();
-        places = Places.of(lexemes);
+        places = LexicalContext.of(lexemes);
         rows = !lexemes.isEmpty() && lexemes.getFirst().is("insert") ? ValueRows.of(lexemes) : null;
         counts = lexemes.stream()
                 .filter(lexeme -> lexeme.kind() == Lexeme.Kind.PARAMETER)
@@ -95,18 +100,18 @@ final class UntypedValues {
         for (int at = 0; at < lexemes.size(); at++) {
             Lexeme lexeme = lexemes.get(at);
             if (lexeme.kind() == Lexeme.Kind.STRING && isPostgres) {
-                consider(new Use(at, -1, lexeme.value(), Spelling.of(lexeme.value()), false), false);
+                consider(new Use(at, -1, lexeme.value(), LiteralParser.of(lexeme.value()), false), false);
             } else if (lexeme.kind() == Lexeme.Kind.PARAMETER && lexeme.parameterNumber() > 0) {
                 int index = lexeme.parameterNumber() - 1;
                 int oid = index < statement.declaredOids().size()
                         ? statement.declaredOids().get(index)
-                        : Parameters.UNSPECIFIED;
+                        : BindParameters.UNSPECIFIED;
                 String text = index < given.size() ? textOf(given.get(index)) : null;
-                if (isDescribed && oid == Parameters.UNSPECIFIED && columnOf(at) < 0) {
-                    uses.add(new Use(at, index, null, Spelling.OTHER, false));
-                } else if (text != null && Parameters.castFor(oid).isEmpty()) {
+                if (isDescribed && oid == BindParameters.UNSPECIFIED && columnOf(at) < 0) {
+                    uses.add(new Use(at, index, null, LiteralParser.OTHER, false));
+                } else if (text != null && BindParameters.castFor(oid).isEmpty()) {
                     consider(
-                            new Use(at, index, text, Spelling.of(text), oid != Parameters.UNSPECIFIED),
+                            new Use(at, index, text, LiteralParser.of(text), oid != BindParameters.UNSPECIFIED),
                             counts.getOrDefault(index, 0L) > 1);
                 }
             }
@@ -114,7 +119,7 @@ final class UntypedValues {
     }
 
     /** The statement with values of their types. */
-    Unrolled convert(Finder finder) {
+    UnrolledStatement convert(Finder finder) {
         if (uses.isEmpty()) {
             return statement;
         }
@@ -144,7 +149,7 @@ final class UntypedValues {
             String use = constant == null ? name : constant.around(name);
             return use.equals(lexeme.value()) ? null : use;
         });
-        return new Unrolled(sql, statement.declaredOids(), values, statement.compared());
+        return new UnrolledStatement(sql, statement.declaredOids(), values, statement.compared());
     }
 
     /** Gives each open parameter the type of its first use, if all its uses have one and none is text. */
@@ -163,15 +168,28 @@ final class UntypedValues {
     /** Leaves out what DuckDB reads rightly whatever its type turns out to be. */
     private void consider(Use use, boolean isRepeated) {
         String text = Objects.requireNonNull(use.text());
-        Spelling spelling = use.spelling();
+        LiteralParser spelling = use.spelling();
         Place place = places[use.at()];
+        if (isPostgres
+                && use.parameter() >= 0
+                && !use.isText()
+                && use.at() > 1
+                && lexemes.get(use.at() - 2).is("date")
+                && lexemes.get(use.at() - 1).is("(")
+                && Casts.of(lexemes, use.at()) == null) {
+            requireSameDayInUtc(use, text);
+        }
         boolean needsType;
         if (place == Place.FIXED
-                || (use.isText() && spelling != Spelling.BYTES && spelling != Spelling.MOMENT && !use.isMisread())) {
+                || (use.isText()
+                        && spelling != LiteralParser.BYTES
+                        && spelling != LiteralParser.MOMENT
+                        && !use.isMisread())) {
             needsType = false;
-        } else if (use.isMisread() || (isRepeated && spelling == Spelling.MOMENT)) {
+        } else if (use.isMisread() || (isRepeated && spelling == LiteralParser.MOMENT)) {
             // DuckDB's own name for the type asks for its own spelling of bytes.
-            Casts.Cast cast = use.parameter() < 0 && spelling == Spelling.BYTES ? Casts.of(lexemes, use.at()) : null;
+            Casts.Cast cast =
+                    use.parameter() < 0 && spelling == LiteralParser.BYTES ? Casts.of(lexemes, use.at()) : null;
             needsType = cast == null || !List.of("blob", "binary", "varbinary").contains(cast.type());
         } else if (place == Place.CAST || columnOf(use.at()) >= 0) {
             needsType = !spelling.isCastRightly(text) || use.isZonedParameter();
@@ -179,10 +197,23 @@ final class UntypedValues {
             needsType = !spelling.isPlain(text)
                     || (isPostgres && use.parameter() >= 0 && !use.isText() && spelling.hasTimeOfDay(text));
         } else {
-            needsType = spelling != Spelling.OTHER || (place == Place.FIELD && !text.isBlank());
+            needsType = spelling != LiteralParser.OTHER || (place == Place.FIELD && !text.isBlank());
         }
         if (needsType) {
             uses.add(use);
+        }
+    }
+
+    /** DuckDB reads {@code date($1)} as a cast, which ignores an offset. PostgreSQL takes the instant's day. */
+    private static void requireSameDayInUtc(Use use, String text) {
+        Object instant = TextValues.asParameter(
+                use.spelling().valueAs("TIMESTAMPTZ", text).orElse(text));
+        if (END_OF_DAY.matcher(text).find()
+                || (instant instanceof TimeText(String given, String inUtc)
+                        && (inUtc == null || !inUtc.regionMatches(0, given, 0, "YYYY-MM-DD".length())))) {
+            throw SqlState.SYNTAX_ERROR.error(
+                    "date($%d) could be the day that is written or the day in UTC; write $%<d::date or $%<d::timestamptz::date"
+                            .formatted(use.parameter() + 1));
         }
     }
 
@@ -302,7 +333,7 @@ final class UntypedValues {
     }
 
     private Optional<Constant> constantFor(Use use, String text, MetType met, String type, boolean isOfEarlierUse) {
-        Spelling spelling = use.spelling();
+        LiteralParser spelling = use.spelling();
         Place place = places[use.at()];
         Object value = spelling.valueAs(type, text).orElse(null);
         if (value == null) {
@@ -318,7 +349,7 @@ final class UntypedValues {
                 && !use.isText()
                 && (met.how() == How.OPERAND || met.how() == How.ALTERNATIVE)
                 && List.of(List.of("TIMESTAMP"), List.of("DATE")).contains(met.types());
-        if (!met.isDirect() && spelling != Spelling.BYTES) {
+        if (!met.isDirect() && spelling != LiteralParser.BYTES) {
             if (!isLocal) {
                 return whole(use, text, met);
             }

@@ -31,7 +31,7 @@ final class ValueRows {
                 depth--;
                 rows.width = column + 1;
             } else if (depth == 0 && !lexeme.is(",") && !lexeme.is(";")) {
-                if (inRows || lexeme.is("select") || lexeme.is("from")) {
+                if (inRows || lexeme.is("select") || lexeme.is("from") || lexeme.is("as")) {
                     return new ValueRows(lexemes.size());
                 }
                 rows.headEnd = lexeme.is("values") ? lexeme.end() : 0;

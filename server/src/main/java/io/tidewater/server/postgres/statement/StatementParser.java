@@ -26,9 +26,9 @@ public final class StatementParser {
             "names", "client_encoding",
             "schema", "search_path");
 
-    private final Words words;
+    private final LexemeCursor words;
 
-    private StatementParser(Words words) {
+    private StatementParser(LexemeCursor words) {
         this.words = words;
     }
 
@@ -48,7 +48,7 @@ public final class StatementParser {
                 current.add(lexeme);
             } else if (!current.isEmpty()) {
                 current.add(new Lexeme(Kind.END, "", lexeme.start(), lexeme.start()));
-                statements.add(new StatementParser(new Words(source, current)).whole());
+                statements.add(new StatementParser(new LexemeCursor(source, current)).whole());
                 current = new ArrayList<>();
             }
         } while (lexeme.kind() != Kind.END);

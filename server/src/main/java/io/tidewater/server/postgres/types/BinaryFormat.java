@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.server.postgres.wire.Message;
+import io.tidewater.server.postgres.wire.FrontendMessage;
 import io.tidewater.server.postgres.wire.SqlState;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -85,7 +85,7 @@ public final class BinaryFormat {
                 case INTERVAL -> "%d microseconds %d days %d months".formatted(in.getLong(), in.getInt(), in.getInt());
                 case UUID -> new UUID(in.getLong(), in.getLong());
                 case BYTEA -> readBytes(in);
-                case TEXT, JSON, NAME, BPCHAR, VARCHAR -> Message.decode(in);
+                case TEXT, JSON, NAME, BPCHAR, VARCHAR -> FrontendMessage.decode(in);
             };
             if (in.hasRemaining()) {
                 throw new IllegalArgumentException();

@@ -1,7 +1,7 @@
 package io.tidewater.server.postgres.wire;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.core.wire.Progress;
+import io.tidewater.core.wire.ReadProgress;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,9 +29,9 @@ public final class MessageReader {
     private static final int YIELD_BYTES = 64 << 10;
 
     private final InputStream in;
-    private final Allowance memory;
+    private final MemoryReservation memory;
     private final long pauseMillis;
-    private final Progress progress = new Progress();
+    private final ReadProgress progress = new ReadProgress();
     private final byte[] lengthBytes = new byte[4];
     private volatile long idleMillis;
     private volatile long turn;
@@ -42,24 +42,24 @@ public final class MessageReader {
      * The allowance covers the last message, until the next one is asked for. Whenever the stream times out, the reader looks at
      * how long the client has been silent: in the middle of a message, it may be for {@code pauseMillis}.
      */
-    public MessageReader(InputStream in, Allowance memory, long pauseMillis) {
+    public MessageReader(InputStream in, MemoryReservation memory, long pauseMillis) {
         this.in = in;
         this.pauseMillis = pauseMillis;
         this.memory = memory;
     }
 
     /** A connection's first messages have no type. It reads no further than the message's end. */
-    public Message startup() throws IOException {
+    public FrontendMessage startup() throws IOException {
         progress.begin();
         return body('\0', length(MAX_LOGIN_BYTES));
     }
 
     /** A message from a client that has not yet logged in. */
-    public Message login() throws IOException {
+    public FrontendMessage login() throws IOException {
         return body(type(_ -> {}), length(MAX_LOGIN_BYTES));
     }
 
-    public Message next() throws IOException {
+    public FrontendMessage next() throws IOException {
         boolean followsAnswer = CONTINUED_TYPES.indexOf(lastRequestType) < 0;
         try {
             lastRequestType = type(millis -> idleMillis = millis);
@@ -74,7 +74,7 @@ public final class MessageReader {
      * A message that belongs to the COPY that the last request began. While none comes, {@code silence} is told now and then for
      * how many milliseconds, and ends the wait by throwing.
      */
-    public Message nextOfCopy(LongConsumer silence) throws IOException {
+    public FrontendMessage nextOfCopy(LongConsumer silence) throws IOException {
         return bounded(type(silence));
     }
 
@@ -132,7 +132,7 @@ public final class MessageReader {
         }
     }
 
-    private Message bounded(char type) throws IOException {
+    private FrontendMessage bounded(char type) throws IOException {
         int length = length(Integer.MAX_VALUE);
         try {
             if (length > MAX_MESSAGE_BYTES) {
@@ -160,7 +160,7 @@ public final class MessageReader {
     }
 
     @SuppressWarnings("ThreadPriorityCheck")
-    private Message body(char type, int length) throws IOException {
+    private FrontendMessage body(char type, int length) throws IOException {
         byte[] body = new byte[length];
         fill(body, length);
         unyieldedBytes += length + HEADER_BYTES;
@@ -169,6 +169,6 @@ public final class MessageReader {
             unyieldedBytes = 0;
             Thread.yield();
         }
-        return new Message(type, body);
+        return new FrontendMessage(type, body);
     }
 }

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidewater.core.Deadline;
-import io.tidewater.spi.sql.Outbox;
+import io.tidewater.spi.sql.RowSpool;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -44,11 +44,11 @@ public final class MessageWriter {
     }
 
     /** Sends a large message from the outbox if that has room for it. {@code letGo} then runs before the client is waited for. */
-    public void sendThrough(Outbox outbox, char type, Consumer<ByteBuf> body, Runnable letGo) {
+    public void sendThrough(RowSpool rowSpool, char type, Consumer<ByteBuf> body, Runnable letGo) {
         append(type, body);
-        for (int at = buffer.readerIndex(); at < buffer.writerIndex(); at += Outbox.PIECE_BYTES) {
-            int length = Math.min(Outbox.PIECE_BYTES, buffer.writerIndex() - at);
-            if (!outbox.add(buffer.array(), buffer.arrayOffset() + at, length)) {
+        for (int at = buffer.readerIndex(); at < buffer.writerIndex(); at += RowSpool.PIECE_BYTES) {
+            int length = Math.min(RowSpool.PIECE_BYTES, buffer.writerIndex() - at);
+            if (!rowSpool.add(buffer.array(), buffer.arrayOffset() + at, length)) {
                 flush();
                 return;
             }
@@ -56,7 +56,7 @@ public final class MessageWriter {
         buffer = newBuffer();
         letGo.run();
         try {
-            for (byte[] piece = outbox.next(); piece != null; piece = outbox.next()) {
+            for (byte[] piece = rowSpool.next(); piece != null; piece = rowSpool.next()) {
                 buffer.writeBytes(piece);
                 flush();
             }

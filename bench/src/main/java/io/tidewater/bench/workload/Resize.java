@@ -1,8 +1,0 @@
-package io.tidewater.bench.workload;
-
-/**
- * Factors by which a workload changes.
- *
- * @param population for producers, keys, groups and the rates of reads
- */
-record Resize(double partitions, double population, double rows) {}

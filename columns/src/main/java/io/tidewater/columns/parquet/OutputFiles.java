@@ -1,0 +1,73 @@
+package io.tidewater.columns.parquet;
+
+import io.tidewater.columns.parquet.ChunkEncoder.Chunk;
+import io.tidewater.spi.lake.ParquetFiles.Written;
+import io.tidewater.spi.task.BulkPacer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The files that one pass over some rows writes, with one open for each day. Closing deletes unfinished work. */
+final class OutputFiles implements AutoCloseable {
+    /** Whatever its size. */
+    static final long ONE_FILE = Long.MAX_VALUE;
+
+    private final FileColumns columns;
+    private final Supplier<Path> newPath;
+    private final long targetBytes;
+    private final @Nullable BulkPacer pacer;
+    private final Map<Long, OutputFile> openByDay = new TreeMap<>();
+    private final List<Written> written = new ArrayList<>();
+    private final List<Path> unclaimed = new ArrayList<>();
+
+    /** @param pacer if given, each row group waits for its turn, and then goes to the disk at once */
+    OutputFiles(FileColumns columns, Supplier<Path> newPath, long targetBytes, @Nullable BulkPacer pacer) {
+        this.columns = columns;
+        this.newPath = newPath;
+        this.targetBytes = targetBytes;
+        this.pacer = pacer;
+    }
+
+    void add(RowGroupLayout.Group group, List<Chunk> chunks) throws IOException {
+        OutputFile file = openByDay.get(group.day());
+        if (file == null) {
+            unclaimed.add(newPath.get());
+            file = new OutputFile(unclaimed.getLast(), columns);
+            openByDay.put(group.day(), file);
+        }
+        if (pacer != null) {
+            pacer.awaitTurn(chunks.stream().mapToLong(Chunk::length).sum());
+        }
+        file.addRowGroup(group.rowCount(), chunks, pacer != null);
+        if (targetBytes != ONE_FILE && (file.sizeBytes() >= targetBytes || !file.hasRoom())) {
+            finish(group.day());
+        }
+    }
+
+    /** The files then belong to the caller. */
+    List<Written> finish() throws IOException {
+        for (long day : List.copyOf(openByDay.keySet())) {
+            finish(day);
+        }
+        unclaimed.clear();
+        return written;
+    }
+
+    private void finish(long day) throws IOException {
+        written.add(Objects.requireNonNull(openByDay.remove(day)).finish(day == Days.NONE ? null : (int) day));
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Path path : unclaimed) {
+            Files.deleteIfExists(path);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.tidewater.control.plan;
+
+import io.tidewater.control.state.StateDraft;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.Member;
+import java.util.Collection;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** What each node is fit for, by the draft and by its health. */
+record NodeEligibility(StateDraft draft, ObservedHealth health) {
+    boolean isRunning(Member member) {
+        return member.state().isRunning() && health.isAnswering(member.id());
+    }
+
+    /** Whether its log can take part in a recovery now. One that has lost the ingest role runs its log until that is drained. */
+    boolean isLive(String nodeId) {
+        return matches(nodeId, this::isRunning);
+    }
+
+    /** A live ingest node that is not about to leave. */
+    boolean isStaying(String nodeId) {
+        return isLive(nodeId)
+                && matches(
+                        nodeId,
+                        member -> member.state() == Member.State.UP
+                                && member.roles().contains(Member.Role.INGEST));
+    }
+
+    boolean isOnDuty(String nodeId) {
+        return matches(nodeId, Member::isOnDuty);
+    }
+
+    /** Whether it has lately had reads of the kind that mirrors answer. */
+    boolean isRead(String nodeId) {
+        return !health.usage(nodeId).mirrors().tables().isEmpty();
+    }
+
+    /**
+     * Whether the cluster is so large that partitions should move seldom. Every read waits for each round that moves
+     * any partition. Among many machines one is always short of CPU, so balancing as finely as a small cluster does
+     * would never stop.
+     */
+    boolean movesSparingly() {
+        return !draft.reads().readers().isEmpty();
+    }
+
+    Set<String> committers() {
+        return draft.tables().values().stream().map(StateDraft.Table::committer).collect(Collectors.toSet());
+    }
+
+    boolean isWarm(String nodeId) {
+        return matches(nodeId, member -> !member.cold());
+    }
+
+    /** Those that are down count too, so that a failure changes no size that follows from this. */
+    int countWith(Member.Role role) {
+        return (int) draft.members().values().stream()
+                .filter(member ->
+                        member.state() != Member.State.GONE && member.roles().contains(role))
+                .count();
+    }
+
+    boolean isCaughtUp(String nodeId) {
+        return isLive(nodeId) && health.isCaughtUp(nodeId);
+    }
+
+    boolean isGone(String nodeId) {
+        return !matches(nodeId, member -> member.state() != Member.State.GONE);
+    }
+
+    /** Whether the run that an epoch was issued to may still use it. A new leader trusts nodes until they fail it. */
+    boolean holdsEpoch(Assignment assignment) {
+        return matches(
+                assignment.leader(),
+                member -> member.runId() == assignment.leaderRunId()
+                        && member.state().isRunning());
+    }
+
+    /** A node without a zone is a failure domain of its own. */
+    String zoneOf(String nodeId) {
+        Member member = draft.members().get(nodeId);
+        return member == null || member.zone().isEmpty() ? "node " + nodeId : "zone " + member.zone();
+    }
+
+    long countZones(Collection<String> nodeIds) {
+        return nodeIds.stream().map(this::zoneOf).distinct().count();
+    }
+
+    private boolean matches(String nodeId, Predicate<Member> condition) {
+        Member member = draft.members().get(nodeId);
+        return member != null && condition.test(member);
+    }
+}

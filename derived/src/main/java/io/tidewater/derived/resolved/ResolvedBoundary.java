@@ -1,0 +1,90 @@
+package io.tidewater.derived.resolved;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
+import io.tidewater.core.Position;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.spi.table.Deletion;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A cut, and how many DELETEs count at it. A row that is dead at one boundary is dead at all that cover it.
+ *
+ * @param splitsBatches whether it may lie inside a batch, which no watermark does
+ */
+record ResolvedBoundary(Cut cut, int deletions, boolean splitsBatches) {
+    ResolvedBoundary(Cut cut, int deletions) {
+        this(cut, deletions, false);
+    }
+
+    static ResolvedBoundary startOf(TableDefinition table) {
+        return new ResolvedBoundary(
+                new Cut(
+                        table.id(),
+                        new long[table.partitionCount()],
+                        table.schemas().getFirst().version(),
+                        Floors.NONE),
+                0);
+    }
+
+    /** Without a primary key, no row beyond the last DELETE makes any difference. */
+    static ResolvedBoundary of(TableDefinition table, Cut cut) {
+        List<Deletion> counted = table.deletionsAt(cut);
+        if (table.primaryKey() != null) {
+            return new ResolvedBoundary(cut, counted.size());
+        }
+        long[] seen = counted.isEmpty()
+                ? new long[cut.partitionCount()]
+                : counted.getLast().boundary().stream()
+                        .mapToLong(Long::longValue)
+                        .toArray();
+        return new ResolvedBoundary(cut.withPositions(seen), counted.size());
+    }
+
+    /** A later boundary, or one on the way to it if that has far more new rows than these. Each partition gets its share. */
+    ResolvedBoundary toward(ResolvedBoundary later, TableDefinition table, long maxRows) {
+        long parts = Math.ceilDiv(later.rowsSince(this), maxRows);
+        long[] positions = later.positions().clone();
+        for (int partition = 0; parts > 1 && partition < positions.length; partition++) {
+            long rows = later.rowsSince(this, partition);
+            positions[partition] -= rows - Math.ceilDiv(rows, parts);
+        }
+        Cut between = later.cut.withPositions(positions);
+        return between.equals(later.cut)
+                ? later
+                : new ResolvedBoundary(between, table.deletionsAt(between).size(), true);
+    }
+
+    long[] positions() {
+        return cut.positions();
+    }
+
+    boolean covers(ResolvedBoundary other) {
+        return deletions >= other.deletions && cut.covers(other.positions());
+    }
+
+    PositionRanges since(ResolvedBoundary earlier) {
+        return PositionRanges.between(earlier.positions(), positions());
+    }
+
+    /** Where a partition has changed its epoch, only the rows of the last are counted. */
+    long rowsSince(ResolvedBoundary earlier) {
+        return IntStream.range(0, cut.partitionCount())
+                .mapToLong(partition -> rowsSince(earlier, partition))
+                .sum();
+    }
+
+    private long rowsSince(ResolvedBoundary earlier, int partition) {
+        return Math.min(
+                cut.position(partition) - earlier.cut.position(partition), Position.index(cut.position(partition)));
+    }
+
+    /** If so, no row of the earlier one has been lost, and {@link #rowsSince} is exact. */
+    boolean hasEpochsOf(ResolvedBoundary earlier) {
+        return IntStream.range(0, cut.partitionCount())
+                .allMatch(partition ->
+                        Position.epoch(cut.position(partition)) == Position.epoch(earlier.cut.position(partition)));
+    }
+}

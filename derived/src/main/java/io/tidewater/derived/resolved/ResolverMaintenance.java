@@ -1,0 +1,424 @@
+package io.tidewater.derived.resolved;
+
+import io.tidewater.columns.filter.PositionSet;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Floors;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.derived.node.StageDependencies;
+import io.tidewater.derived.node.StageSettings;
+import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceKind;
+import io.tidewater.scan.OpenLists;
+import io.tidewater.scan.RowList;
+import io.tidewater.scan.RowMask;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.Scans;
+import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Background;
+import io.tidewater.spi.task.Task;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A resolver's background work: it looks up what they have left unresolved, makes the partials of new views, and
+ * merges, saves and deletes pieces. These are tasks of their own, so neither a backfill nor a slow store holds up the
+ * others.
+ */
+final class ResolverMaintenance implements AutoCloseable {
+    private static final long WORK_MILLIS = 3_600_000;
+    private static final long REQUEST_MILLIS = 30_000;
+    private static final long RETRY_MILLIS = 100;
+    private static final long FAILED_VIEW_MILLIS = 60_000;
+    private static final long VERIFY_MILLIS = 600_000;
+    /** Fresh cuts lie in the last few steps, and a read goes through the contested rows of each piece that its cut divides. */
+    private static final int UNMERGED_STEPS = 8;
+    /** Their keys fit one filter. Each slice costs a pass over the keys of its times, and a hundred passes as much as sorting those. */
+    private static final long SLICE_ROWS = 2_000_000;
+
+    private static final int MAX_SLICES = 100;
+
+    private final long tableId;
+    private final Resolver.Shared shared;
+    private final StageDependencies parts;
+    private final ResolvedChain chain;
+    private final SavedChain store;
+    private final Runnable startAgain;
+    private final long saveMillis;
+    private final long deleteMillis;
+    private final Task lookingUpRecent;
+    private final Task lookingUp;
+    private final Task shortening;
+    private final Task saving;
+    private final Task sweeping;
+    private final Map<Long, Deadline> failedViews = new ConcurrentHashMap<>();
+    private final Set<String> doubtedLists = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean isManifestStale = new AtomicBoolean();
+    private volatile Deadline nextVerifying = Deadline.afterMillis(0);
+
+    /** @param startAgain runs when the store has lost one of the chain's objects */
+    ResolverMaintenance(
+            long tableId, Resolver.Shared shared, ResolvedChain chain, SavedChain store, Runnable startAgain) {
+        this.tableId = tableId;
+        this.shared = shared;
+        this.parts = shared.parts();
+        this.chain = chain;
+        this.store = store;
+        this.startAgain = startAgain;
+        saveMillis = parts.node().settings().get(StageSettings.SAVE_INTERVAL);
+        deleteMillis = parts.node().settings().get(StageSettings.DELETE_AFTER);
+        Background background = parts.node().background();
+        lookingUp = background.task("Looking up dead rows", tableId, shared.lookingUp(), this::lookUp);
+        lookingUpRecent =
+                background.task("Looking up recent dead rows", tableId, shared.stepping(), this::lookUpRecent);
+        shortening = background.task("Merging lists of dead rows", tableId, shared.workers().shortening, this::shorten);
+        saving = background.task("Saving lists of dead rows", tableId, shared.saving(), this::save);
+        sweeping = background
+                .task("Deleting old lists of dead rows", tableId, shared.workers().waiting, this::sweep)
+                .atMostEvery(deleteMillis);
+    }
+
+    void wake() {
+        lookingUpRecent.wake();
+        lookingUp.wake();
+        shortening.wake();
+        saving.wakeAfter(saveMillis);
+    }
+
+    /** Why lookups fail, or empty. */
+    String error() {
+        return lookingUpRecent.error().isEmpty() ? lookingUp.error() : lookingUpRecent.error();
+    }
+
+    /** Has the store's copies of these lists checked. */
+    void doubt(List<String> keys) {
+        if (nextVerifying.hasPassed()) {
+            nextVerifying = Deadline.afterMillis(VERIFY_MILLIS);
+            doubtedLists.addAll(keys);
+        }
+        sweeping.wake();
+    }
+
+    /** Most reads want recent times, so those never wait for the others. */
+    private long lookUpRecent() throws IOException {
+        TimeRange recent = Resolver.recentTimes(table());
+        if (settle(run -> unresolvedIn(run, recent), recent)) {
+            lookingUp.wake();
+            return 0;
+        }
+        return unresolvedIn(chain.pieces(), recent).isEmpty() ? Task.SLEEP : RETRY_MILLIS;
+    }
+
+    /** Returns whether there was anything to do. */
+    private boolean settle(UnaryOperator<List<ResolvedPiece>> choose, TimeRange times) throws IOException {
+        try (ResolvedChain.Held claim = chain.claim(choose)) {
+            if (!claim.pieces.isEmpty()) {
+                rewrite(claim, times, claim.pieces.getFirst().isSaved(), false);
+            }
+            return !claim.pieces.isEmpty();
+        }
+    }
+
+    private long lookUp() throws IOException {
+        TableDefinition table = table();
+        TimeRange recent = Resolver.recentTimes(table);
+        if (settle(
+                run -> unresolvedIn(
+                        run.stream()
+                                .takeWhile(
+                                        piece -> !piece.summary().unresolved().overlaps(recent))
+                                .toList(),
+                        TimeRange.ALL),
+                TimeRange.ALL)) {
+            return 0;
+        }
+        failedViews.values().removeIf(Deadline::hasPassed);
+        Set<Long> views = shared.partials().viewsOf(table).keySet();
+        Predicate<ResolvedPiece> lacksView =
+                piece -> views.stream().anyMatch(view -> !piece.hasPartialsOf(view) && !failedViews.containsKey(view));
+        try (ResolvedChain.Held claim = chain.claim(
+                run -> run.reversed().stream().filter(lacksView).limit(1).toList())) {
+            if (!claim.pieces.isEmpty()) {
+                rewrite(claim, TimeRange.NONE, claim.pieces.getFirst().isSaved(), true);
+                return 0;
+            }
+        }
+        if (chain.pieces().stream()
+                .anyMatch(lacksView.or(piece -> !piece.summary().unresolved().isEmpty()))) {
+            return RETRY_MILLIS;
+        }
+        return failedViews.isEmpty() ? Task.SLEEP : FAILED_VIEW_MILLIS;
+    }
+
+    private static List<ResolvedPiece> unresolvedIn(List<ResolvedPiece> run, TimeRange times) {
+        Predicate<ResolvedPiece> isResolved =
+                piece -> !piece.summary().unresolved().overlaps(times);
+        List<ResolvedPiece> chosen = new ArrayList<>();
+        long weight = 0;
+        for (ResolvedPiece piece : run.stream().dropWhile(isResolved).toList()) {
+            weight += piece.summary().weight();
+            if (weight > SLICE_ROWS && !chosen.isEmpty()) {
+                break;
+            }
+            chosen.add(piece);
+        }
+        return chosen.reversed().stream().dropWhile(isResolved).toList().reversed();
+    }
+
+    private long shorten() throws IOException {
+        try (ResolvedChain.Held claim = chain.claim(run -> run.getFirst().isSaved()
+                ? List.of()
+                : ResolvedChain.alike(
+                        run.subList(0, Math.max(0, run.size() - UNMERGED_STEPS)), shared.maxListBytes()))) {
+            if (claim.pieces.isEmpty()) {
+                return Task.SLEEP;
+            }
+            rewrite(claim, TimeRange.NONE, false, false);
+            return 0;
+        }
+    }
+
+    private long save() throws IOException {
+        if (parts.store().isKnownDown()) {
+            return saveMillis;
+        }
+        long[] durable = parts.catalog().knownBoundary(tableId);
+        ResolvedBoundary savedEnd = chain.pieces().stream()
+                .filter(piece -> !piece.isSaved())
+                .findFirst()
+                .map(ResolvedPiece::from)
+                .orElse(null);
+        try (ResolvedChain.Held claim = chain.claim(run -> durable == null
+                        || !run.getFirst().from().equals(savedEnd)
+                ? List.of()
+                : run.stream()
+                        .takeWhile(piece ->
+                                PositionRanges.upTo(piece.to().positions()).liesWithin(durable))
+                        .toList())) {
+            // A restore loses all other rows, and a later epoch passes rows that were lost.
+            if (!claim.pieces.isEmpty()
+                    && parts.catalog()
+                            .isDurable(
+                                    tableId,
+                                    claim.pieces.getLast().to().positions(),
+                                    Deadline.afterMillis(REQUEST_MILLIS))) {
+                rewrite(claim, TimeRange.NONE, true, false);
+            }
+        }
+        try (ResolvedChain.Held claim = chain.claim(
+                run -> run.getFirst().isSaved() ? ResolvedChain.alike(run, shared.maxListBytes()) : List.of())) {
+            if (!claim.pieces.isEmpty()) {
+                rewrite(claim, TimeRange.NONE, true, false);
+            }
+            dropExpired();
+        } finally {
+            if (isManifestStale.getAndSet(false)) {
+                writeManifest();
+            }
+        }
+        return chain.pieces().stream().allMatch(ResolvedPiece::isSaved) ? Task.SLEEP : saveMillis;
+    }
+
+    private void writeManifest() {
+        try {
+            store.writeManifest(chain);
+            shared.saves().increment();
+        } catch (TidewaterException e) {
+            isManifestStale.set(true);
+            throw e;
+        }
+        sweeping.wakeAfter(deleteMillis);
+    }
+
+    /** The first pieces, if retention has removed all their rows, become one that lists none. */
+    private void dropExpired() {
+        TableDefinition table = table();
+        long floorMicros = Objects.requireNonNullElse(parts.catalog().knownFloors(table), Floors.NONE)
+                .highest();
+        TimeRange kept = TimeRange.from(TimeRange.at(table, floorMicros));
+        try (ResolvedChain.Held claim = chain.claim(run -> run.stream()
+                .takeWhile(
+                        piece -> piece.isSaved() && !piece.summary().touched().overlaps(kept))
+                .toList())) {
+            if (claim.pieces.stream().anyMatch(piece -> !piece.listsNothing())) {
+                ResolvedPiece empty = ResolvedPiece.merge(
+                        claim.pieces, PositionSet.EMPTY, TimeRange.NONE, TimeRange.ALL, floorMicros);
+                replace(claim, ResolvedPiece.saved(empty.from(), empty.summary(), Map.of()));
+            }
+        }
+    }
+
+    private long sweep() {
+        for (String key : List.copyOf(doubtedLists)) {
+            store.verifyList(key);
+            doubtedLists.remove(key);
+        }
+        SavedChain.Sweep outcome = store.sweep(chain);
+        if (outcome == SavedChain.Sweep.OBJECTS_MISSING) {
+            startAgain.run();
+        }
+        return outcome == SavedChain.Sweep.UNFINISHED ? deleteMillis : Task.SLEEP;
+    }
+
+    /**
+     * Replaces the claimed pieces by one.
+     *
+     * @param settled the times for which it first looks up all that they have left unresolved
+     * @param addsViews whether to make the partials that they lack, which reads their rows
+     */
+    private void rewrite(ResolvedChain.Held claim, TimeRange settled, boolean isForStore, boolean addsViews)
+            throws IOException {
+        TableDefinition table = table();
+        List<ResolvedPiece> run = claim.pieces;
+        Deadline deadline = Deadline.afterMillis(WORK_MILLIS);
+        Floors floors = settled.isEmpty() && !addsViews
+                ? Floors.NONE
+                : deadline.await(shared.cuts().get().floors(tableId, Deadline.afterMillis(REQUEST_MILLIS)));
+        Scans yielding = (request, until) -> {
+            chain.requireOpen();
+            return parts.scans().scan(request.asLong(true), until);
+        };
+        UnresolvedRange.Found found = new UnresolvedRange.Found();
+        UnresolvedRange gap = new UnresolvedRange(
+                run.getFirst().from(),
+                run.getLast().to(),
+                ResolvedPiece.span(run, piece -> piece.summary().unresolved()).intersect(settled));
+        if (!gap.times().isEmpty()) {
+            gap.slices(table, SLICE_ROWS, MAX_SLICES)
+                    .forEach(slice -> slice.find(table, floors, List.of(), yielding, parts.engine(), found, deadline));
+        }
+        PositionSet.Builder all = new PositionSet.Builder();
+        try (OpenLists lists = new OpenLists(parts.cache(), deadline.atMostMillis(REQUEST_MILLIS))) {
+            for (ResolvedPiece piece : run) {
+                PositionSet listed = lists.open(piece.summary().dead());
+                all.addAll(listed);
+                found.rows.removeAll(listed);
+            }
+        } catch (TidewaterException e) {
+            doubt(run.stream()
+                    .flatMap(piece -> Stream.ofNullable(piece.summary().dead().key()))
+                    .toList());
+            throw e;
+        }
+        PositionSet added = found.rows.build();
+        Map<Long, ResolvedPiece.Partials> partials = new HashMap<>();
+        ResolvedPiece merged = ResolvedPiece.merge(
+                        run, all.addAll(added).build(), found.times, settled, floors.highest())
+                .with(partials);
+        try {
+            for (Map.Entry<Long, PieceKind> view :
+                    shared.partials().viewsOf(table).entrySet()) {
+                List<RowList> unread = run.stream()
+                        .filter(piece -> !piece.hasPartialsOf(view.getKey()))
+                        .map(piece -> piece.summary().dead())
+                        .toList();
+                if (!merged.listsNothing()
+                        && (unread.isEmpty() || (addsViews && !failedViews.containsKey(view.getKey())))) {
+                    ScanRequest rows = new ScanRequest(
+                            gap.to().cut().withFloors(floors),
+                            null,
+                            view.getValue().inputColumns(table),
+                            (unread.isEmpty() ? found.times : merged.summary().deadTimes()).filters(table, List.of()),
+                            null,
+                            true);
+                    RowMask wanted = RowMask.only(
+                            table.timeFieldId(),
+                            Stream.concat(unread.stream(), found.times.lists(added).stream())
+                                    .toList());
+                    mergePartials(
+                                    view.getKey(),
+                                    view.getValue(),
+                                    run,
+                                    wanted.listed().isEmpty() ? null : rows.with(wanted),
+                                    isForStore,
+                                    deadline)
+                            .ifPresent(piece -> partials.put(view.getKey(), new ResolvedPiece.Partials(piece, null)));
+                }
+            }
+            // After a DROP or an ERASE, the folder may have been swept.
+            chain.requireOpen();
+            ResolvedPiece next = isForStore ? store.upload(merged) : merged;
+            next.unsavedPartials().forEach(Piece::retain);
+            replace(claim, next);
+        } finally {
+            merged.unsavedPartials().forEach(Piece::close);
+        }
+    }
+
+    /** The partials that the run has, with those of some more rows. Empty if the view fails on one of these. */
+    private Optional<Piece> mergePartials(
+            long viewId,
+            PieceKind view,
+            List<ResolvedPiece> run,
+            @Nullable ScanRequest more,
+            boolean isForStore,
+            Deadline deadline)
+            throws IOException {
+        List<Piece> inputs = new ArrayList<>();
+        try {
+            for (ResolvedPiece piece : run) {
+                ResolvedPiece.Partials own = piece.partials().get(viewId);
+                if (own != null) {
+                    inputs.add(open(own, deadline.atMostMillis(REQUEST_MILLIS)));
+                }
+            }
+            if (more != null) {
+                inputs.add(shared.partials().build(view, table(), parts.scans().scan(more, deadline), deadline));
+            }
+            return Optional.of(shared.partials().merge(view, table(), inputs, isForStore, deadline));
+        } catch (TidewaterException e) {
+            if (!QueryErrors.isDueToSql(e)) {
+                throw e;
+            }
+            failedViews.put(viewId, Deadline.afterMillis(FAILED_VIEW_MILLIS));
+            return Optional.empty();
+        } finally {
+            inputs.forEach(Piece::close);
+        }
+    }
+
+    /** The caller closes it. If the store has lost or damaged it, it is made again later. */
+    Piece open(ResolvedPiece.Partials partials, Deadline deadline) {
+        try {
+            return shared.partials().open(partials, deadline);
+        } catch (TidewaterException e) {
+            if (e.code() == ErrorCode.NOT_FOUND && partials.saved() != null) {
+                store.discard(partials.saved().key());
+                sweeping.wake();
+            }
+            throw e;
+        }
+    }
+
+    private void replace(ResolvedChain.Held claim, ResolvedPiece next) {
+        chain.replace(claim, next);
+        claim.pieces.stream().flatMap(ResolvedPiece::savedPartials).forEach(shared.saved()::retire);
+        if (next.isSaved()) {
+            isManifestStale.set(true);
+            saving.wakeAfter(saveMillis);
+        }
+    }
+
+    private TableDefinition table() {
+        return parts.cluster().state().table(tableId).definition();
+    }
+
+    @Override
+    public void close() {
+        List.of(lookingUpRecent, lookingUp, shortening, saving, sweeping).forEach(Task::close);
+    }
+}

@@ -1,0 +1,63 @@
+package io.tidewater.derived.store;
+
+import io.tidewater.spi.objects.FailedDeletes;
+import io.tidewater.spi.task.Task;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Deletes one stage's pieces that its manifest does not name: those that were merged away, and uploads that were never
+ * entered. It first makes the manifest refuse their keys, so no commit, however late, can name a deleted piece. The wait
+ * between two runs only spares queries that are reading them from having to start again.
+ */
+public final class PieceCollector implements Task.Step {
+    private final StageId id;
+    private final StageObjects listing;
+    private final Supplier<Manifest> manifest;
+    private final Function<Edit, Manifest> commit;
+    private final long waitMillis;
+
+    /** What the manifest did not name at the last run. */
+    private List<String> suspects = List.of();
+
+    public PieceCollector(
+            StageId id,
+            StageObjects listing,
+            Supplier<Manifest> manifest,
+            Function<Edit, Manifest> commit,
+            long waitMillis) {
+        this.id = id;
+        this.listing = listing;
+        this.manifest = manifest;
+        this.commit = commit;
+        this.waitMillis = waitMillis;
+    }
+
+    @Override
+    public long run() {
+        FailedDeletes undeleted = FailedDeletes.NONE;
+        if (!suspects.isEmpty()) {
+            long newest =
+                    suspects.stream().mapToLong(StageId::birthVersion).max().orElseThrow();
+            Manifest fenced = commit.apply(new Edit.Admit(newest + 1));
+            undeleted = listing.delete(unnamed(suspects, fenced).stream()
+                    .filter(key -> StageId.birthVersion(key) < fenced.oldestAdmitted())
+                    .toList());
+        }
+        suspects = unnamed(listing.keys(id), manifest.get());
+        if (undeleted.reasons().keySet().containsAll(suspects)) {
+            // With new suspects, a quick retry would cut their wait short.
+            undeleted.requireNone();
+        }
+        return suspects.isEmpty() ? Task.SLEEP : waitMillis;
+    }
+
+    private static List<String> unnamed(List<String> keys, Manifest manifest) {
+        Set<String> named = manifest.keys();
+        return keys.stream()
+                .filter(key -> StageId.birthVersion(key) >= 0 && !named.contains(key))
+                .toList();
+    }
+}

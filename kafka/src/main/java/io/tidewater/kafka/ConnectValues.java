@@ -1,0 +1,209 @@
+package io.tidewater.kafka;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidewater.core.batch.BatchCheck;
+import io.tidewater.core.batch.ColumnBuilder;
+import io.tidewater.core.batch.IsoTime;
+import io.tidewater.core.batch.TextParser;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.ColumnType.Kind;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Collection;
+import java.util.Date;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.data.Time;
+import org.jspecify.annotations.Nullable;
+
+/** Turns Connect's values into a column's. Text is read as over HTTP, and no number is rounded to fit. */
+final class ConnectValues {
+    private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
+    private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
+
+    /** A double keeps any number of this many digits. */
+    private static final int DOUBLE_DIGITS = 15;
+
+    private ConnectValues() {}
+
+    /** The type of a new column for this value, or null if nothing tells. */
+    static @Nullable ColumnType typeOf(@Nullable Schema schema, @Nullable Object value, @Nullable TimeUnit epochUnit) {
+        if (epochUnit != null) {
+            return epochUnit == TimeUnit.DAYS ? ColumnType.DATE : ColumnType.TIMESTAMP;
+        }
+        if (schema != null) {
+            return typeOf(schema);
+        }
+        return switch (value) {
+            case null -> null;
+            case Boolean _ -> ColumnType.BOOLEAN;
+            case Double _, Float _, BigDecimal _ -> ColumnType.DOUBLE;
+            case Number _ -> ColumnType.BIGINT;
+            case Date _ -> ColumnType.TIMESTAMP;
+            case byte[] _, ByteBuffer _ -> ColumnType.BLOB;
+            default -> ColumnType.TEXT;
+        };
+    }
+
+    /**
+     * Adds one value, which {@link BatchCheck} will let through.
+     *
+     * @throws IllegalArgumentException if it does not fit; nothing is added then
+     */
+    static void add(ColumnBuilder column, @Nullable Schema schema, Object value, @Nullable TimeUnit epochUnit) {
+        Kind kind = column.column().type().kind();
+        if (kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ) {
+            column.addLong(microsOf(schema, value, epochUnit));
+        } else if (kind == Kind.DATE) {
+            long micros = microsOf(schema, value, epochUnit);
+            if (micros % MICROS_PER_DAY != 0) {
+                throw new IllegalArgumentException("a DATE has no time of day");
+            }
+            column.addInt((int) (micros / MICROS_PER_DAY));
+        } else if (value instanceof String text) {
+            addText(column, text);
+        } else if (kind == Kind.TEXT) {
+            JsonNode json = jsonOf(schema, value);
+            addText(column, json.isContainerNode() ? json.toString() : json.asText());
+        } else if (schema == null && value instanceof Double number && (kind == Kind.DECIMAL || kind == Kind.BIGINT)) {
+            column.add(asSent(number));
+        } else {
+            column.add(value instanceof ByteBuffer buffer ? bytesOf(buffer) : value);
+        }
+    }
+
+    private static void addText(ColumnBuilder column, String text) {
+        TextParser.parseInto(column, text.toCharArray(), 0, text.length());
+    }
+
+    private static ColumnType typeOf(Schema schema) {
+        return switch (String.valueOf(schema.name())) {
+            case org.apache.kafka.connect.data.Timestamp.LOGICAL_NAME -> ColumnType.TIMESTAMP;
+            case org.apache.kafka.connect.data.Date.LOGICAL_NAME -> ColumnType.DATE;
+            case org.apache.kafka.connect.data.Decimal.LOGICAL_NAME ->
+                ColumnType.decimal(
+                        38, Math.clamp(Integer.parseInt(schema.parameters().getOrDefault("scale", "0")), 0, 38));
+            case Time.LOGICAL_NAME -> ColumnType.TEXT;
+            default ->
+                switch (schema.type()) {
+                    case BOOLEAN -> ColumnType.BOOLEAN;
+                    case INT8, INT16, INT32 -> ColumnType.INTEGER;
+                    case INT64 -> ColumnType.BIGINT;
+                    case FLOAT32 -> ColumnType.REAL;
+                    case FLOAT64 -> ColumnType.DOUBLE;
+                    case BYTES -> ColumnType.BLOB;
+                    case STRING, ARRAY, MAP, STRUCT -> ColumnType.TEXT;
+                };
+        };
+    }
+
+    /** The digits that were sent, of a number that a converter has made a double. */
+    private static BigDecimal asSent(double number) {
+        BigDecimal digits = BigDecimal.valueOf(number);
+        if (digits.precision() > DOUBLE_DIGITS) {
+            throw new IllegalArgumentException(
+                    "the converter may have rounded %s. Send it as a string, or use ByteArrayConverter"
+                            .formatted(digits));
+        }
+        return digits;
+    }
+
+    private static long microsOf(@Nullable Schema schema, Object value, @Nullable TimeUnit unit) {
+        long micros;
+        try {
+            micros = switch (value) {
+                case Long count when unit == TimeUnit.NANOSECONDS -> Math.floorDiv(count, 1_000);
+                case Long count when unit != null -> unit.toMicros(count);
+                case Number count when unit != null -> microsOf(count.toString(), unit);
+                case String text when unit != null && text.indexOf('-', 1) < 0 -> microsOf(text, unit);
+                case String text -> parseTime(text);
+                case Date date
+                when !isTimeOfDay(schema) ->
+                    TimeUnit.MILLISECONDS.toMicros(date.toInstant().toEpochMilli());
+                case Number _ ->
+                    throw new IllegalArgumentException(
+                            "a number is a time only if %s gives its unit".formatted(SinkConfig.EPOCH_FIELDS));
+                default -> throw new IllegalArgumentException("it is neither a date nor a timestamp");
+            };
+        } catch (NumberFormatException | ArithmeticException e) {
+            throw new IllegalArgumentException("it is no count of units since 1970", e);
+        }
+        long day = Math.floorDiv(micros, MICROS_PER_DAY);
+        if (day < BatchCheck.FIRST_DAY || day >= BatchCheck.END_DAY) {
+            throw new IllegalArgumentException("the time is outside the years 1 to 9999");
+        }
+        return micros;
+    }
+
+    private static long microsOf(String count, TimeUnit unit) {
+        // Rescaling would take minutes on a count such as 1e999999999 or 1e-99999999.
+        BigDecimal exact = count.length() > 40 ? null : new BigDecimal(count);
+        if (exact == null || Math.abs((long) exact.scale()) > 40) {
+            throw new ArithmeticException();
+        }
+        return exact.multiply(BigDecimal.valueOf(unit.toNanos(1), 3))
+                .setScale(0, RoundingMode.FLOOR)
+                .longValueExact();
+    }
+
+    private static long parseTime(String text) {
+        try {
+            return IsoTime.parseTimestamp(text.toCharArray(), 0, text.length());
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("write a time as 2027-01-05T14:30:00", e);
+        }
+    }
+
+    private static JsonNode jsonOf(@Nullable Schema schema, @Nullable Object value) {
+        return switch (value) {
+            case null -> JSON.nullNode();
+            case Struct _, Map<?, ?> _ -> {
+                ObjectNode object = JSON.objectNode();
+                RecordFields.ofValue(schema, value, (name, ofInner, inner) -> object.set(name, jsonOf(ofInner, inner)));
+                yield object;
+            }
+            case Collection<?> items -> {
+                ArrayNode array = JSON.arrayNode();
+                items.forEach(item -> array.add(jsonOf(schema == null ? null : schema.valueSchema(), item)));
+                yield array;
+            }
+            case Boolean truth -> JSON.booleanNode(truth);
+            case Double number -> JSON.numberNode(number);
+            case Float number -> JSON.numberNode(number);
+            case Number number -> JSON.numberNode(new BigDecimal(number.toString()));
+            case byte[] bytes -> JSON.binaryNode(bytes);
+            case ByteBuffer buffer -> JSON.binaryNode(bytesOf(buffer));
+            case Date date -> JSON.textNode(textOf(schema, date.toInstant()));
+            default -> JSON.textNode(value.toString());
+        };
+    }
+
+    private static String textOf(@Nullable Schema schema, Instant time) {
+        if (isTimeOfDay(schema)) {
+            return DateTimeFormatter.ISO_LOCAL_TIME.format(time.atOffset(ZoneOffset.UTC));
+        }
+        return schema != null && org.apache.kafka.connect.data.Date.LOGICAL_NAME.equals(schema.name())
+                ? LocalDate.ofInstant(time, ZoneOffset.UTC).toString()
+                : time.toString();
+    }
+
+    private static boolean isTimeOfDay(@Nullable Schema schema) {
+        return schema != null && Time.LOGICAL_NAME.equals(schema.name());
+    }
+
+    private static byte[] bytesOf(ByteBuffer buffer) {
+        byte[] bytes = new byte[buffer.remaining()];
+        buffer.get(buffer.position(), bytes);
+        return bytes;
+    }
+}

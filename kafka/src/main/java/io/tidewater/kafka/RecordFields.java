@@ -1,0 +1,80 @@
+package io.tidewater.kafka;
+
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import java.io.IOException;
+import java.util.Map;
+import org.apache.kafka.connect.data.Field;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Walks the named values of a record, whether its converter gave a schema or not. Bytes are read as JSON. */
+final class RecordFields {
+    interface Visitor {
+        void visit(String name, @Nullable Schema schema, @Nullable Object value);
+    }
+
+    /** Keeps every digit, where Connect's JSON converter rounds to a double and wraps at 64 bits. */
+    private static final ObjectReader JSON = new ObjectMapper()
+            .readerFor(Object.class)
+            .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
+
+    private RecordFields() {}
+
+    /** @param keyColumn the name that the record's key goes by, or empty to leave it out */
+    static void ofRecord(SinkRecord record, String keyColumn, Visitor visitor) {
+        if (record.value() == null) {
+            throw new DataException("It is a tombstone. To skip those, set %s=ignore".formatted(SinkConfig.TOMBSTONES));
+        }
+        if (record.value() instanceof byte[] json) {
+            ofValue(null, parse(json), visitor);
+        } else {
+            ofValue(record.valueSchema(), record.value(), visitor);
+        }
+        if (!keyColumn.isEmpty()) {
+            visitor.visit(keyColumn, record.keySchema(), record.key());
+        }
+    }
+
+    static void ofValue(@Nullable Schema schema, Object value, Visitor visitor) {
+        switch (value) {
+            case Map<?, ?> map -> {
+                Schema ofValues = schema == null ? null : schema.valueSchema();
+                for (Map.Entry<?, ?> field : map.entrySet()) {
+                    String name = field.getKey() instanceof String text ? text : String.valueOf(field.getKey());
+                    visitor.visit(name, ofValues, field.getValue());
+                }
+            }
+            case Struct struct -> {
+                for (Field field : struct.schema().fields()) {
+                    // Struct.get would turn a null that the source meant into the field's default.
+                    Object inner = field.schema().isOptional() && field.schema().defaultValue() != null
+                            ? struct.getWithoutDefault(field.name())
+                            : struct.get(field);
+                    visitor.visit(field.name(), field.schema(), inner);
+                }
+            }
+            default ->
+                throw new DataException(
+                        "Its value is a %s, which has no fields. Check value.converter, or name it with the transform HoistField"
+                                .formatted(value.getClass().getSimpleName()));
+        }
+    }
+
+    private static Map<?, ?> parse(byte[] json) {
+        try {
+            if (JSON.readValue(json) instanceof Map<?, ?> object) {
+                return object;
+            }
+        } catch (IOException | NumberFormatException e) {
+            throw new DataException("It is not valid JSON. " + e.getMessage(), e);
+        }
+        throw new DataException("It is not a JSON object");
+    }
+}

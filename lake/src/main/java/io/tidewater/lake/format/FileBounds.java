@@ -1,0 +1,78 @@
+package io.tidewater.lake.format;
+
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.spi.lake.ColumnBounds;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a file's column bounds. */
+public final class FileBounds {
+    public static final long MICROS_PER_DAY = 86_400_000_000L;
+
+    /** Bounds on the times in a file, in microseconds. Unknown ones are the extremes. */
+    public record Times(long lower, long upper, boolean mayHaveNulls) {
+        public long firstDay() {
+            return Math.floorDiv(lower, MICROS_PER_DAY);
+        }
+
+        public long lastDay() {
+            return Math.floorDiv(upper, MICROS_PER_DAY);
+        }
+
+        public long dayCount() {
+            return lastDay() - firstDay() + 1;
+        }
+
+        public Times with(Times other) {
+            return new Times(
+                    Math.min(lower, other.lower), Math.max(upper, other.upper), mayHaveNulls || other.mayHaveNulls);
+        }
+    }
+
+    private FileBounds() {}
+
+    public static @Nullable ColumnBounds of(DataFile file, int fieldId) {
+        for (ColumnBounds bounds : file.bounds()) {
+            if (bounds.fieldId() == fieldId) {
+                return bounds;
+            }
+        }
+        return null;
+    }
+
+    /** By field ID, whether its bounds are kept. Earlier releases listed all. Those of UUIDs mark a file of 0.2.0 as outdated. */
+    static IntPredicate keptOf(TableDefinition table) {
+        BitSet uuids = new BitSet();
+        table.schema()
+                .columns()
+                .forEach(column -> uuids.set(column.fieldId(), column.type().equals(ColumnType.UUID)));
+        return fieldId -> ColumnBounds.isListed(table, fieldId) || uuids.get(fieldId);
+    }
+
+    public static Times times(DataFile file, Column time) {
+        ColumnBounds bounds = of(file, time.fieldId());
+        if (bounds == null) {
+            return new Times(Long.MIN_VALUE, Long.MAX_VALUE, true);
+        }
+        return new Times(
+                micros(time, ColumnBounds.number(bounds.lower(), Long.MIN_VALUE)),
+                micros(time, ColumnBounds.number(bounds.upper(), Long.MAX_VALUE)),
+                bounds.nullCount() != 0);
+    }
+
+    /** A value of the time column in microseconds. Dates beyond their range become the extremes. */
+    public static long micros(Column time, long value) {
+        if (time.type().kind() != ColumnType.Kind.DATE) {
+            return value;
+        }
+        long limit = Long.MAX_VALUE / MICROS_PER_DAY;
+        if (value < -limit) {
+            return Long.MIN_VALUE;
+        }
+        return value > limit ? Long.MAX_VALUE : value * MICROS_PER_DAY;
+    }
+}

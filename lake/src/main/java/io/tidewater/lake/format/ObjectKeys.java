@@ -1,0 +1,175 @@
+package io.tidewater.lake.format;
+
+import io.tidewater.spi.lake.ColumnBounds;
+import io.tidewater.spi.lake.DataFile;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * The names of a table's objects. Apart from the pointer and the reader leases, each name is used once and starts with a version number, by
+ * which garbage collection judges it:
+ *
+ * <ul>
+ *   <li>under {@code metadata/}, the version that the object was written for. No other version can introduce it.
+ *   <li>under {@code data/} and {@code state/}, its <em>basis</em>: the newest version that its writer knew. A later
+ *       commit may introduce it, unless the catalog has condemned that basis.
+ * </ul>
+ */
+public final class ObjectKeys {
+    /** Holds an empty object for each dropped table whose objects may remain. */
+    public static final String DROPPED = "tables/dropped/";
+
+    private static final HexFormat HEX = HexFormat.of();
+    private static final int VERSION_DIGITS = 12;
+    private static final String PARQUET = ".parquet";
+    private static final String CHECKPOINT = ".checkpoint";
+
+    /** Stands before a data file's level. Releases before 0.4.0 put a hyphen there. */
+    private static final char ESCAPES_DOTS = '_';
+
+    private static final Pattern PLAIN_NAME = Pattern.compile("[\\w.-]{1,64}");
+    private static final Pattern VERSIONED = Pattern.compile(
+            "tables/\\p{XDigit}{16}/(metadata|data|data/\\p{XDigit}{2}|state)/\\p{XDigit}{12}-\\p{XDigit}{16}[^/]+");
+
+    private static final Pattern ERASURE =
+            Pattern.compile("tables/\\p{XDigit}{16}/erasures/\\p{XDigit}{12}-\\p{XDigit}{16}");
+
+    private ObjectKeys() {}
+
+    public static String table(long tableId) {
+        return "tables/" + HEX.toHexDigits(tableId) + "/";
+    }
+
+    public static String pointer(long tableId) {
+        return table(tableId) + "pointer";
+    }
+
+    public static String loans(long tableId) {
+        return table(tableId) + "loans";
+    }
+
+    /** The folder with the conditions of a table's ERASEs, which garbage collection leaves alone. */
+    public static String erasures(long tableId) {
+        return table(tableId) + "erasures/";
+    }
+
+    /** Its {@link #version} is the schema version. */
+    public static String erasure(long tableId, int schemaVersion, long nonce) {
+        return erasures(tableId) + stem(schemaVersion, nonce);
+    }
+
+    public static boolean isErasure(String key) {
+        return ERASURE.matcher(key).matches();
+    }
+
+    public static String dropped(long tableId) {
+        return DROPPED + HEX.toHexDigits(tableId);
+    }
+
+    public static long tableOfDropped(String key) {
+        return HexFormat.fromHexDigitsToLong(key, DROPPED.length(), key.length());
+    }
+
+    public static String root(long tableId, CommitId commit) {
+        return ofCommit(tableId, commit, ".root");
+    }
+
+    public static String metadata(long tableId, CommitId commit) {
+        return ofCommit(tableId, commit, ".metadata.json");
+    }
+
+    public static String manifestList(long tableId, CommitId commit) {
+        return ofCommit(tableId, commit, ".list.avro");
+    }
+
+    public static String manifest(long tableId, CommitId commit, int number) {
+        return ofCommit(tableId, commit, ".manifest" + number + ".avro");
+    }
+
+    public static String delta(long tableId, CommitId commit) {
+        return ofCommit(tableId, commit, ".delta");
+    }
+
+    public static String checkpoint(long tableId, long basis, long nonce) {
+        return table(tableId) + "state/" + stem(basis, nonce) + CHECKPOINT;
+    }
+
+    public static boolean isCheckpoint(String key) {
+        return key.endsWith(CHECKPOINT);
+    }
+
+    public static String foldedDeltas(long tableId, long basis, long nonce) {
+        return table(tableId) + "state/" + stem(basis, nonce) + ".deltas";
+    }
+
+    /**
+     * Iceberg's manifests have no place for a file's level and writer, so its name carries them. Stores limit the requests to each
+     * range of keys, and names that only rise would all fall in the last, so files are spread over 256 folders.
+     */
+    public static String dataFile(long tableId, long basis, long nonce, int level, String writer) {
+        return dataFile(tableId, basis, nonce, level, false, writer);
+    }
+
+    /** The level of a merged file whose footer is full has a leading zero. */
+    public static String dataFile(long tableId, long basis, long nonce, int level, boolean isFull, String writer) {
+        String plainWriter = PLAIN_NAME.matcher(writer).matches() ? writer : "";
+        return table(tableId) + "data/" + HEX.toHexDigits((byte) nonce) + "/" + stem(basis, nonce) + ESCAPES_DOTS
+                + (isFull && level > 0 ? "0" : "") + level + "-" + plainWriter + PARQUET;
+    }
+
+    public static DataFile describe(String key, long sizeBytes, long rowCount, List<ColumnBounds> bounds) {
+        int levelStart = levelStart(key);
+        int levelEnd = key.indexOf('-', levelStart);
+        int level = Integer.parseInt(key, levelStart, levelEnd, 10);
+        String writer = key.substring(levelEnd + 1, key.length() - PARQUET.length());
+        return new DataFile(key, sizeBytes, rowCount, level, writer, bounds);
+    }
+
+    /** See {@link io.tidewater.spi.lake.ParquetFiles.Written#isFull}. */
+    public static boolean isFull(DataFile file) {
+        return file.level() > 0 && file.key().charAt(levelStart(file.key())) == '0';
+    }
+
+    /** Whether the release that wrote the file keeps dots out of its columns' names. */
+    public static boolean escapesDots(DataFile file) {
+        return file.key().charAt(levelStart(file.key()) - 1) == ESCAPES_DOTS;
+    }
+
+    private static int levelStart(String key) {
+        return key.lastIndexOf('/') + 1 + VERSION_DIGITS + 1 + 16 + 1;
+    }
+
+    /** Whether this class made the name, and it has a version. Other objects are never collected. */
+    public static boolean isVersioned(String key) {
+        return VERSIONED.matcher(key).matches();
+    }
+
+    public static boolean isDataFile(String key) {
+        return key.endsWith(PARQUET);
+    }
+
+    public static boolean belongsToOneCommit(String key) {
+        return key.contains("/metadata/");
+    }
+
+    /** No version below this one names the object. */
+    public static long version(String key) {
+        int start = key.lastIndexOf('/') + 1;
+        return HexFormat.fromHexDigitsToLong(key, start, start + VERSION_DIGITS);
+    }
+
+    /** The random part of a versioned object's name, which tells it from all others. */
+    public static long nonce(String key) {
+        int start = key.lastIndexOf('/') + 1 + VERSION_DIGITS + 1;
+        return HexFormat.fromHexDigitsToLong(key, start, start + 16);
+    }
+
+    private static String ofCommit(long tableId, CommitId commit, String suffix) {
+        return table(tableId) + "metadata/" + stem(commit.version(), commit.nonce()) + suffix;
+    }
+
+    private static String stem(long version, long nonce) {
+        return HEX.toHexDigits(version, VERSION_DIGITS) + "-" + HEX.toHexDigits(nonce);
+    }
+}

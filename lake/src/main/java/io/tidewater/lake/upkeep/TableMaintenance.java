@@ -1,0 +1,62 @@
+package io.tidewater.lake.upkeep;
+
+import java.util.function.Supplier;
+
+/** Runs the maintenance that a table's committer directs: compaction, retention, checkpoints and garbage collection. */
+public final class TableMaintenance implements AutoCloseable {
+    private final CommitterTerm duty;
+    private final Garbage garbage;
+    private final Compactor compactor;
+    private final FloorKeeper floors;
+    private final Checkpointer checkpointer;
+    private final GarbageCollector collector;
+    private final OrphanFileSweeper sweeper;
+
+    /** The committer adds what its commits retire to {@code garbage}. */
+    public TableMaintenance(CommitterTerm duty, Garbage garbage) {
+        this.duty = duty;
+        this.garbage = garbage;
+        this.compactor = new Compactor(duty);
+        this.floors = new FloorKeeper(duty);
+        this.checkpointer = new Checkpointer(duty);
+        this.collector = new GarbageCollector(duty, garbage);
+        this.sweeper = new OrphanFileSweeper(duty, garbage, compactor::oldestBasis);
+    }
+
+    public void onVersion() {
+        compactor.onVersion();
+        floors.onVersion();
+        checkpointer.onVersion();
+    }
+
+    public ReadSamples readSamples() {
+        return compactor.readSamples();
+    }
+
+    public long compactionDebtBytes() {
+        return compactor.debtBytes();
+    }
+
+    /** See {@link ErasedFiles#rewritten}. */
+    public int rewrittenErasure() {
+        return compactor.rewrittenErasure();
+    }
+
+    /** See {@link StoreScrub}. */
+    public Supplier<String> newScrub() {
+        return new StoreScrub(duty, garbage, compactor::oldestBasis);
+    }
+
+    public int garbageObjects() {
+        return garbage.size();
+    }
+
+    @Override
+    public void close() {
+        compactor.close();
+        floors.close();
+        checkpointer.close();
+        collector.close();
+        sweeper.close();
+    }
+}

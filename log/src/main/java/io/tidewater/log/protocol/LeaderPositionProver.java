@@ -1,0 +1,162 @@
+package io.tidewater.log.protocol;
+
+import io.tidewater.spi.log.LedPartition;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Gives out a leader's replicated positions. They must not be lower than any that its followers have
+ * {@linkplain FollowerVouching vouched} for, or a later read would see fewer rows than an earlier one. Followers never
+ * vouch for a record that has just been appended, so usually there is nothing to check. While an older record is
+ * uncommitted, the answer waits for its commit, or for either follower to say that it has vouched for nothing
+ * uncommitted.
+ */
+final class LeaderPositionProver {
+    private static final int MAX_WAITING = 10_000;
+
+    /** {@code ticket} is that of the first inquiry to be sent after the call. */
+    private record Waiting(
+            long tableId, long sinceMillis, long ticket, Deque<Leadership> late, Consumer<List<LedPartition>> answer) {}
+
+    private final LogContext context;
+    private final LocalPartitions partitions;
+    private final Deque<Waiting> waiting = new ArrayDeque<>();
+    private long sentTicket;
+    private boolean inquiring;
+    private boolean askAgain;
+
+    LeaderPositionProver(LogContext context, LocalPartitions partitions) {
+        this.context = context;
+        this.partitions = partitions;
+    }
+
+    /** Leaves out the partitions that would have to wait. */
+    List<LedPartition> proveAtOnce(long tableId) {
+        return figures(tableId, context.now(), Long.MAX_VALUE);
+    }
+
+    void prove(long tableId, Consumer<List<LedPartition>> answer) {
+        long now = context.now();
+        Deque<Leadership> late = new ArrayDeque<>(leased(tableId, now));
+        late.removeIf(leadership -> leadership.coversVouched(now, Long.MAX_VALUE));
+        if (late.isEmpty() || waiting.size() >= MAX_WAITING) {
+            answer.accept(proveAtOnce(tableId));
+        } else {
+            waiting.add(new Waiting(tableId, now, sentTicket + 1, late, answer));
+        }
+    }
+
+    /** The follower's side. One that does not count may have forgotten what it vouched for. */
+    void onInquiry(String from, Message.Inquiry inquiry) {
+        List<PartitionMessage> answers = new ArrayList<>();
+        for (PartitionMessage item : inquiry.items()) {
+            LocalPartition partition = partitions.find(item.partition());
+            if (partition != null && partition.fence() == item.epoch() && partition.counts()) {
+                answers.add(new PartitionMessage(
+                        item.partition(), item.epoch(), new PartitionMessage.Through(partition.vouchedNumber())));
+            }
+        }
+        context.send(from, new Message.Vouched(inquiry.ticket(), answers));
+    }
+
+    void onVouched(Message.Vouched vouched) {
+        inquiring &= vouched.ticket() != sentTicket;
+        for (PartitionMessage item : vouched.items()) {
+            LocalPartition partition = partitions.find(item.partition());
+            Leadership leadership = partition == null ? null : partition.leadership;
+            if (leadership != null
+                    && leadership.epoch() == item.epoch()
+                    && item.body() instanceof PartitionMessage.Through(long number)) {
+                leadership.onVouched(vouched.ticket(), number);
+            }
+        }
+    }
+
+    /** An inquiry or its answer may have been lost. */
+    void tick() {
+        inquiring = false;
+        askAgain = true;
+    }
+
+    boolean isIdle() {
+        return waiting.isEmpty();
+    }
+
+    void finishTurn() {
+        if (waiting.isEmpty()) {
+            return;
+        }
+        long now = context.now();
+        for (int left = waiting.size(); left > 0; left--) {
+            Waiting call = waiting.removeFirst();
+            if (isSettled(call, now)) {
+                call.answer().accept(figures(call.tableId(), call.sinceMillis(), call.ticket()));
+            } else {
+                waiting.addLast(call);
+            }
+        }
+        if (!waiting.isEmpty() && !inquiring && (askAgain || waiting.getLast().ticket() > sentTicket)) {
+            inquire();
+        }
+    }
+
+    void abandon() {
+        while (!waiting.isEmpty()) {
+            waiting.removeFirst().answer().accept(List.of());
+        }
+    }
+
+    private static boolean isSettled(Waiting call, long nowMillis) {
+        Deque<Leadership> late = call.late();
+        while (!late.isEmpty()
+                && (!late.getFirst().isServing() || late.getFirst().coversVouched(call.sinceMillis(), call.ticket()))) {
+            late.removeFirst();
+        }
+        return late.isEmpty() || nowMillis - call.sinceMillis() >= LogTiming.EXCHANGE_MILLIS;
+    }
+
+    private void inquire() {
+        inquiring = true;
+        askAgain = false;
+        sentTicket++;
+        Set<Leadership> late = new LinkedHashSet<>();
+        waiting.forEach(call -> late.addAll(call.late()));
+        Map<String, List<PartitionMessage>> asks = new TreeMap<>();
+        for (Leadership leadership : late) {
+            PartitionMessage item = new PartitionMessage(
+                    leadership.partition.id(), leadership.epoch(), new PartitionMessage.Through(0));
+            leadership.forEachFollower(nodeId ->
+                    asks.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(item));
+        }
+        asks.forEach((nodeId, items) -> context.send(nodeId, new Message.Inquiry(sentTicket, items)));
+    }
+
+    /** Only this thread changes the figures, so they are the same when the lease is checked as when they are copied. */
+    private List<LedPartition> figures(long tableId, long sinceMillis, long ticket) {
+        long now = context.now();
+        return leased(tableId, now).stream()
+                .filter(leadership -> leadership.coversVouched(sinceMillis, ticket))
+                .map(leadership -> leadership.figures(now))
+                .toList();
+    }
+
+    private List<Leadership> leased(long tableId, long now) {
+        LocalTable table = partitions.table(tableId);
+        List<Leadership> leased = new ArrayList<>();
+        for (int number = 0; table != null && number < table.partitions.length; number++) {
+            LocalPartition partition = table.partitions[number];
+            Leadership leadership = partition == null ? null : partition.leadership;
+            if (leadership != null && leadership.isServing() && leadership.leaseUntilMillis() > now) {
+                leased.add(leadership);
+            }
+        }
+        return leased;
+    }
+}

@@ -1,0 +1,192 @@
+package io.tidewater.log.protocol;
+
+import io.tidewater.core.PartitionId;
+import io.tidewater.core.Position;
+import io.tidewater.log.replica.Replica;
+import io.tidewater.spi.cluster.Assignment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's role in one partition. At any time it follows one leader, recovers, leads, or does none of these.
+ *
+ * <p>Nothing here is stored. A restarted node takes its fence from the controller, assumes that it granted a lease, and
+ * does not count until it has caught up.
+ */
+final class LocalPartition {
+    static final long UNKNOWN_HOLDER = 0;
+
+    /** With this many replicas, the followers together are a quorum that meets every other. */
+    static final int VOUCHING_REPLICAS = 3;
+
+    /** A lease that was granted to an earlier leader. */
+    private record Grant(long holderRunId, long untilMillis) {}
+
+    final LocalTable table;
+    final Replica replica;
+
+    /** Once this record is fsynced, the replica has caught up. */
+    long catchUpTarget = Long.MAX_VALUE;
+
+    /** Whether it led, and may hold accepted rows that its successor has yet to fetch. */
+    boolean owesTail;
+
+    /** Its log has gained no record from another node since this time. */
+    long receivedMillis;
+
+    @Nullable
+    Leadership leadership;
+
+    private final Set<LocalPartition> behind;
+    private boolean counts;
+    private boolean newcomer;
+    private boolean gaveUpLog;
+    private int fence;
+    private int servingEpoch;
+    private long vouchedNumber;
+    private @Nullable FollowerSession leader;
+    private final List<Grant> grants = new ArrayList<>(1);
+
+    /** It keeps itself in {@code behind} while it does not count. */
+    LocalPartition(
+            LocalTable table, Replica replica, int fence, long inheritedLeaseUntilMillis, Set<LocalPartition> behind) {
+        this.behind = behind;
+        this.table = table;
+        this.replica = replica;
+        this.fence = fence;
+        grants.add(new Grant(UNKNOWN_HOLDER, inheritedLeaseUntilMillis));
+        behind.add(this);
+    }
+
+    PartitionId id() {
+        return replica.id();
+    }
+
+    Assignment assignment() {
+        return table.assignments.get(id().partition());
+    }
+
+    /** Whether it has caught up, and so is sure to hold all that it ever acknowledged. */
+    boolean counts() {
+        return counts;
+    }
+
+    /**
+     * Notes that this run has seen an assignment without this node, so no commit depends on what the node acknowledged
+     * before. It therefore counts toward a recovery however little it has copied yet.
+     */
+    void markNewcomer() {
+        newcomer = true;
+    }
+
+    /** It has fsynced the whole log of a leader of this run's fence or later. */
+    void caughtUp() {
+        if (!counts) {
+            counts = true;
+            // An earlier run may have vouched for any of it.
+            vouch(replica.lastNumber());
+            behind.remove(this);
+        }
+    }
+
+    /** Gives up the log for another, after which it has to catch up again. */
+    void discard() {
+        counts = false;
+        // A log that is not whole has acknowledged only what was committed without it.
+        gaveUpLog |= replica.isWhole();
+        behind.add(this);
+        catchUpTarget = Long.MAX_VALUE;
+        replica.discard();
+    }
+
+    /** Nothing of a lower epoch is taken. */
+    int fence() {
+        return fence;
+    }
+
+    boolean follows(FollowerSession followerSession, int epoch) {
+        return followerSession.equals(leader) && epoch == fence;
+    }
+
+    void follow(FollowerSession followerSession) {
+        leader = followerSession;
+        owesTail = false;
+    }
+
+    void heardServing(long nowMillis) {
+        servingEpoch = fence;
+        receivedMillis = nowMillis;
+    }
+
+    /** Whether it is one of just two followers of this epoch, and its log is the start of that leader's. */
+    boolean mayVouch(int epoch, long nowMillis) {
+        Assignment assignment = assignment();
+        return epoch == fence
+                && counts
+                && servingEpoch == epoch
+                && assignment.epoch() == epoch
+                && assignment.replicas().size() == VOUCHING_REPLICAS
+                && leader != null
+                && nowMillis < leader.grantedUntilMillis() + LogTiming.STAND_IN_MILLIS
+                && replica.isWhole()
+                && Position.epoch(replica.last().position()) == epoch;
+    }
+
+    void vouch(long number) {
+        vouchedNumber = Math.max(vouchedNumber, number);
+    }
+
+    /** In this epoch it has helped to vouch for no record beyond this one. */
+    long vouchedNumber() {
+        return vouchedNumber;
+    }
+
+    /** Shuts out the leader so far, on behalf of the given run, and remembers how long it may still rely on this node. */
+    void raiseFence(int epoch, long byRunId, long nowMillis) {
+        if (epoch <= fence) {
+            return;
+        }
+        fence = epoch;
+        vouchedNumber = 0;
+        catchUpTarget = Long.MAX_VALUE;
+        stopLeading();
+        // A leader that moves on to its own next epoch has stopped the old one itself.
+        if (leader != null && leader.runId() != byRunId) {
+            grants.add(new Grant(leader.runId(), leader.grantedUntilMillis()));
+            leader.endSession();
+        }
+        leader = null;
+        grants.removeIf(grant -> grant.untilMillis() <= nowMillis);
+        if (!replica.isWhole()) {
+            replica.discard();
+        }
+    }
+
+    PartitionMessage.Fenced answerFence(long nowMillis) {
+        List<PartitionMessage.Lease> leases = grants.stream()
+                .map(grant -> new PartitionMessage.Lease(grant.holderRunId(), grant.untilMillis() - nowMillis))
+                .toList();
+        boolean intactNewcomer = newcomer && !gaveUpLog;
+        return new PartitionMessage.Fenced(
+                replica.summary(), replica.mark(replica.durableNumber()), intactNewcomer || counts, leases);
+    }
+
+    /** Whether it may hold the only copy of accepted rows. */
+    boolean owesRows() {
+        return owesTail || (leadership != null && leadership.owesRows());
+    }
+
+    /** Tells this node's leadership to wind up. False while it is finishing writes, which a fence would leave uncertain. */
+    boolean readyToYield(int epoch) {
+        return leadership == null || leadership.epoch() >= epoch || leadership.retire();
+    }
+
+    void stopLeading() {
+        if (leadership != null) {
+            leadership.stop();
+            leadership = null;
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package io.tidewater.reads.mirror;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+
+/**
+ * Limits the rate of the reads that fall back to the general path while their mirror is being built. That path costs
+ * every node work, so if all reads took it they would starve the build that is to relieve it. It reads no clock, and
+ * one thread owns it.
+ */
+final class FallbackLimiter {
+    /** For the whole cluster, since the general path carries no more reads on more nodes. */
+    private static final int READS_PER_SECOND = 30;
+
+    private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final IntSupplier nodeCount;
+    private long dueNanos;
+
+    FallbackLimiter(IntSupplier nodeCount, long nowNanos) {
+        this.nodeCount = nodeCount;
+        this.dueNanos = nowNanos;
+    }
+
+    boolean tryPass(long nowNanos) {
+        long aheadNanos = Math.max(0, dueNanos - nowNanos);
+        if (aheadNanos > BURST_NANOS) {
+            return false;
+        }
+        dueNanos = nowNanos + aheadNanos + TimeUnit.SECONDS.toNanos(nodeCount.getAsInt()) / READS_PER_SECOND;
+        return true;
+    }
+}

@@ -1,0 +1,231 @@
+package io.tidewater.reads.mirror;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.tidewater.reads.mirror.MirrorProtocol.Prospect;
+import io.tidewater.reads.rows.Subject;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.node.HedgeDelay;
+import io.tidewater.spi.node.Peers;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Forwards each lookup to an owner of its shard, and also to the second owner if the first is slow. The mirrors' thread
+ * owns it.
+ */
+final class ReadForwarder {
+    /** An owner says after this long that its round is late. */
+    static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long FIND_MILLIS = 2_500;
+    private static final int MAX_PARKED = MirrorService.MAX_OPEN_READS;
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** In a cluster too small for second owners the general path is cheap, and a read takes it after this much more. */
+    private static final long LONE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** One shard of a subject, under one placement. */
+    static final class Shard {
+        final EncodedSubject encodedSubject;
+        final List<String> owners;
+        /** All of the subject's shards from before their number changed, whose owners are asked last. */
+        final List<Shard> formerShards;
+
+        /** Set once the placement has changed. The reads that wait here then start again. */
+        boolean isOutdated;
+
+        long restUntilNanos = System.nanoTime();
+
+        /** Reads wait here while its owners cannot answer yet, but expect to. */
+        private final Queue<WaitingReads.Read> parked = new ArrayDeque<>();
+
+        private Prospect prospect = Prospect.NONE;
+
+        Shard(EncodedSubject encodedSubject, List<String> owners, List<Shard> formerShards) {
+            this.encodedSubject = encodedSubject;
+            this.owners = owners;
+            this.formerShards = formerShards;
+        }
+
+        /** Null if the keys lie in several, whose cuts would differ. */
+        static @Nullable Shard of(long[] keys, List<Shard> all) {
+            int shard = Subject.shardOf(keys[0], all.size());
+            for (long key : keys) {
+                if (Subject.shardOf(key, all.size()) != shard) {
+                    return null;
+                }
+            }
+            return all.get(shard);
+        }
+    }
+
+    private final String self;
+    private final Cluster cluster;
+    private final Peers peers;
+    private final EventExecutor loop;
+    private final FallbackLimiter fallbackLimiter;
+    private final Consumer<WaitingReads.Read> startAgain;
+
+    /** After this the shard's other owner is asked too. */
+    private final HedgeDelay hedgeDelay = new HedgeDelay(FIND_MILLIS);
+
+    ReadForwarder(MirrorDependencies sources, EventExecutor loop, Consumer<WaitingReads.Read> startAgain) {
+        this.startAgain = startAgain;
+        this.fallbackLimiter =
+                new FallbackLimiter(() -> sources.cluster().state().readers().size(), System.nanoTime());
+        this.cluster = sources.cluster();
+        this.peers = sources.node().peers();
+        this.loop = loop;
+        this.self = sources.node().nodeId();
+    }
+
+    void run(Shard shard, WaitingReads.Read read) {
+        dispatch(shard, read, false);
+    }
+
+    private void dispatch(Shard shard, WaitingReads.Read read, boolean isProbe) {
+        if (mayLeave(shard.prospect, read)) {
+            new ForwardedRead(shard, read, shard.prospect == Prospect.BUILDING).askNext();
+        } else if (isProbe) {
+            new ForwardedRead(shard, read, false).askNext();
+        } else {
+            park(shard, read);
+        }
+    }
+
+    private boolean mayLeave(Prospect prospect, WaitingReads.Read read) {
+        long now = System.nanoTime();
+        return prospect == Prospect.NONE
+                || now - read.untilNanos() >= 0
+                || (prospect == Prospect.BUILDING && fallbackLimiter.tryPass(now));
+    }
+
+    private void park(Shard shard, WaitingReads.Read read) {
+        // A small cluster's batches carry thousands of lookups a second, and the mirror may turn out not to fit.
+        boolean goesOn =
+                read.suitsBatches() && shard.prospect == Prospect.BUILDING && !MirrorOwners.hasTwins(cluster.state());
+        if (goesOn || shard.parked.size() >= MAX_PARKED) {
+            read.listener().accept(null);
+        } else if (shard.parked.add(read) && shard.parked.size() == 1) {
+            loop.schedule(() -> retry(shard), RETRY_NANOS, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    /** The oldest read is always sent, to find out whether the mirror is ready. */
+    private void retry(Shard shard) {
+        List<WaitingReads.Read> waiting = List.copyOf(shard.parked);
+        shard.parked.clear();
+        if (shard.isOutdated) {
+            waiting.forEach(startAgain);
+            return;
+        }
+        for (int index = 0; index < waiting.size(); index++) {
+            dispatch(shard, waiting.get(index), index == 0);
+        }
+    }
+
+    /** One read. The first owner to find its rows answers it. */
+    private final class ForwardedRead {
+        private final Shard shard;
+        private final WaitingReads.Read read;
+
+        /** Whether the {@link FallbackLimiter} has let it pass already. */
+        private final boolean hasPassed;
+
+        private final @Nullable Shard former;
+        private final int ownerCount;
+        private final int first;
+
+        private final long beganNanos = System.nanoTime();
+        private int asked;
+        private int refused;
+        private int leastRestMillis = Integer.MAX_VALUE;
+        private Prospect prospect = Prospect.NONE;
+        private boolean done;
+        private @Nullable Future<?> timer;
+
+        ForwardedRead(Shard shard, WaitingReads.Read read, boolean hasPassed) {
+            this.shard = shard;
+            this.read = read;
+            this.hasPassed = hasPassed;
+            this.first = shard.owners.contains(self)
+                    ? shard.owners.indexOf(self)
+                    : ThreadLocalRandom.current().nextInt(2);
+            this.former =
+                    shard.formerShards.isEmpty() ? null : Shard.of(read.wanted().keys(), shard.formerShards);
+            this.ownerCount = shard.owners.size() + (former == null ? 0 : former.owners.size());
+        }
+
+        void askNext() {
+            cancelTimer();
+            if (asked == ownerCount) {
+                leaveOrPark();
+                return;
+            }
+            Shard next = former != null && asked >= shard.owners.size() ? former : shard;
+            String owner = next.owners.get((first + asked++) % next.owners.size());
+            long lateNanos = hedgeDelay.nanos();
+            if (asked < ownerCount) {
+                timer = loop.schedule(this::askNext, lateNanos, TimeUnit.NANOSECONDS);
+            } else if (asked == 1 && shard.encodedSubject.subject.shardCount() == 1) {
+                timer = loop.schedule(this::askNext, lateNanos + LONE_WAIT_NANOS, TimeUnit.NANOSECONDS);
+            } else {
+                timer = loop.schedule(() -> end(null), read.untilNanos() - System.nanoTime(), TimeUnit.NANOSECONDS);
+            }
+            LookupKeys wanted = new LookupKeys(
+                    next.encodedSubject, read.wanted().keys(), read.wanted().since());
+            peers.call(owner, MirrorProtocol.FIND, wanted, FIND_MILLIS)
+                    .whenCompleteAsync((reply, _) -> hear(reply), loop);
+        }
+
+        private void leaveOrPark() {
+            if ((hasPassed && prospect == Prospect.BUILDING) || mayLeave(prospect, read)) {
+                end(null);
+            } else {
+                done = true;
+                park(shard, read);
+            }
+        }
+
+        private void hear(MirrorProtocol.@Nullable Reply reply) {
+            if (done) {
+                return;
+            }
+            if (reply != null && reply.found() != null) {
+                hedgeDelay.record(System.nanoTime() - beganNanos);
+                shard.prospect = Prospect.NONE;
+                end(reply.found());
+                return;
+            }
+            leastRestMillis = Math.min(leastRestMillis, reply == null ? 0 : reply.restMillis());
+            if (reply != null && reply.prospect().compareTo(prospect) > 0) {
+                prospect = reply.prospect();
+            }
+            if (++refused == ownerCount) {
+                shard.prospect = prospect;
+                shard.restUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(leastRestMillis);
+            }
+            if (refused == asked) {
+                askNext();
+            }
+        }
+
+        private void end(@Nullable LookupResult found) {
+            done = true;
+            cancelTimer();
+            read.listener().accept(found);
+        }
+
+        private void cancelTimer() {
+            if (timer != null) {
+                timer.cancel(false);
+            }
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package io.tidewater.reads.mirror;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.columns.vector.Bytes;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.reads.rows.EntryExtractor;
+import io.tidewater.reads.rows.KeyRows;
+import io.tidewater.reads.rows.RowLayout;
+import io.tidewater.reads.rows.RowsByKey;
+import io.tidewater.reads.rows.Subject;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class MirrorCopySourceTest {
+    private static final List<Column> COLUMNS =
+            List.of(new Column(3, "k", ColumnType.BIGINT, true), new Column(4, "v", ColumnType.BIGINT, true));
+    private static final RowLayout LAYOUT = new RowLayout(new Subject(1, 1, 0, null, COLUMNS, 0, -1, 0, 1));
+    private static final int KEYS = 5_000;
+
+    private final RowsByKey original = new RowsByKey(LAYOUT);
+    private final MirrorCopySource changes = new MirrorCopySource(1);
+    private final Random random = new Random(1);
+    private long nowNanos;
+
+    @Test
+    void aCopyThatTakesManyStepsWhileRowsComeHasEachOnce() {
+        round(300_000);
+        RowsByKey copy = new RowsByKey(LAYOUT);
+        MirrorCopySource.Place place = MirrorCopySource.Place.START;
+
+        int steps = 0;
+        while (place.parts() < RowsByKey.PARTS) {
+            IntStream.rangeClosed(0, random.nextInt(3)).forEach(_ -> round(500));
+            MirrorCopySource.Update update = changes.after("a", place, original, nowNanos);
+            update.applyTo(copy, place);
+            place = update.place();
+            steps++;
+        }
+
+        assertThat(steps).isGreaterThan(5);
+        for (long key = -KEYS; key < 0; key++) {
+            assertThat(bytesOf(copy.find(key))).isEqualTo(bytesOf(original.find(key)));
+        }
+    }
+
+    @Test
+    void aCopyCannotGoOnFromAnotherMirrorOrFromTooFarBack() {
+        round(300_000);
+        MirrorCopySource.Place place = changes.after("a", MirrorCopySource.Place.START, original, nowNanos)
+                .place();
+
+        assertThat(new MirrorCopySource(2).after("a", place, original, nowNanos))
+                .isNull();
+        IntStream.range(0, 12).forEach(_ -> round(100_000));
+        assertThat(changes.after("a", place, original, nowNanos)).isNull();
+    }
+
+    @Test
+    void aThirdCopyWaitsUntilOneOfTwoHasEndedOrGoneQuiet() {
+        round(300_000);
+
+        assertThat(changes.after("a", MirrorCopySource.Place.START, original, 0))
+                .isNotNull();
+        assertThat(changes.after("b", MirrorCopySource.Place.START, original, 0))
+                .isNotNull();
+        assertThat(changes.after("c", MirrorCopySource.Place.START, original, 0))
+                .isNull();
+        changes.tick(TimeUnit.MINUTES.toNanos(1));
+        assertThat(changes.after("c", MirrorCopySource.Place.START, original, 0))
+                .isNotNull();
+    }
+
+    @Test
+    void copiesThatPauseEndAndOverlapInAnyOrderAreExactOrToldToStartAgain() {
+        round(60_000);
+        Map<String, MirrorCopySource.Place> places = new HashMap<>();
+        Map<String, RowsByKey> copies = new HashMap<>();
+        int whole = 0;
+        for (int step = 0; step < 3_000; step++) {
+            String node = "n" + random.nextInt(3);
+            nowNanos += TimeUnit.MILLISECONDS.toNanos(random.nextInt(2_000));
+            if (random.nextBoolean()) {
+                changes.tick(nowNanos);
+            }
+            round(5);
+            MirrorCopySource.Place place =
+                    Objects.requireNonNullElse(places.remove(node), MirrorCopySource.Place.START);
+            RowsByKey copy = place.parts() == 0 ? new RowsByKey(LAYOUT) : copies.get(node);
+            MirrorCopySource.Update update = changes.after(node, place, original, nowNanos);
+            if (update == null) {
+                continue;
+            }
+            update.applyTo(copy, place);
+            if (update.place().parts() < RowsByKey.PARTS) {
+                places.put(node, update.place());
+                copies.put(node, copy);
+            } else {
+                whole++;
+                assertThat(LongStream.range(-KEYS, 0)
+                                .allMatch(key -> Arrays.equals(bytesOf(copy.find(key)), bytesOf(original.find(key)))))
+                        .as("step %d", step)
+                        .isTrue();
+            }
+        }
+        assertThat(whole).isGreaterThan(100);
+    }
+
+    private void round(int rows) {
+        BatchBuilder batch = new BatchBuilder(COLUMNS);
+        IntStream.range(0, rows).forEach(_ -> batch.addRow(-1L - random.nextInt(KEYS), random.nextLong()));
+        Bytes entries = new Bytes();
+        new EntryExtractor(LAYOUT).addMade(batch.build(), Subject.ALWAYS, entries);
+        nowNanos += MirrorCopySource.STEP_NANOS;
+        original.add(entries.array, entries.at, RowsByKey.PARTS);
+        changes.add(Arrays.copyOf(entries.array, entries.at));
+    }
+
+    private static byte[] bytesOf(KeyRows rows) {
+        return Arrays.copyOfRange(rows.bytes(), rows.from(), rows.to());
+    }
+}

@@ -1,0 +1,177 @@
+package io.tidewater.server;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.tidewater.server.ThreadPriorityPolicy.Sample;
+import io.tidewater.spi.node.Settings;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.lang.management.ManagementFactory;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives the threads that writes, short reads and heartbeats pass through real-time priority, for as long as they mostly sleep.
+ *
+ * <p>A write wakes a dozen threads in turn, and Linux may leave any of them waiting a whole tick behind a seal or the
+ * compiler. A thread that is busy gains nothing from priority and would starve the rest, so it loses it.
+ *
+ * <p>On a small machine they and the compiler also get larger shares of ordinary time. A cold node that is saturated would
+ * otherwise compile so little that it stays cold. See {@code journal/small-machines.md}.
+ */
+public final class RealTimeThreads {
+    private static final Logger LOG = LoggerFactory.getLogger(RealTimeThreads.class);
+
+    private static final Path THREADS = Path.of("/proc/self/task");
+    private static final Pattern PROMPT = Pattern.compile(
+            "(log-sync|controller|raft-[a-z]+|(log|native|reads|trips|peers|heartbeats)-\\d[-\\d]*)\\s*");
+    private static final Pattern COMPILER = Pattern.compile("C[12] CompilerThre\\w*\\s*");
+
+    /** Writes and refusals wait for these too: the thread of HTTP, carriers of virtual threads, timers and the collector. */
+    private static final Pattern WAITED_FOR =
+            Pattern.compile("(http-\\d[-\\d]*|ForkJoinPool-1-|write-queue|stages|ZWorker.*|ZDriver.*|VM Thread)\\s*");
+
+    private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final int REVIEWS_PER_SEARCH = 20;
+
+    /** A process that uses less between two reviews has no thread that starves another. */
+    private static final long QUIET_NANOS = REVIEW_NANOS / 8;
+
+    /** With more cores the compiler finds one. */
+    private static final int MAX_CROWDED_CORES = 4;
+
+    private static final int COMPILER_NICENESS = -10;
+    private static final int PROMPT_NICENESS = -5;
+    private static final int PRIO_PROCESS = 0;
+    private static final int SCHED_OTHER = 0;
+    private static final int SCHED_RR = 2;
+    private static final int SCHED_RESET_ON_FORK = 0x4000_0000;
+    private static final int CALLING_THREAD = 0;
+    private static final int WRITE_PRIORITY = 1;
+    private static final int REVIEWER_PRIORITY = 2;
+
+    private final Map<Path, ThreadPriorityPolicy> watched = new HashMap<>();
+    private final MethodHandle setScheduler = Linker.nativeLinker()
+            .downcallHandle(
+                    Linker.nativeLinker().defaultLookup().findOrThrow("sched_setscheduler"),
+                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS));
+
+    private final MethodHandle setNiceness = Linker.nativeLinker()
+            .downcallHandle(
+                    Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"),
+                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+
+    private RealTimeThreads() {}
+
+    /** For a process that runs one node. On one core, a real-time thread could spin waiting for one that it keeps from running. */
+    public static void start(Map<String, String> given) {
+        Settings settings = new Settings(given);
+        if (settings.get(NodeSettings.REAL_TIME)
+                && new NodeSettings(settings).cores() > 1
+                && Files.isDirectory(THREADS)) {
+            Thread.ofPlatform().name("priorities").daemon().start(() -> new RealTimeThreads().run());
+        }
+    }
+
+    private void run() {
+        if (!setPriority(CALLING_THREAD, REVIEWER_PRIORITY)) {
+            LOG.info(
+                    "This process may not use real-time priority, so the slowest writes take a few milliseconds longer");
+            return;
+        }
+        OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        for (long reviews = 0; ; reviews++) {
+            boolean searching = reviews % REVIEWS_PER_SEARCH == 0;
+            if (searching) {
+                search();
+            }
+            long cpuNanos = system.getProcessCpuTime();
+            LockSupport.parkNanos(REVIEW_NANOS);
+            if (searching || system.getProcessCpuTime() - cpuNanos > QUIET_NANOS) {
+                Map.copyOf(watched).forEach(this::review);
+            }
+        }
+    }
+
+    private void search() {
+        try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREADS)) {
+            threads.forEach(this::consider);
+        } catch (IOException e) {
+            LOG.debug("Cannot list this process's threads", e);
+        }
+    }
+
+    private void consider(Path thread) {
+        try {
+            String name = watched.containsKey(thread) ? "" : Files.readString(thread.resolve("comm"));
+            if (PROMPT.matcher(name).matches()) {
+                watched.put(thread, new ThreadPriorityPolicy(sample(thread)));
+                favour(idOf(thread), PROMPT_NICENESS);
+            } else if (COMPILER.matcher(name).matches()
+                    || WAITED_FOR.matcher(name).matches()) {
+                favour(idOf(thread), COMPILER_NICENESS);
+            }
+        } catch (IOException _) {
+            // The thread has ended since it was listed.
+        }
+    }
+
+    private void review(Path thread, ThreadPriorityPolicy standing) {
+        try {
+            int threadId = idOf(thread);
+            switch (standing.review(sample(thread))) {
+                case PROMOTE -> setPriority(threadId, WRITE_PRIORITY);
+                case DEMOTE -> setPriority(threadId, 0);
+                case KEEP -> {}
+            }
+        } catch (IOException ended) {
+            watched.remove(thread);
+        }
+    }
+
+    private static int idOf(Path thread) {
+        return Integer.parseInt(thread.getFileName().toString());
+    }
+
+    /** A process without the right goes on as it is. */
+    private void favour(int threadId, int niceness) {
+        if (Runtime.getRuntime().availableProcessors() <= MAX_CROWDED_CORES && setPriority(threadId, 0)) {
+            try {
+                int _ = (int) setNiceness.invokeExact(PRIO_PROCESS, threadId, niceness);
+            } catch (Throwable e) {
+                throw new IllegalStateException("Cannot call setpriority", e);
+            }
+        }
+    }
+
+    private static Sample sample(Path thread) throws IOException {
+        String[] nanos = Files.readString(thread.resolve("schedstat")).split(" ", -1);
+        return new Sample(Long.parseLong(nanos[0]) + Long.parseLong(nanos[1]), System.nanoTime());
+    }
+
+    /** Priority 0 is the ordinary policy. Threads that this one starts do not inherit its priority. */
+    private boolean setPriority(int threadId, int priority) {
+        int policy = (priority == 0 ? SCHED_OTHER : SCHED_RR) | SCHED_RESET_ON_FORK;
+        try (Arena arena = Arena.ofConfined()) {
+            // Some C libraries read a longer structure, whose first field is the priority.
+            var parameters = arena.allocate(JAVA_INT, 16);
+            parameters.set(JAVA_INT, 0, priority);
+            return (int) setScheduler.invokeExact(threadId, policy, parameters) == 0;
+        } catch (Throwable e) {
+            throw new IllegalStateException("Cannot call sched_setscheduler", e);
+        }
+    }
+}

@@ -1,0 +1,199 @@
+package io.tidewater.reads.mirror;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.spi.cluster.Assignment;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PullRoundsTest {
+    private static final HubChoice.Team ALONE = new HubChoice.Team(List.of());
+    private static final List<Assignment> TWO_LEADERS = Stream.of("a", "b")
+            .map(node -> new Assignment(1, node, 1, List.of(node), List.of(node)))
+            .toList();
+
+    @Test
+    void aRoundEndsWithEveryRowThatWasReplicatedBeforeItOnce() {
+        for (long seed = 0; seed < Long.getLong("sim.seeds", 300); seed++) {
+            assertThat(new HubSimulation(seed, 6, true).run(2_000).provedRounds)
+                    .as("rounds with seed %d", seed)
+                    .isGreaterThan(20);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b", "h0", "h1", "h2", "h0 a,h1 a,h2 a", "m0 h0,m1 h1,m2 h2"})
+    void roundsPassAFrozenLeaderAFrozenHubOrABrokenLinkWithinTensOfMilliseconds(String frozen) {
+        HubSimulation simulation = new HubSimulation(1, 6, false).run(500);
+        simulation.frozen.addAll(List.of(frozen.split(",", -1)));
+        int before = simulation.provedRounds;
+
+        simulation.run(7_000);
+
+        assertThat(simulation.provedRounds).isGreaterThan(5 * before);
+        assertThat(simulation.longestRoundMillis).isLessThan(40);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {35, 60, 2_000})
+    void noRoundWaitsForFollowersToVouchTwice(int leaderMillis) {
+        HubSimulation simulation = new HubSimulation(1, 6, false).run(500);
+        simulation.vouchMillis = 30;
+        simulation.slowLeaderMillis = leaderMillis;
+        assertThat(simulation.run(3_000).longestRoundMillis).isLessThan(60);
+    }
+
+    @Test
+    void aMirrorThatReachesNoHubPullsForItself() {
+        HubSimulation simulation = new HubSimulation(1, 1, false);
+        simulation.frozen.addAll(HubSimulation.HUBS);
+        assertThat(simulation.run(1_500).provedRounds).isGreaterThan(50);
+    }
+
+    @Test
+    void theLeadersWorkDoesNotGrowWithTheMirrors() {
+        HubSimulation many = new HubSimulation(1, 60, false).run(1_000);
+        int pulls = many.pulls;
+        int ownParts = many.ownParts;
+
+        many.run(1_000);
+
+        assertThat(many.pulls - pulls)
+                .as("one pull of each leader in each tick of 4 ms")
+                .isLessThanOrEqualTo(250 * SimulatedTable.NODES.size());
+        assertThat(many.ownParts).isEqualTo(ownParts);
+    }
+
+    /** A leader would be 60% busy if it read for every mirror alone. */
+    @Test
+    void roundsRecoverOnceAllHubsHaveBeenSlow() {
+        HubSimulation simulation = withBusyReplicas(5);
+        simulation.hubDelayMillis = 400;
+        simulation.run(1_000).hubDelayMillis = 0;
+        assertRecovers(simulation);
+    }
+
+    /** Here it would be 120% busy. */
+    @Test
+    void roundsRecoverOnceALeaderHasBeenSlow() {
+        HubSimulation simulation = withBusyReplicas(10);
+        simulation.slowLeaderMillis = 300;
+        simulation.run(1_000).slowLeaderMillis = 0;
+        assertRecovers(simulation);
+    }
+
+    @Test
+    void aLateLeaderWhoseFollowersCannotVouchReadsOnceForAllMirrors() {
+        HubSimulation simulation = withBusyReplicas(5);
+        simulation.canVouch = false;
+        simulation.slowLeaderMillis = 40;
+        int ownParts = simulation.run(300).ownParts;
+        assertThat(simulation.run(1_000).ownParts).isEqualTo(ownParts);
+    }
+
+    @Test
+    void followersAreAskedLaterWhenManyLeadersAreLate() {
+        List<Assignment> assignments = IntStream.range(0, 40)
+                .mapToObj(index -> List.of("leader" + index, "follower" + index))
+                .map(replicas -> new Assignment(1, replicas.getFirst(), 1, replicas, replicas))
+                .toList();
+        HubFeed feed = feedWithQuestion(assignments.size());
+        List<HubFeed.Request> ofLeaders = feed.due(assignments, 0, 10);
+        assertThat(feed.due(assignments, 10, 10)).isEmpty();
+
+        ofLeaders.stream()
+                .skip(2)
+                .forEach(request -> feed.take(request, List.of(PullProtocol.Result.of(answer(0b1, 0))), 1));
+        assertThat(feed.due(assignments, 10, 10))
+                .extracting(request -> request.source().node())
+                .containsExactly("follower0", "follower1");
+
+        HubFeed stuck = feedWithQuestion(assignments.size());
+        stuck.due(assignments, 0, 10);
+        assertThat(stuck.due(assignments, 80, 10)).hasSize(assignments.size());
+        stuck.add(new HeldQuestion(stuck.held().getFirst().question, "other", assignments.size(), 81, _ -> {}));
+        stuck.tick();
+        assertThat(stuck.due(assignments, 90, 10)).as("requests that overlap").isEmpty();
+    }
+
+    @Test
+    void aRoundThatWaitsForOneLeaderKeepsTakingTheOthersRows() {
+        PullRounds rounds = begun();
+        rounds.take(next(rounds), answer(0b01, 5, 0), 0);
+        assertThat(next(rounds).span().partitions()).containsExactly(1);
+        assertThat(rounds.due(TWO_LEADERS, ALONE, 0, 10)).isEmpty();
+
+        rounds.refresh();
+        rounds.take(next(rounds), answer(0b1, 9), 0);
+
+        assertThat(rounds.positions()).containsExactly(9, 0);
+        assertThat(rounds.isOpen()).isTrue();
+    }
+
+    @Test
+    void aPartitionThatIsRefreshedIntoABatchIsAwaitedAgain() {
+        PullRounds rounds = begun();
+        rounds.take(next(rounds), answer(0b01, 5, 0), 0);
+        PullRounds.Ask ofSecond = next(rounds);
+        rounds.refresh();
+        rounds.take(next(rounds), answer(0, 7), 0);
+        rounds.take(ofSecond, answer(0b1, 3), 0);
+        assertThat(rounds.isOpen()).isTrue();
+
+        rounds.take(next(rounds), answer(0b1, 9), 0);
+        assertThat(rounds.isOpen()).isFalse();
+        assertThat(rounds.positions()).containsExactly(9, 3);
+    }
+
+    @Test
+    void aProofFromBeforeABatchDoesNotEndARoundWithinIt() {
+        PullCursor cursor = new PullCursor(new long[1]);
+        PullProtocol.Span span = new PullProtocol.Span(new int[1], new long[1]);
+        cursor.advance(span, new long[] {7}, new BitSet());
+        cursor.advance(span, new long[] {0}, BitSet.valueOf(new long[] {1}));
+
+        assertThat(cursor.open.isEmpty()).isFalse();
+    }
+
+    private static HubSimulation withBusyReplicas(int microsPerRow) {
+        HubSimulation simulation = new HubSimulation(1, 120, false).run(300);
+        simulation.microsPerRow = microsPerRow;
+        simulation.vouchMillis = 30;
+        return simulation;
+    }
+
+    private static void assertRecovers(HubSimulation simulation) {
+        simulation.run(2_000).longestRoundMillis = 0;
+        assertThat(simulation.run(1_000).longestRoundMillis).isBetween(1L, 40L);
+    }
+
+    private static PullRounds begun() {
+        PullRounds rounds = new PullRounds(new long[2], new HubChoice("self", () -> {}, 0));
+        rounds.begin();
+        return rounds;
+    }
+
+    private static PullRounds.Ask next(PullRounds rounds) {
+        return rounds.due(TWO_LEADERS, ALONE, 0, 10).getFirst();
+    }
+
+    private static PullProtocol.Answer answer(long provedBits, long... through) {
+        return new PullProtocol.Answer(through, BitSet.valueOf(new long[] {provedBits}), false, List.of(new byte[0]));
+    }
+
+    private static HubFeed feedWithQuestion(int partitionCount) {
+        MirrorProtocol.Pull pull = new MirrorProtocol.Pull(new SimulatedTable(new Random(1)).encodedSubject(0), 1, 0);
+        PullProtocol.Span all =
+                new PullProtocol.Span(IntStream.range(0, partitionCount).toArray(), new long[partitionCount]);
+        HubFeed feed = new HubFeed(HubFeed.Key.of(pull), partitionCount, new PullBuffer.Budget(1 << 20), 0);
+        feed.add(new HeldQuestion(new PullProtocol.Question(pull, all, true, true), "m", partitionCount, 0, _ -> {}));
+        feed.tick();
+        return feed;
+    }
+}

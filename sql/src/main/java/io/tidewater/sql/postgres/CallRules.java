@@ -1,0 +1,387 @@
+package io.tidewater.sql.postgres;
+
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Functions;
+import io.tidewater.sql.tree.Item;
+import io.tidewater.sql.tree.SqlErrors;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The rules for functions and operators that do not fit {@link Overloads}: those with any number of operands, and aggregates. */
+final class CallRules {
+    /** With more places, a product of DECIMALs would soon overflow. */
+    private static final int MAX_PRODUCT_SCALE = 24;
+
+    private static final List<String> ROUNDS = List.of("round", "trunc", "floor", "ceil", "ceiling");
+    private static final Pattern STATISTIC = Pattern.compile("avg|stddev(_pop|_samp)?|variance|var_(pop|samp)");
+    private static final Pattern SPECIFIER = Pattern.compile("%(?:([1-9]\\d?)\\$)?(.?)");
+
+    private final Terms terms;
+    private final Conversions conversions;
+    private final Numerics numerics;
+    private final MixedScales scales;
+    private final JsonNumbers json;
+
+    CallRules(Terms terms) {
+        this.terms = terms;
+        conversions = new Conversions(terms);
+        numerics = new Numerics(terms);
+        scales = new MixedScales(terms);
+        json = new JsonNumbers(terms);
+    }
+
+    /** The operands are the call's children: its arguments, then its sort keys and its filter. */
+    Term translate(Expr.Call call, List<Term> operands) {
+        if (Functions.isAggregate(call)) {
+            List<Term> guarded = guardedByFilter(call, operands);
+            return aggregate(withOperands(call, guarded), guarded);
+        }
+        Term plain = terms.over(call, operands);
+        if (operands.size() != call.arguments().size()
+                || call.arguments().stream()
+                        .anyMatch(argument -> !argument.name().isEmpty())) {
+            return plain;
+        }
+        Optional<Term> exact = numerics.call(call.name(), operands);
+        if (exact.isPresent()) {
+            return exact.get();
+        }
+        return switch (call.name()) {
+            case "list_value" ->
+                call(call, conversions.inOneColumn(operands)).mixedIf(() -> MixedScales.differInArray(operands));
+            case "+", "-", "*", "/", "%", "mod" -> arithmetic(call, operands);
+            case "row" -> plain.asRowOf(operands);
+            case "greatest", "least" ->
+                Numerics.varyAsChoices(operands)
+                        ? numerics.extreme(call.name().equals("greatest"), operands, texts -> call(call, texts))
+                        : extreme(call, conversions.withCommonScale(operands), operands);
+            case "abs", "@" ->
+                operands.isEmpty() ? plain : scales.like(terms.asNumberOf(plain, operands), operands.getFirst());
+            case "nullif" -> operands.size() == 2 ? scales.like(nullIf(plain, operands), operands.getFirst()) : plain;
+            case "to_json", "row_to_json", "array_to_json" ->
+                operands.size() == 1 ? json.toJson(operands.getFirst()) : plain;
+            case "json_object" ->
+                Overloads.apply(call.name(), operands, terms)
+                        .orElseGet(() -> operands.size() % 2 == 0 ? json.object(operands) : plain);
+            case "->>", "json_extract_path", "json_extract_path_text" ->
+                operands.size() == 2
+                        ? json.extract(operands.getFirst(), document -> {
+                            List<Term> both = List.of(document, operands.getLast());
+                            return Overloads.apply(call.name(), both, terms).orElseGet(() -> call(call, both));
+                        })
+                        : plain;
+            case "concat", "concat_ws" ->
+                call(call, operands.stream().map(this::shown).toList()).withKind(TypeKind.TEXT);
+            case "||" -> operands.size() == 2 ? joined(call, operands) : plain;
+            case "format" -> operands.isEmpty() ? plain : format(operands);
+            case "generate_series" ->
+                terms.asNumberOf(terms.fill("unnest($1)", call(call, seriesBounds(operands))), operands);
+            case "score" -> plain.neverNull();
+            default -> {
+                Term found = Overloads.apply(call.name(), operands, terms).orElse(plain);
+                if (found.equals(plain) && !Functions.exists(call.name())) {
+                    throw SqlErrors.invalid("The function %s does not exist for arguments of these types", call.name());
+                }
+                if (call.name().equals("array_to_string") && operands.stream().anyMatch(Term::hasMixedScales)) {
+                    throw SqlErrors.notAsInPostgres(
+                            "The text of an array of numerics of several scales", "cast them to one");
+                }
+                yield ROUNDS.contains(call.name()) ? found.withKind(found::kind).mixedIf(() -> false) : found;
+            }
+        };
+    }
+
+    private Term extreme(Expr.Call call, List<Term> values, List<Term> given) {
+        Term chosen = terms.asNumberOf(call(call, values), given);
+        return scales.firstOf(chosen, given, index -> terms.fill("$1 = $2", chosen, values.get(index)));
+    }
+
+    Term translate(Expr.Window window, List<Term> given) {
+        List<Term> operands = guardedByFilter(window.call(), given);
+        return summary(
+                withOperands(window.call(), operands),
+                call -> new Expr.Window(call, window.nulls(), window.partitionBy(), window.orderBy(), window.frame()),
+                operands);
+    }
+
+    /** DuckDB computes an aggregate's arguments for all rows, so it would divide by a zero that the FILTER leaves out. */
+    private List<Term> guardedByFilter(Expr.Call call, List<Term> operands) {
+        List<Term> guarded = new ArrayList<>(operands);
+        int filter = call.arguments().size() + call.orderBy().size();
+        for (int index = 0; index < call.arguments().size() && call.filter() != null; index++) {
+            Term value = operands.get(index);
+            if (!value.traits().isConstant()
+                    && value.expr().contains(node -> Exprs.isCall(node, "//") || Exprs.isCall(node, "pg_numeric"))) {
+                Term digits = value.digits();
+                Term kept =
+                        terms.fill("CASE WHEN $1 THEN $2 END", operands.get(filter), digits == null ? value : digits);
+                guarded.set(index, digits == null ? kept.withKind(value::kind) : numerics.of(kept));
+            }
+        }
+        return guarded;
+    }
+
+    private Term aggregate(Expr.Call call, List<Term> operands) {
+        // DuckDB would interpolate in the values' own type.
+        if (call.name().equals("quantile_cont")
+                && call.arguments().size() == 1
+                && call.orderBy().size() == 1
+                && terms.require(operands.get(1)).isNumber()) {
+            List<Term> changed = new ArrayList<>(operands);
+            changed.set(1, terms.cast(operands.get(1), "DOUBLE"));
+            Iterator<Term> next = changed.iterator();
+            return terms.over(call.mapChildren(_ -> next.next().expr()), changed);
+        }
+        Term term = summary(call, same -> same, operands);
+        return call.name().startsWith("count") && !call.name().contains("if") ? term.neverNull() : term;
+    }
+
+    /** An aggregate or a window function. {@code placed} puts a call in its place, over the same rows. */
+    private Term summary(Expr.Call call, Function<Expr.Call, Expr> placed, List<Term> operands) {
+        Function<String, Term> named = name -> terms.over(
+                        placed.apply(
+                                new Expr.Call(name, call.arguments(), call.distinct(), call.orderBy(), call.filter())),
+                        operands)
+                .mixedIf(() -> valuesOf(call, operands).stream()
+                        .anyMatch(value -> value.hasMixedScales() || value.isPadded()));
+        Term own = named.apply(call.name());
+        if (call.arguments().size() == 3 && List.of("lag", "lead").contains(call.name())) {
+            // DuckDB casts the default to the value's type.
+            List<Term> both = conversions.withCommonScale(List.of(operands.getFirst(), operands.get(2)));
+            if (Terms.common(both).isNumber()
+                    || both.getFirst().kind() == TypeKind.DATE
+                    || both.getFirst().kind() == TypeKind.ARRAY) {
+                List<Term> changed = new ArrayList<>(operands);
+                changed.set(0, terms.fill("CASE WHEN true THEN $1 ELSE $2 END", both));
+                return terms.asNumberOf(terms.over(placed.apply(withOperands(call, changed)), changed), both)
+                        .mixedIf(() -> MixedScales.differ(List.of(operands.getFirst(), operands.get(2))));
+            }
+        }
+        boolean isStatistic = STATISTIC.matcher(call.name()).matches();
+        if (call.arguments().size() == 1
+                && (isStatistic || List.of("sum", "min", "max").contains(call.name()))) {
+            Term value = operands.getFirst();
+            if (call.name().equals("sum") && value.kind() == TypeKind.FLOAT4) {
+                return terms.cast(own, "REAL");
+            }
+            BiFunction<String, Term, Term> over = (name, argument) -> terms.over(
+                    placed.apply(new Expr.Call(
+                            name, List.of(Item.of(argument.expr())), call.distinct(), call.orderBy(), call.filter())),
+                    Stream.concat(Stream.of(argument), operands.stream().skip(1))
+                            .toList());
+            if (isStatistic
+                    ? terms.require(value).compareTo(TypeKind.NUMERIC) <= 0
+                    : value.digits() != null || (!call.distinct() && value.spelling() != null)) {
+                return numerics.aggregate(call.name(), call.distinct(), value, over);
+            }
+            if (call.name().equals("sum") && !call.distinct()) {
+                return scales.sum(withKindOf(call, own, operands), value, over);
+            }
+        }
+        return switch (call.name()) {
+            // Where the values have no spread, DuckDB gives NaN.
+            case "corr" ->
+                terms.fill(
+                        "CASE WHEN $2 <> 0 AND $3 <> 0 THEN $1 END",
+                        own,
+                        named.apply("regr_sxx"),
+                        named.apply("regr_syy"));
+            case "regr_slope", "regr_intercept" ->
+                terms.fill(
+                        "CASE WHEN $2 <> 0 THEN coalesce($1, CAST('NaN' AS DOUBLE)) END", own, named.apply("regr_sxx"));
+            default -> withKindOf(call, own, operands);
+        };
+    }
+
+    /** Without the keys and the filter, which only choose rows. WITHIN GROUP takes its values from its keys. */
+    private static List<Term> valuesOf(Expr.Call call, List<Term> operands) {
+        boolean isOrderedSet = call.name().equals("mode") || call.name().startsWith("quantile");
+        return isOrderedSet ? operands : operands.subList(0, call.arguments().size());
+    }
+
+    /** The value is the same in both, but its type may not be. */
+    private Term withKindOf(Expr.Call call, Term term, List<Term> operands) {
+        if (call.arguments().isEmpty()) {
+            return term;
+        }
+        Term first = operands.getFirst();
+        return term.withKind(() -> switch (call.name()) {
+            case "sum" ->
+                switch (first.kind()) {
+                    case INT4 -> TypeKind.INT8;
+                    case INT8, NUMERIC -> TypeKind.NUMERIC;
+                    case FLOAT4, FLOAT8 -> first.kind();
+                    default -> term.kind();
+                };
+            case "min", "max", "any_value", "first_value", "last_value", "nth_value", "lag", "lead" ->
+                first.kind().isNumber() && TypeKind.of(term.sqlType()) != TypeKind.ARRAY ? first.kind() : term.kind();
+            case "ntile" -> TypeKind.INT4;
+            default -> term.kind();
+        });
+    }
+
+    private Term arithmetic(Expr.Call call, List<Term> operands) {
+        if (operands.size() != 2) {
+            Term signed = terms.asNumberOf(call(call, operands), operands);
+            return operands.size() == 1 ? scales.like(signed, operands.getFirst()) : signed;
+        }
+        Term left = beside(call, operands.getFirst(), operands.getLast());
+        Term right = beside(call, operands.getLast(), operands.getFirst());
+        boolean divides = call.name().equals("/");
+        TypeKind kind = terms.require(left).with(terms.require(right));
+        if (divides && kind == TypeKind.UNKNOWN) {
+            return terms.fill("$1 // $2", operands);
+        }
+        if (!kind.isNumber()) {
+            List<Term> typed = List.of(left, right);
+            return Overloads.apply(call.name(), typed, terms).orElseGet(() -> call(call, typed));
+        }
+        if (kind == TypeKind.NUMERIC && (divides || !fitsDecimal(call, left, right))) {
+            return numerics.arithmetic(call.name(), left, right);
+        }
+        boolean widens = kind == TypeKind.FLOAT4
+                && Stream.of(left, right).anyMatch(side -> side.kind().compareTo(TypeKind.NUMERIC) <= 0);
+        left = numerics.besideFloat(left);
+        right = numerics.besideFloat(right);
+        if (widens || (divides && kind == TypeKind.FLOAT8)) {
+            kind = TypeKind.FLOAT8;
+            left = terms.cast(left, "DOUBLE");
+        }
+        // DuckDB's // divides in its operands' type, and fails on a zero.
+        Term result = divides ? terms.fill("$1 // $2", left, right) : call(call, List.of(left, right));
+        return scales.arithmetic(result.withKind(kind), call.name(), left, right);
+    }
+
+    /** An operand without a type takes one from the other. */
+    private Term beside(Expr.Call call, Term operand, Term other) {
+        return switch (other.kind()) {
+            case INT4 -> besideNumber(operand, "INTEGER");
+            case INT8 -> besideNumber(operand, "BIGINT");
+            case FLOAT8 -> besideNumber(operand, "DOUBLE");
+            case DATE, TIMESTAMP, TIMESTAMPTZ ->
+                call.name().equals("-")
+                        ? terms.describedAs(operand, other.kind().name())
+                        : operand;
+            default -> operand;
+        };
+    }
+
+    /** DuckDB finds no operator for a number and a string. Unlike a cast, {@code coalesce} lets a parameter keep a fraction. */
+    private Term besideNumber(Term given, String type) {
+        Term operand = terms.describedAs(given, type);
+        return operand.kind() == TypeKind.UNKNOWN
+                        && (operand.expr() instanceof Expr.Parameter || operand.string() != null)
+                ? terms.fill("coalesce($1, CAST(NULL AS %s))".formatted(type), operand)
+                : operand;
+    }
+
+    /** DuckDB takes the remainder of wide decimals as a DOUBLE, adds a string as one, and cannot multiply by a string. */
+    private boolean fitsDecimal(Expr.Call call, Term left, Term right) {
+        boolean areTyped = left.kind() != TypeKind.UNKNOWN && right.kind() != TypeKind.UNKNOWN;
+        return !left.isPadded()
+                && !right.isPadded()
+                && !((left.hasMixedScales() || right.hasMixedScales()) && (left.hasOpenScale() || right.hasOpenScale()))
+                && switch (call.name()) {
+                    case "*" -> areTyped && Conversions.scaleOf(left) + Conversions.scaleOf(right) <= MAX_PRODUCT_SCALE;
+                    case "%", "mod" ->
+                        !left.sqlType().equals(Term.NO_TYPE)
+                                && !right.sqlType().equals(Term.NO_TYPE)
+                                && !call(call, List.of(left, right)).sqlType().equals("DOUBLE");
+                    default -> areTyped;
+                };
+    }
+
+    /** It has the type of its first operand, but compares the two as {@code =} does. */
+    private Term nullIf(Term plain, List<Term> operands) {
+        if (Numerics.varyAsChoices(operands)) {
+            return numerics.of(terms.fill(
+                    "CASE WHEN $2 = 0 THEN NULL ELSE $1 END",
+                    numerics.digits(operands.getFirst()),
+                    numerics.compare(operands.getFirst(), operands.getLast())));
+        }
+        List<Term> compared = conversions.comparable(operands);
+        return compared.equals(operands)
+                ? terms.asNumberOf(plain, operands)
+                : terms.asNumberOf(
+                        terms.fill(
+                                "CASE WHEN $2 = $3 THEN NULL ELSE $1 END",
+                                operands.getFirst(),
+                                compared.getFirst(),
+                                compared.getLast()),
+                        operands);
+    }
+
+    /** A series of dates is one of instants. */
+    List<Term> seriesBounds(List<Term> operands) {
+        boolean isLocal = operands.stream().anyMatch(operand -> operand.kind() == TypeKind.TIMESTAMP);
+        return operands.stream()
+                .map(operand ->
+                        operand.kind() == TypeKind.DATE && !isLocal ? terms.cast(operand, "TIMESTAMPTZ") : operand)
+                .toList();
+    }
+
+    private Term joined(Expr.Call call, List<Term> operands) {
+        List<TypeKind> kinds = operands.stream().map(terms::require).toList();
+        if (kinds.contains(TypeKind.ARRAY)) {
+            return Overloads.apply("||", operands, terms).orElseGet(() -> call(call, operands));
+        }
+        return kinds.contains(TypeKind.BYTEA) && !kinds.contains(TypeKind.TEXT)
+                ? call(call, operands)
+                : call(
+                        call,
+                        operands.stream()
+                                .map(operand -> terms.describedAs(conversions.toText(operand), "TEXT"))
+                                .toList());
+    }
+
+    /** As a type's output function spells it, which for a boolean is not its cast. */
+    private Term shown(Term value) {
+        return terms.require(value) == TypeKind.BOOL
+                ? terms.fill("left(CAST($1 AS TEXT), 1)", value)
+                : conversions.toText(value);
+    }
+
+    private Term format(List<Term> operands) {
+        String format = operands.getFirst().string();
+        if (format == null || (format.contains("{") && !format.contains("%") && operands.size() > 1)) {
+            throw SqlErrors.notAsInPostgres("format without a constant that has %s", "use concat or printf");
+        }
+        List<Term> parts = new ArrayList<>();
+        Matcher specifier = SPECIFIER.matcher(format);
+        int copied = 0;
+        int next = 1;
+        while (specifier.find()) {
+            parts.add(terms.string(format.substring(copied, specifier.start())));
+            copied = specifier.end();
+            next = specifier.group(1) == null ? next : Integer.parseInt(specifier.group(1));
+            if (specifier.group().equals("%%")) {
+                parts.add(terms.string("%"));
+            } else if (specifier.group(2).equals("s") && next < operands.size()) {
+                parts.add(shown(operands.get(next++)));
+            } else {
+                throw SqlErrors.notAsInPostgres("format with " + specifier.group(), "give a value for each %s");
+            }
+        }
+        parts.add(terms.string(format.substring(copied)));
+        return call(Expr.Call.of("concat"), parts).withKind(TypeKind.TEXT);
+    }
+
+    private Term call(Expr.Call call, List<Term> arguments) {
+        return terms.over(
+                Expr.Call.of(call.name(), arguments.stream().map(Term::expr).toArray(Expr[]::new)), arguments);
+    }
+
+    /** The call with these for its arguments, under the same names. */
+    static Expr.Call withOperands(Expr.Call call, List<Term> arguments) {
+        Iterator<Term> next = arguments.iterator();
+        return call.withArguments(Item.map(call.arguments(), _ -> next.next().expr()));
+    }
+}

@@ -1,0 +1,70 @@
+package io.tidewater.sql.postgres;
+
+import io.tidewater.core.schema.Identifiers;
+import io.tidewater.spi.sql.SqlDialect;
+import io.tidewater.sql.postgres.Namespace.Column;
+import io.tidewater.sql.tree.Relation;
+import io.tidewater.sql.tree.SqlErrors;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Lists the columns of a join, in which USING and NATURAL merge a column of each side into one. */
+record JoinColumns(Terms terms, SqlDialect dialect) {
+    /** A column of USING comes first in PostgreSQL, and where its left side does in DuckDB. Both sides can still be named with their tables. */
+    List<Column> of(Relation.Join join, List<Column> left, List<Column> right) {
+        boolean isInner = join.type() == Relation.Join.Type.INNER && join.match() != Relation.Join.Match.POSITIONAL;
+        List<Column> columns = new ArrayList<>();
+        List<Column> shared = new ArrayList<>();
+        List<Column> rest = new ArrayList<>(right);
+        for (Column column : left) {
+            Optional<Column> twin = rest.stream()
+                    .filter(other -> !column.isHidden() && !other.isHidden() && other.isNamed(column.name()))
+                    .filter(_ -> join.match() == Relation.Join.Match.NATURAL
+                            || join.using().stream().anyMatch(column::isNamed))
+                    .findFirst();
+            twin.ifPresent(other -> {
+                if (dialect == SqlDialect.POSTGRES
+                        && Stream.concat(left.stream(), right.stream())
+                                .anyMatch(any -> Identifiers.same(any.label(), column.label())
+                                        && !any.label().equals(column.label())
+                                        && (any.isRenamed() || join.match() == Relation.Join.Match.NATURAL))) {
+                    throw ColumnLabels.differOnlyInCase(column.label());
+                }
+                rest.set(rest.indexOf(other), other.hidden());
+                Term merged = switch (join.type()) {
+                    case FULL -> {
+                        List<Term> sides = List.of(column.value(), other.value());
+                        if (dialect == SqlDialect.POSTGRES
+                                && !new Conversions(terms)
+                                        .withCommonScale(sides)
+                                        .equals(sides)) {
+                            throw SqlErrors.notAsInPostgres("FULL JOIN USING wide decimals of two scales", "use ON");
+                        }
+                        yield terms.anyOf(sides);
+                    }
+                    case RIGHT -> other.value();
+                    default -> column.value();
+                };
+                shared.add(new Column(column.name(), terms.asNumberOf(merged, List.of(column.value(), other.value()))));
+                columns.add(shared.getLast());
+            });
+            columns.add(twin.isPresent() ? column.hidden() : column);
+        }
+        columns.addAll(rest);
+        if (dialect == SqlDialect.POSTGRES) {
+            List<String> using = join.using().stream().map(Identifiers::fold).toList();
+            columns.sort(Comparator.comparingInt(
+                    column -> shared.contains(column) ? using.indexOf(Identifiers.fold(column.name())) : using.size()));
+        }
+        columns.replaceAll(column -> new Column(
+                column.relation(),
+                column.name(),
+                column.label(),
+                column.value().referredToAs(column.value().expr(), !isInner),
+                column.isHidden()));
+        return columns;
+    }
+}

@@ -1,0 +1,119 @@
+package io.tidewater.sql.postgres;
+
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.SqlErrors;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * Builds and reads JSON so that each number keeps its spelling, as in PostgreSQL. DuckDB's JSON functions pass a fraction through a
+ * DOUBLE, which makes 10.5 of 10.50 and drops all digits after the 17th. Only its cast from text to JSON leaves them alone.
+ */
+final class JsonNumbers {
+    /**
+     * A part of a document, as DuckDB reads it and as it reads it from a copy whose numbers are marked strings.
+     *
+     * @param repeatsKey whether an object around it does. DuckDB would take the first value, and PostgreSQL the last
+     */
+    record Part(Term plain, Term marked, Term repeatsKey) {}
+
+    /** Starts a string that stands for a number. Unicode reserves this code point for a program's own use. */
+    private static final String MARK = "\uFDD0";
+
+    /** All up to the next number outside strings, and that number. */
+    private static final String NEXT_NUMBER = "((?:\"(?:[^\"\\\\]|\\\\.)*\"|[^-0-9\"])*)([-0-9][-+.\\w]*)";
+
+    private final Terms terms;
+    private final Conversions conversions;
+
+    JsonNumbers(Terms terms) {
+        this.terms = terms;
+        conversions = new Conversions(terms);
+    }
+
+    Term toJson(Term value) {
+        return switch (terms.require(value)) {
+            case JSON -> value;
+            case NUMERIC -> terms.fill("CAST(CAST($1 AS TEXT) AS JSON)", conversions.toText(value));
+            case FLOAT4, FLOAT8 ->
+                terms.fill("CAST(regexp_replace($1, 'NaN|-?Infinity', '\"\\0\"') AS JSON)", conversions.toText(value));
+            case TIMESTAMP -> terms.fill("to_json(replace(CAST($1 AS TEXT), ' ', 'T'))", value);
+            case TIMESTAMPTZ ->
+                terms.fill("to_json(replace(replace(CAST($1 AS TEXT), ' ', 'T'), '+00', '+00:00'))", value);
+            case INTERVAL, BYTEA -> terms.fill("to_json($1)", conversions.toText(value));
+            default -> {
+                if (value.sqlType().matches("(?s).*\\b(TIMESTAMP|TIMESTAMPTZ|INTERVAL|BLOB|DECIMAL|JSON)\\b.*")) {
+                    throw SqlErrors.notAsInPostgres(
+                            "JSON of a row or an array with numerics, times, bytes or JSON",
+                            "use json_build_object, or cast them to float8 or text");
+                }
+                yield terms.fill("to_json($1)", value);
+            }
+        };
+    }
+
+    /** The operands are keys and values in turn. */
+    Term object(List<Term> operands) {
+        List<Term> pieces = new ArrayList<>(List.of(terms.string("{")));
+        for (int key = 0; key < operands.size(); key += 2) {
+            pieces.add(terms.fill(
+                    "$1 || coalesce(CAST(to_json(CAST($2 AS TEXT)) AS TEXT), error('A key in JSON cannot be null'))"
+                            + " || ' : ' || coalesce(CAST($3 AS TEXT), 'null')",
+                    terms.string(key == 0 ? "" : ", "),
+                    keyOf(operands.get(key)),
+                    toJson(operands.get(key + 1))));
+        }
+        pieces.add(terms.string("}"));
+        return terms.cast(
+                terms.over(
+                        Expr.Call.of("concat", pieces.stream().map(Term::expr).toArray(Expr[]::new)), pieces),
+                "JSON");
+    }
+
+    private Term keyOf(Term key) {
+        return key.kind() == TypeKind.TIMESTAMP || key.kind() == TypeKind.TIMESTAMPTZ
+                ? terms.fill("$1 ->> '$'", toJson(key))
+                : conversions.toText(key);
+    }
+
+    /** {@code step} takes a member or an element of a document, as JSON or as text. */
+    Term extract(Term document, UnaryOperator<Term> step) {
+        if (document.kind() != TypeKind.JSON) {
+            return step.apply(document);
+        }
+        Part outer = document.jsonPart();
+        Part part = outer == null
+                ? new Part(step.apply(document), step.apply(marked(document)), repeatsKey(document))
+                : new Part(
+                        step.apply(outer.plain()),
+                        step.apply(outer.marked()),
+                        terms.fill("$1 OR $2", outer.repeatsKey(), repeatsKey(outer.plain())));
+        // Marking is slow, so it is left to the parts that show a fraction, an exponent or a 0 that may have had a
+        // sign.
+        Term text = terms.fill(
+                "CASE WHEN $5 THEN error('JSON that repeats a key is not supported; use json_extract')"
+                        + " WHEN NOT regexp_matches($1, '\\d[.e]|\\b0\\b') THEN $1"
+                        + " WHEN contains($1, $3) THEN error('JSON with the character U+FDD0 is not supported; use json_extract')"
+                        + " WHEN $1 IS NOT NULL THEN regexp_replace($2, $4, '\\1', 'g') END",
+                terms.cast(part.plain(), "TEXT"),
+                terms.cast(part.marked(), "TEXT"),
+                terms.string(MARK),
+                terms.string("\"?" + MARK + "([-+.\\w]*)\"?"),
+                part.repeatsKey());
+        return part.plain().kind() == TypeKind.JSON ? terms.cast(text, "JSON").asJsonPart(part) : text;
+    }
+
+    private Term repeatsKey(Term object) {
+        return terms.fill("len(json_keys($1)) > list_unique(json_keys($1))", object);
+    }
+
+    /** The added last number lets each match start where the one before ended, and so never inside a string. */
+    private Term marked(Term document) {
+        return terms.fill(
+                "json_extract(regexp_replace('[' || CAST($1 AS TEXT) || ',0]', $2, $3, 'g'), 0)",
+                document,
+                terms.string(NEXT_NUMBER),
+                terms.string("\\1\"" + MARK + "\\2\""));
+    }
+}

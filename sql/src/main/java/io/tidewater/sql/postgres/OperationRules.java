@@ -1,0 +1,174 @@
+package io.tidewater.sql.postgres;
+
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Operator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The rules for comparisons, CASE, and whatever else has syntax of its own. */
+final class OperationRules {
+    private static final int MAX_SPELLED_FILTER_ROWS = 100;
+    private static final int MAX_SPELLED_ROWS = 500;
+
+    private final Terms terms;
+    private final Conversions conversions;
+    private final Numerics numerics;
+    private final MixedScales scales;
+    private final JsonNumbers json;
+
+    OperationRules(Terms terms) {
+        this.terms = terms;
+        conversions = new Conversions(terms);
+        numerics = new Numerics(terms);
+        scales = new MixedScales(terms);
+        json = new JsonNumbers(terms);
+    }
+
+    Term translate(Operator operator, List<Term> operands) {
+        return switch (operator) {
+            case EQUAL, NOT_EQUAL, LESS, AT_MOST, GREATER, AT_LEAST ->
+                compare(operator, operands.getFirst(), operands.getLast());
+            case BETWEEN, DISTINCT_FROM, NOT_DISTINCT_FROM -> terms.operation(operator, comparable(operands));
+            case IN, NOT_IN -> among(operator, operands, false);
+            case IS_NULL, IS_NOT_NULL ->
+                operands.getFirst().fields().isEmpty()
+                        ? terms.operation(operator, List.of(operands.getFirst().orDigits()))
+                        : all(
+                                Operator.AND,
+                                operands.getFirst().fields().stream()
+                                        .map(field -> terms.operation(operator, List.of(field)))
+                                        .toList());
+            case COALESCE ->
+                Numerics.varyAsChoices(operands)
+                        ? numerics.of(terms.operation(
+                                operator,
+                                operands.stream().map(numerics::digits).toList()))
+                        : scales.firstOf(
+                                terms.asNumberOf(
+                                        terms.operation(operator, conversions.withCommonScale(operands)), operands),
+                                operands,
+                                index -> terms.operation(Operator.IS_NOT_NULL, List.of(operands.get(index))));
+            case ARRAY ->
+                terms.operation(operator, conversions.inOneColumn(operands))
+                        .mixedIf(() -> MixedScales.differInArray(operands));
+            case CASE -> choice(operands);
+            case ELEMENT, SLICE -> subscript(operator, operands);
+            case ARROW ->
+                json.extract(operands.getFirst(), document -> {
+                    List<Term> both = List.of(document, operands.getLast());
+                    return Overloads.apply("->", both, terms).orElseGet(() -> terms.operation(operator, both));
+                });
+            default -> terms.operation(operator, operands);
+        };
+    }
+
+    /** In DuckDB a row's null is a value like any other, which equals another null and comes after all else. */
+    private Term compare(Operator operator, Term left, Term right) {
+        List<Term> lefts = left.fields();
+        List<Term> rights = right.fields();
+        if (left.digits() != null && Numerics.vary(List.of(left, right))) {
+            return terms.operation(operator, List.of(numerics.compare(left, right), terms.literal(Expr.Literal.of(0))))
+                    .withKind(TypeKind.BOOL);
+        }
+        if (lefts.isEmpty() || lefts.size() != rights.size()) {
+            return terms.operation(operator, comparable(List.of(left, right))).withKind(TypeKind.BOOL);
+        }
+        if (operator == Operator.EQUAL || operator == Operator.NOT_EQUAL) {
+            return all(
+                    operator == Operator.EQUAL ? Operator.AND : Operator.OR,
+                    IntStream.range(0, lefts.size())
+                            .mapToObj(index -> compare(operator, lefts.get(index), rights.get(index)))
+                            .toList());
+        }
+        Operator strictly =
+                operator == Operator.LESS || operator == Operator.AT_MOST ? Operator.LESS : Operator.GREATER;
+        Term rest = compare(operator, lefts.getLast(), rights.getLast());
+        for (int index = lefts.size() - 2; index >= 0; index--) {
+            Term tie = all(Operator.AND, List.of(compare(Operator.EQUAL, lefts.get(index), rights.get(index)), rest));
+            rest = all(Operator.OR, List.of(compare(strictly, lefts.get(index), rights.get(index)), tie));
+        }
+        return rest;
+    }
+
+    private List<Term> comparable(List<Term> operands) {
+        return Numerics.vary(operands) ? numerics.comparable(operands) : conversions.comparable(operands);
+    }
+
+    /** @param isFilter whether null and false have the same effect, as for an IN that is a condition of WHERE */
+    Term among(Operator operator, List<Term> operands, boolean isFilter) {
+        Term value = operands.getFirst();
+        List<Term> list = operands.subList(1, operands.size());
+        boolean areRows = !value.fields().isEmpty()
+                && list.stream()
+                        .allMatch(row -> row.fields().size() == value.fields().size());
+        if (!areRows) {
+            return terms.operation(
+                    operator, list.size() == 1 || Numerics.vary(operands) ? comparable(operands) : operands);
+        }
+        // DuckDB takes minutes over thousands of comparisons, and its own IN takes two nulls for equal.
+        Term any;
+        if (list.size() <= (isFilter ? MAX_SPELLED_FILTER_ROWS : MAX_SPELLED_ROWS)) {
+            any = all(
+                    Operator.OR,
+                    list.stream()
+                            .map(row -> compare(Operator.EQUAL, value, row))
+                            .toList());
+        } else {
+            List<Term> tests = Stream.concat(
+                            value.fields().stream(),
+                            list.stream()
+                                    .flatMap(row -> row.fields().stream())
+                                    .filter(field -> !isFilter
+                                            && (!(field.expr() instanceof Expr.Literal)
+                                                    || field.expr().equals(Expr.Literal.NULL))))
+                    .map(field -> terms.operation(Operator.IS_NULL, List.of(field)))
+                    .toList();
+            String withNull =
+                    isFilter ? "NULL" : "error('A null is not supported with so long a list of rows; use EXISTS')";
+            any = terms.fill(
+                    "CASE WHEN $1 THEN %s ELSE $2 END".formatted(withNull),
+                    all(Operator.OR, tests),
+                    terms.operation(Operator.IN, operands));
+        }
+        return operator == Operator.IN ? any : terms.operation(Operator.NOT, List.of(any));
+    }
+
+    private Term all(Operator operator, List<Term> conditions) {
+        return conditions.size() == 1 ? conditions.getFirst() : terms.operation(operator, conditions);
+    }
+
+    private Term choice(List<Term> operands) {
+        List<Integer> places = IntStream.range(0, operands.size())
+                .filter(index -> index % 2 == 1 || index == operands.size() - 1)
+                .boxed()
+                .toList();
+        List<Term> given = places.stream().map(operands::get).toList();
+        boolean vary = Numerics.varyAsChoices(given);
+        List<Term> results = vary ? given.stream().map(numerics::digits).toList() : conversions.withCommonScale(given);
+        List<Term> changed = new ArrayList<>(operands);
+        for (int index = 0; index < places.size(); index++) {
+            changed.set(places.get(index), results.get(index));
+        }
+        Term chosen = terms.operation(Operator.CASE, changed);
+        return vary
+                ? numerics.of(chosen)
+                : scales.firstOf(terms.asNumberOf(chosen, results), given, index -> operands.get(2 * index));
+    }
+
+    /** DuckDB counts a negative subscript from the end. */
+    private Term subscript(Operator operator, List<Term> operands) {
+        List<Term> changed = new ArrayList<>(operands);
+        for (int index = 1; index < operands.size() && operands.size() <= 3; index++) {
+            Term place = operands.get(index);
+            if (!Overloads.isNatural(place)
+                    && !Exprs.isCall(place.expr(), "list_value")
+                    && terms.require(operands.getFirst()) == TypeKind.ARRAY) {
+                changed.set(index, terms.fill("CASE WHEN $1 < 0 THEN 0 ELSE $1 END", place));
+            }
+        }
+        return terms.operation(operator, changed);
+    }
+}

@@ -1,0 +1,500 @@
+package io.tidewater.sql.postgres;
+
+import static io.tidewater.core.schema.Column.PARTITION;
+import static io.tidewater.core.schema.Column.POSITION;
+import static io.tidewater.core.schema.Column.SIGN;
+
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Identifiers;
+import io.tidewater.spi.sql.SqlDialect;
+import io.tidewater.sql.postgres.Namespace.Column;
+import io.tidewater.sql.postgres.Namespace.Columns;
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Item;
+import io.tidewater.sql.tree.Operator;
+import io.tidewater.sql.tree.Order;
+import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Relation;
+import io.tidewater.sql.tree.Select;
+import io.tidewater.sql.tree.SqlErrors;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Walks a statement's blocks and relations, and gives each expression the columns that it can see. */
+final class SelectTranslator {
+    /** @param items the values of a SELECT's items, if it is one */
+    record Block(Query query, Columns columns, List<Term> items) {
+        Block(Query query, Columns columns) {
+            this(query, columns, List.of());
+        }
+    }
+
+    private record From(Relation relation, Columns columns) {}
+
+    private final List<Column> hidden = Stream.of(PARTITION, POSITION)
+            .map(field -> column(field.name(), field.type().toString()).hidden())
+            .toList();
+
+    private final Column sign = column(SIGN.name(), SIGN.type().toString()).hidden();
+
+    private final Terms terms;
+    private final Translator.Catalog catalog;
+    private final SqlDialect dialect;
+    private final Expressions expressions;
+    private final SetOperationTranslator setOperations;
+    private final DigitColumns digitColumns;
+
+    /** No two of a confined statement have one name. */
+    private final Map<String, Columns> ctes = new HashMap<>();
+
+    SelectTranslator(Terms terms, Translator.Catalog catalog, SqlDialect dialect, DigitColumns digitColumns) {
+        this.terms = terms;
+        this.digitColumns = digitColumns;
+        this.catalog = catalog;
+        this.dialect = dialect;
+        expressions = new Expressions(terms, this, dialect);
+        setOperations = new SetOperationTranslator(terms, dialect, expressions);
+    }
+
+    Block translate(Query query, @Nullable Namespace outer) {
+        SqlDialect own = catalog.dialectOfView(query).orElse(dialect);
+        if (own != dialect) {
+            return new SelectTranslator(terms, catalog, own, digitColumns).translate(query, null);
+        }
+        List<Query.Cte> translated =
+                query.ctes().stream().map(cte -> cte(cte, outer)).toList();
+        Block block = switch (query.body()) {
+            case Select select -> select(query, select, outer);
+            case Query.SetOperation operation ->
+                setOperations.translate(
+                        query,
+                        operation,
+                        operation.parts().stream()
+                                .map(part -> translate(part, outer))
+                                .toList(),
+                        outer);
+        };
+        return new Block(block.query().withCtes(translated), block.columns(), block.items());
+    }
+
+    /** The query, ready for its columns to be cast to these types. */
+    Query beforeStoring(Block block, List<String> types) {
+        if (dialect == SqlDialect.DUCKDB
+                || types.isEmpty()
+                || block.columns().list().size() != types.size()) {
+            return block.query();
+        }
+        boolean hasStars = block.items().stream().anyMatch(item -> hasStar(item.expr()));
+        Query source = hasStars ? block.query() : ShownNumerics.of(block.query(), block.items(), terms, types);
+        List<Item> items = new ArrayList<>();
+        for (Column column : block.columns().list()) {
+            Term value = column.value().referredToAs(new Expr.Positional(items.size() + 1), true);
+            if (!hasStars
+                    && source.body() instanceof Select select
+                    && ShownNumerics.isText(select.items().get(items.size()))) {
+                value = new Numerics(terms)
+                        .of(terms.fill("union_extract($1, 'pg_numeric')", value).withType("TEXT"));
+            }
+            items.add(Item.of(new Conversions(terms)
+                    .beforeStoring(value, types.get(items.size()))
+                    .expr()));
+        }
+        return items.stream().allMatch(item -> item.value() instanceof Expr.Positional)
+                ? block.query()
+                : Query.of(Select.of(items, new Relation.Derived(source, Relation.Alias.of("inserted")), null));
+    }
+
+    private Query.Cte cte(Query.Cte cte, @Nullable Namespace outer) {
+        Relation.Alias alias = new Relation.Alias("", cte.columns(), "");
+        Block block;
+        if (cte.recursive() && cte.query().body() instanceof Query.SetOperation union) {
+            List<Query.Cte> inner =
+                    cte.query().ctes().stream().map(own -> cte(own, outer)).toList();
+            Block start = translate(union.parts().getFirst(), outer);
+            ctes.put(cte.name(), named(start.columns(), alias));
+            Query both = setOperations
+                    .translate(
+                            cte.query(),
+                            union,
+                            List.of(start, translate(union.parts().getLast(), outer)),
+                            outer)
+                    .query();
+            block = new Block(both.withCtes(inner), start.columns());
+        } else {
+            block = translate(cte.query(), outer);
+        }
+        Columns columns = ofSubquery(block, alias);
+        ctes.put(cte.name(), columns);
+        return new Query.Cte(
+                cte.name(),
+                listed(columns, alias),
+                withDigits(cte.query(), block, columns),
+                cte.recursive(),
+                cte.materialization());
+    }
+
+    private Columns ofSubquery(Block block, Relation.Alias alias) {
+        Columns columns = named(block.columns(), alias);
+        return dialect == SqlDialect.POSTGRES ? Columns.of(ColumnLabels.apart(columns.list())) : columns;
+    }
+
+    private Query withDigits(Query written, Block block, Columns columns) {
+        return dialect == SqlDialect.POSTGRES ? digitColumns.attach(written, block, columns.list()) : block.query();
+    }
+
+    private List<String> listed(Columns columns, Relation.Alias alias) {
+        return dialect == SqlDialect.POSTGRES ? ColumnLabels.listed(columns.list(), alias.columns()) : alias.columns();
+    }
+
+    private Block select(Query query, Select written, @Nullable Namespace outer) {
+        From from = relation(written.from(), outer);
+        Namespace names = new Namespace(from.columns(), outer);
+        Select select = dialect == SqlDialect.POSTGRES ? withNamesAsMeant(query, written, names) : written;
+        expressions.noteGroupKeys(select, names);
+        Exprs.conjuncts(select.where()).forEach(expressions::noteFilter);
+        List<Item> items = new ArrayList<>();
+        List<Term> values = new ArrayList<>();
+        for (Item item : select.items()) {
+            Term value = expressions.item(item.value(), names);
+            values.add(value);
+            items.add(new Item(value.expr(), item.name()));
+            if (!item.name().isEmpty()) {
+                names.addAlias(item.name(), value);
+            }
+        }
+        UnaryOperator<Expr> translate =
+                expr -> expressions.translate(expr, names).expr();
+        Select translated = select.withItems(List.of())
+                .withFrom(new Relation.None())
+                .mapExpressions(translate)
+                .withItems(items)
+                .withFrom(from.relation());
+        List<Order> keys = query.orderBy().stream()
+                .map(key -> sortKey(key, select, values, names))
+                .toList();
+        return new Block(
+                new Query(List.of(), translated, keys, query.limit().map(translate)),
+                new Columns(() -> outputs(translated, values, names)),
+                values);
+    }
+
+    private Select withNamesAsMeant(Query query, Select written, Namespace names) {
+        Select select = ColumnLabels.withStarsLabelled(
+                withMergedColumnsFirst(written, names), star -> columnsOfStar(star, names));
+        ColumnLabels.requireKeysAreMeant(query.orderBy(), select, names.from());
+        return ColumnLabels.withGroupsByLabel(select, names.from());
+    }
+
+    /** None for anything but a plain star. */
+    private List<Column> columnsOfStar(Expr item, Namespace names) {
+        return item instanceof Expr.Star star && isPlainStar(star)
+                ? names.from().stream()
+                        .filter(column -> star.relation().isEmpty()
+                                ? !column.isHidden()
+                                : column.isOf(star.relation())
+                                        && hidden.stream().noneMatch(own -> own.isNamed(column.name()))
+                                        && !(column.isHidden() && column.isNamed(SIGN.name())))
+                        .filter(column -> star.exclude().stream()
+                                .noneMatch(name -> column.isNamed(name.path().getLast())))
+                        .toList()
+                : List.of();
+    }
+
+    /** Spells out a star over a join with USING, whose columns DuckDB lists in another order. */
+    private static Select withMergedColumnsFirst(Select select, Namespace names) {
+        Item star = Item.of(Expr.Star.ALL);
+        if (!select.items().contains(star)
+                || select.from()
+                        .nodes(Relation.Join.class)
+                        .noneMatch(join -> join.match() == Relation.Join.Match.NATURAL
+                                || !join.using().isEmpty())) {
+            return select;
+        }
+        List<Item> columns = names.from().stream()
+                .filter(column -> !column.isHidden())
+                .map(Column::asItem)
+                .toList();
+        if (Set.copyOf(columns).size() < columns.size()) {
+            throw SqlErrors.notAsInPostgres("A star over USING and two columns of one name", "name the columns");
+        }
+        return select.withItems(select.items().stream()
+                .flatMap(item -> item.equals(star) ? columns.stream() : Stream.of(item))
+                .toList());
+    }
+
+    /** Short reads find the latest rows only if nulls come last. That is the same order where the key has none. */
+    private Order sortKey(Order key, Select select, List<Term> values, Namespace names) {
+        if (dialect == SqlDialect.DUCKDB) {
+            return new Order(expressions.translate(key.value(), names).expr(), key.descending(), key.nullsFirst());
+        }
+        List<Item> items = select.items();
+        boolean hasStars = items.stream().anyMatch(item -> hasStar(item.value()));
+        OptionalInt ordinal = Exprs.ordinal(key.value(), items.size());
+        int place = ordinal.orElse(-1);
+        for (int index = 0; index < items.size() && place < 0; index++) {
+            boolean isSame = key.value() instanceof Expr.Name(List<String> path)
+                    ? path.size() == 1 && Identifiers.same(items.get(index).name(), path.getFirst())
+                    : key.value().equals(items.get(index).value()) && !(key.value() instanceof Expr.Literal);
+            place = isSame ? index : -1;
+        }
+        Term own = expressions.translate(key.value(), names);
+        Term value = place < 0 ? own : values.get(place);
+        Expr written = place < 0 ? key.value() : items.get(place).value();
+        boolean hasNoNulls = key.nullsFirst()
+                && select.groupBy().isPlain()
+                && !(hasStars && ordinal.isPresent())
+                && items.stream().allMatch(item -> !hasStar(item.value()) || isPlainStar(item.value()))
+                && (expressions.isNeverNull(value, names) || isCompared(written, select.where()));
+        Term sorted = own.digits() != null && select.distinctOn() == null ? new Numerics(terms).sortKey(own) : own;
+        // By its number, a key cannot be taken for a label that is named after one of its columns.
+        boolean isNumbered =
+                place >= 0 && !hasStars && !(key.value() instanceof Expr.Name) && select.distinctOn() == null;
+        return new Order(
+                isNumbered ? Expr.Literal.of(place + 1L) : sorted.expr(),
+                key.descending(),
+                key.nullsFirst() && !hasNoNulls);
+    }
+
+    private static boolean isCompared(Expr column, @Nullable Expr where) {
+        return column instanceof Expr.Name
+                && Exprs.conjuncts(where).stream()
+                        .anyMatch(
+                                condition -> condition instanceof Expr.Operation(Operator operator, List<Expr> operands)
+                                        && (operator.isComparison() || operator == Operator.IS_NOT_NULL)
+                                        && operands.getFirst().equals(column));
+    }
+
+    private List<Column> outputs(Select select, List<Term> values, Namespace names) {
+        List<Column> columns = new ArrayList<>();
+        for (int index = 0; index < values.size(); index++) {
+            Item item = select.items().get(index);
+            if (isPlainStar(item.value())) {
+                columns.addAll(columnsOfStar(item.value(), names));
+            } else if (hasStar(item.value())) {
+                columns.addAll(bound(Select.of(List.of(item), stub(names.from()), null)));
+            } else {
+                columns.add(new Column(item.columnName(), values.get(index)));
+            }
+        }
+        if (!select.groupBy().isPlain()) {
+            columns.replaceAll(column -> new Column(
+                    column.name(), column.value().referredToAs(column.value().expr(), true)));
+        }
+        return columns;
+    }
+
+    private static boolean isPlainStar(Expr expr) {
+        return expr instanceof Expr.Star star
+                && !star.columns()
+                && star.replace().isEmpty()
+                && star.rename().isEmpty();
+    }
+
+    static boolean hasStar(Expr expr) {
+        return expr instanceof Expr.Star || expr.children().stream().anyMatch(SelectTranslator::hasStar);
+    }
+
+    private From relation(Relation relation, @Nullable Namespace outer) {
+        Namespace outside = new Namespace(Columns.NONE, outer);
+        return switch (relation) {
+            case Relation.None _ -> new From(relation, Columns.NONE);
+            case Relation.Table table -> new From(table, named(columnsOf(table.name()), table.alias()));
+            case Relation.Derived(Query query, Relation.Alias alias) -> {
+                Block block = translate(query, outer);
+                Columns columns = ofSubquery(block, alias);
+                Relation.Alias apart = new Relation.Alias(alias.name(), listed(columns, alias), alias.sample());
+                yield new From(new Relation.Derived(withDigits(query, block, columns), apart), columns);
+            }
+            case Relation.Values values -> values(values, outside);
+            case Relation.TableFunction function -> function(function, outside);
+            case Relation.Join join -> join(join, outer);
+            case Relation.Pivot pivot -> {
+                From source = relation(pivot.source(), outer);
+                DigitColumns.forbidBeside(source.columns().list());
+                Namespace names = new Namespace(source.columns(), outer);
+                Relation.Pivot own = (Relation.Pivot) pivot.mapExpressions(
+                        expr -> expressions.translate(expr, names).expr());
+                Columns columns = new Columns(() -> bound(Select.of(
+                        List.of(Item.of(Expr.Star.ALL)),
+                        withSource(own, stub(source.columns().list())),
+                        null)));
+                yield new From(
+                        withSource(own, source.relation()),
+                        named(columns, Relation.Alias.of(pivot.alias().name())));
+            }
+        };
+    }
+
+    private static Relation withSource(Relation.Pivot pivot, Relation source) {
+        return new Relation.Pivot(
+                source,
+                pivot.aggregates(),
+                pivot.valueNames(),
+                pivot.axes(),
+                pivot.groups(),
+                pivot.includeNulls(),
+                pivot.alias());
+    }
+
+    private Columns columnsOf(String name) {
+        Columns own = unsignedColumnsOf(name);
+        return catalog.isSigned(name)
+                ? new Columns(() ->
+                        Stream.concat(own.list().stream(), Stream.of(sign)).toList())
+                : own;
+    }
+
+    private Columns unsignedColumnsOf(String name) {
+        Columns cte = ctes.get(name);
+        return cte != null
+                ? cte
+                : new Columns(() -> switch (catalog.table(name).orElse(null)) {
+                    case null -> List.of();
+                    case Translator.Defined(Query query, Translator.Catalog own) ->
+                        new SelectTranslator(terms, own, SqlDialect.POSTGRES, new DigitColumns())
+                                .translate(query, null)
+                                .columns()
+                                .list();
+                    case Translator.Stored stored ->
+                        Stream.concat(
+                                        stored.columns().stream().map(field -> {
+                                            Term value = column(field.name(), field.sqlType())
+                                                    .value();
+                                            return new Column(
+                                                    field.name(),
+                                                    stored.notNull().contains(field.name())
+                                                            ? value.neverNull()
+                                                            : value);
+                                        }),
+                                        hidden.stream())
+                                .toList();
+                });
+    }
+
+    private From values(Relation.Values values, Namespace names) {
+        List<List<Term>> rows = values.rows().stream()
+                .<List<Term>>map(row -> new ArrayList<>(row.stream()
+                        .map(value -> expressions.translate(value, names))
+                        .toList()))
+                .toList();
+        int width = rows.stream().mapToInt(List::size).min().orElse(0);
+        IntStream.range(0, dialect == SqlDialect.POSTGRES && rows.size() > 1 ? width : 0)
+                .forEach(index -> {
+                    Iterator<Term> scaled = new Conversions(terms)
+                            .inOneColumn(
+                                    rows.stream().map(row -> row.get(index)).toList())
+                            .iterator();
+                    rows.forEach(row -> row.set(index, scaled.next()));
+                });
+        Columns columns = new Columns(() -> IntStream.range(0, width)
+                .mapToObj(index -> new Column(
+                        "col" + index,
+                        terms.anyOf(rows.stream().map(row -> row.get(index)).toList())))
+                .toList());
+        return new From(
+                new Relation.Values(
+                        rows.stream()
+                                .map(row -> row.stream().map(Term::expr).toList())
+                                .toList(),
+                        values.alias()),
+                named(columns, values.alias()));
+    }
+
+    private From function(Relation.TableFunction function, Namespace names) {
+        List<Term> given = function.call().arguments().stream()
+                .map(argument -> expressions.translate(argument.value(), names))
+                .toList();
+        String name = function.call().name();
+        boolean isSeries = name.equals("generate_series") || name.equals("range");
+        List<Term> operands = dialect == SqlDialect.POSTGRES && name.equals("generate_series")
+                ? new CallRules(terms).seriesBounds(given)
+                : given;
+        Expr.Call call = CallRules.withOperands(function.call(), operands);
+        Columns columns = new Columns(() -> {
+            List<Column> own = new ArrayList<>();
+            if (isSeries || name.equals("unnest")) {
+                Term value = terms.over(isSeries ? Expr.Call.of("unnest", call) : call, operands);
+                own.add(new Column(name, isSeries ? terms.asNumberOf(value, operands) : value));
+            } else {
+                Relation any = new Relation.TableFunction(
+                        Expr.Call.of(name, Expr.Literal.of("{}")), false, Relation.Alias.of(""));
+                own.addAll(bound(Select.of(List.of(Item.of(Expr.Star.ALL)), any, null)));
+            }
+            if (function.withOrdinality()) {
+                own.add(column("ordinality", "BIGINT"));
+            }
+            return own;
+        });
+        return new From(
+                new Relation.TableFunction(call, function.withOrdinality(), function.alias()),
+                named(columns, function.alias().orNamed(name)));
+    }
+
+    private From join(Relation.Join join, @Nullable Namespace outer) {
+        From left = relation(join.left(), outer);
+        From right = relation(join.right(), new Namespace(left.columns(), outer));
+        Columns both = new Columns(() -> new JoinColumns(terms, dialect)
+                .of(join, left.columns().list(), right.columns().list()));
+        if (join.match() == Relation.Join.Match.NATURAL) {
+            DigitColumns.forbidBeside(both.list());
+        }
+        if (join.type() == Relation.Join.Type.FULL) {
+            // Listing them refuses a column that DuckDB would round.
+            both.list();
+        }
+        Namespace names = new Namespace(both, outer);
+        Expr on = Exprs.mapNullable(
+                join.on(), condition -> expressions.translate(condition, names).expr());
+        boolean onlyFilters = join.type() == Relation.Join.Type.SEMI || join.type() == Relation.Join.Type.ANTI;
+        return new From(
+                new Relation.Join(left.relation(), right.relation(), join.type(), join.match(), on, join.using()),
+                onlyFilters ? left.columns() : both);
+    }
+
+    private Columns named(Columns columns, Relation.Alias alias) {
+        return new Columns(() -> {
+            List<Column> named = new ArrayList<>();
+            for (Column column : columns.list()) {
+                String name =
+                        named.size() < alias.columns().size() ? alias.columns().get(named.size()) : column.name();
+                boolean isHidden = hidden.contains(column) || column.equals(sign);
+                Term value = column.value().referredToAs(Expr.Name.of(name), false);
+                named.add(new Column(
+                        alias.name(), name, name.equals(column.name()) ? column.label() : name, value, isHidden));
+            }
+            return named;
+        });
+    }
+
+    /** The columns of what PostgreSQL lacks, and only DuckDB can list. */
+    private List<Column> bound(Select select) {
+        List<ResultColumn> found = terms.bind(Query.of(select));
+        return found.stream()
+                .map(column -> column(column.name(), column.sqlType()))
+                .toList();
+    }
+
+    private static Relation stub(List<Column> columns) {
+        List<Item> items = columns.stream()
+                .filter(column ->
+                        !column.isHidden() && !column.value().sqlType().isEmpty())
+                .map(column ->
+                        new Item(Expr.Cast.of(Expr.Literal.NULL, column.value().sqlType()), column.name()))
+                .toList();
+        return Terms.row(items, columns.isEmpty() ? "" : columns.getFirst().relation());
+    }
+
+    private static Column column(String name, String sqlType) {
+        return new Column(name, Term.of(Expr.Name.of(name), sqlType));
+    }
+}

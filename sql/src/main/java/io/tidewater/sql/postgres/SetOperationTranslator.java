@@ -1,0 +1,87 @@
+package io.tidewater.sql.postgres;
+
+import io.tidewater.core.schema.Identifiers;
+import io.tidewater.spi.sql.SqlDialect;
+import io.tidewater.sql.postgres.Namespace.Column;
+import io.tidewater.sql.postgres.Namespace.Columns;
+import io.tidewater.sql.postgres.SelectTranslator.Block;
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Item;
+import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Relation;
+import io.tidewater.sql.tree.Select;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Combines the translated sides of a UNION, INTERSECT or EXCEPT, and works out the columns of the result. */
+record SetOperationTranslator(Terms terms, SqlDialect dialect, Expressions expressions) {
+    Block translate(Query query, Query.SetOperation operation, List<Block> given, @Nullable Namespace outer) {
+        boolean isByName = operation.operator().endsWith("BY NAME");
+        List<Block> parts = dialect == SqlDialect.POSTGRES && !isByName ? withCommonScales(given) : given;
+        Columns columns = new Columns(() -> {
+            List<String> names = new ArrayList<>();
+            List<String> labels = new ArrayList<>();
+            List<List<Term>> values = new ArrayList<>();
+            for (Block part : parts) {
+                List<Column> own = part.columns().list();
+                for (int index = 0; index < own.size(); index++) {
+                    int place = isByName
+                            ? names.indexOf(Identifiers.fold(own.get(index).name()))
+                            : index;
+                    if (place < 0 || place == names.size()) {
+                        place = names.size();
+                        names.add(Identifiers.fold(own.get(index).name()));
+                        labels.add(own.get(index).name());
+                        values.add(new ArrayList<>());
+                    }
+                    values.get(place).add(own.get(index).value());
+                }
+            }
+            return IntStream.range(0, names.size())
+                    .mapToObj(index -> new Column(labels.get(index), terms.anyOf(values.get(index))))
+                    .toList();
+        });
+        List<Query> sides = parts.stream().map(Block::query).toList();
+        Namespace names = new Namespace(columns, outer);
+        Query rest = query.withBody(new Query.SetOperation(operation.operator(), sides));
+        return new Block(
+                rest.mapExpressions(expr -> expressions.translate(expr, names).expr()), columns);
+    }
+
+    /** See {@link Conversions#withCommonScale}. A part that needs a cast is read as a subquery, whatever its form. */
+    private List<Block> withCommonScales(List<Block> parts) {
+        int width = parts.getFirst().columns().list().size();
+        if (parts.stream().anyMatch(part -> part.columns().list().size() != width)) {
+            return parts;
+        }
+        List<String> places =
+                IntStream.range(0, width).mapToObj(index -> "column " + index).toList();
+        List<List<Term>> scaled = IntStream.range(0, width)
+                .mapToObj(index -> new Conversions(terms)
+                        .withCommonScale(parts.stream()
+                                .map(part -> part.columns().list().get(index).value())
+                                .map(value -> value.referredToAs(Expr.Name.of(places.get(index)), false)
+                                        .withKind(value::kind))
+                                .toList()))
+                .toList();
+        List<Block> result = new ArrayList<>();
+        for (Block part : parts) {
+            List<Column> columns = IntStream.range(0, width)
+                    .mapToObj(index -> new Column(
+                            part.columns().list().get(index).name(),
+                            scaled.get(index).get(result.size())))
+                    .toList();
+            List<Item> items = columns.stream()
+                    .map(column -> new Item(column.value().expr(), column.name()))
+                    .toList();
+            Relation rows = new Relation.Derived(part.query(), new Relation.Alias("part", places, ""));
+            result.add(
+                    items.stream().allMatch(item -> item.value() instanceof Expr.Name)
+                            ? part
+                            : new Block(Query.of(Select.of(items, rows, null)), Columns.of(columns)));
+        }
+        return result;
+    }
+}

@@ -1,0 +1,166 @@
+package io.tidewater.sql.run;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.table.StagingTables;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.statement.ParsedCommand;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One CREATE TABLE AS. It fills a {@linkplain StagingTables staging table}, and names it once every row is durable. Naming and erasing
+ * both ask for its first revision, so only one of them can happen, whoever asks and however late.
+ */
+final class CreateTableAs {
+    private static final long RETRY_MILLIS = 100;
+
+    /** How long this node tries to erase a staging table, and how long the others leave one alone after its statement's deadline. */
+    private static final long CLEANUP_MILLIS = 60_000;
+
+    /** What all such statements on a node share. */
+    record Services(long runId, Cluster cluster, Catalog catalog, Ddl ddl, ResultCopier copier) {}
+
+    record Done(long rows, StatementSnapshot snapshot) {}
+
+    private final Services services;
+    private final Cluster cluster;
+    private final Ddl ddl;
+    private final ParsedCommand.CreateTableAs command;
+    private final RunningQuery query;
+    private final long tableId;
+    private CompletableFuture<?> creation = CompletableFuture.completedFuture(null);
+    private boolean mayBeNamed;
+    private @Nullable Done done;
+
+    /** Whether IF NOT EXISTS has found another table of the name. */
+    private boolean exists;
+
+    CreateTableAs(Services services, ParsedCommand.CreateTableAs command, RunningQuery query) {
+        this.services = services;
+        this.cluster = services.cluster();
+        this.ddl = services.ddl();
+        this.command = command;
+        this.query = query;
+        this.tableId = ddl.newId();
+    }
+
+    /** Empty if the table exists already, and may. */
+    Optional<Done> run() {
+        try {
+            Ddl.audited(
+                    () -> {
+                        ddl.runUntilJudged(() -> exists = !ddl.mayCreate(command.table(), query), query);
+                        if (!exists) {
+                            create();
+                        }
+                    },
+                    query);
+            return Optional.ofNullable(done);
+        } catch (TidewaterException e) {
+            throw new TidewaterException(
+                    Problem.of(e.code(), e.problem().message())
+                            .withOutcome(mayBeNamed ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN),
+                    e);
+        }
+    }
+
+    private void create() {
+        ResultCopier.Source source = services.copier().open(command, tableId, query);
+        long nowMillis = services.catalog().nowMillis().orElseGet(System::currentTimeMillis);
+        long untilMillis = nowMillis + query.deadline().remainingMillis() + CLEANUP_MILLIS;
+        TableDefinition staging = StagingTables.of(
+                source.table(),
+                services.runId(),
+                new TableDefinition.Dropped(query.access().who(), nowMillis, untilMillis, false));
+        try {
+            persist(() -> stage(staging));
+            long rows = services.copier().copy(source, staging, query);
+            persist(() -> name(source.table()));
+            done = exists ? null : new Done(rows, source.snapshot());
+        } catch (TidewaterException e) {
+            throw explained(e, staging);
+        } finally {
+            discardUnlessNamed(staging);
+        }
+    }
+
+    private void stage(TableDefinition staging) {
+        if (!cluster.state().tables().containsKey(tableId)) {
+            Ddl.propose(
+                    () -> {
+                        creation = cluster.createTable(staging, query.deadline());
+                        return creation;
+                    },
+                    query);
+        }
+    }
+
+    private void name(TableDefinition table) {
+        if (isNamed(table) || !ddl.mayCreate(command.table(), query)) {
+            // An earlier attempt may have taken effect just now.
+            exists = !isNamed(table);
+            return;
+        }
+        boolean wasUncertain = mayBeNamed;
+        mayBeNamed = true;
+        try {
+            Ddl.propose(() -> cluster.alterTable(table.withDropped(null), query.deadline()), query);
+        } catch (TidewaterException e) {
+            mayBeNamed = wasUncertain || e.problem().outcome() != Outcome.NOT_WRITTEN;
+            throw e;
+        }
+    }
+
+    private boolean isNamed(TableDefinition first) {
+        TablePlacement now = cluster.state().tables().get(tableId);
+        return now != null && now.definition().revision() > first.revision();
+    }
+
+    /** Both edits can tell whether they have been made, so an election need not waste the statement's work. */
+    private void persist(Runnable edit) {
+        while (true) {
+            try {
+                ddl.runUntilJudged(edit, query);
+                return;
+            } catch (TidewaterException e) {
+                if (!e.code().isTransient() || query.deadline().remainingMillis() <= RETRY_MILLIS) {
+                    throw e;
+                }
+            }
+            query.await(new CompletableFuture<Boolean>().completeOnTimeout(true, RETRY_MILLIS, TimeUnit.MILLISECONDS));
+        }
+    }
+
+    /** If this fails, the table is erased when its time is up. */
+    private void discardUnlessNamed(TableDefinition staging) {
+        if (!isNamed(staging)) {
+            creation.whenComplete(
+                    (_, _) -> cluster.dropTable(tableId, staging.revision(), Deadline.afterMillis(CLEANUP_MILLIS)));
+        }
+    }
+
+    /** The user knows nothing of the staging table. */
+    private TidewaterException explained(TidewaterException failure, TableDefinition staging) {
+        if (failure.code() == ErrorCode.NOT_FOUND && !cluster.state().tables().containsKey(tableId)) {
+            return new TidewaterException(
+                    ErrorCode.UNAVAILABLE,
+                    "The unfinished table was erased, since this node seemed to be down; run the statement again",
+                    failure);
+        }
+        return new TidewaterException(
+                failure.code(),
+                failure.problem()
+                        .message()
+                        .replace(staging.name(), command.table().name()),
+                failure);
+    }
+}

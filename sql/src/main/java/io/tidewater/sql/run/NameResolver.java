@@ -1,0 +1,167 @@
+package io.tidewater.sql.run;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.table.PlainView;
+import io.tidewater.spi.table.StagingTables;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.table.ViewDefinition;
+import io.tidewater.sql.plan.NameSuggester;
+import io.tidewater.sql.statement.ParsedCommand.ObjectKind;
+import io.tidewater.sql.tree.SqlErrors;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Looks up tables, views and indexes. A name that this node knows needs no controller. */
+final class NameResolver {
+    private static final long REFRESH_MILLIS = 2_000;
+
+    /** A name in the catalog, and the table that it is or hangs on. */
+    record Entry(ObjectKind kind, String name, TableDefinition table) {
+        ViewDefinition view() {
+            return table.views().stream()
+                    .filter(view -> view.name().equals(name))
+                    .findFirst()
+                    .orElseThrow();
+        }
+
+        PlainView plainView() {
+            return table.findPlainView(name).orElseThrow();
+        }
+
+        /** Fails unless the caller has the right on the table, and may take the name for this entry. */
+        Entry usedBy(Access access, Access.Right right) {
+            access.require(right, table);
+            switch (kind) {
+                case VIEW -> access.requireMeaning(name, view().id());
+                case PLAIN_VIEW -> access.requireMeaning(name, plainView().id());
+                default -> access.requireMeaning(name, table.id());
+            }
+            return this;
+        }
+
+        Entry require(ObjectKind wanted) {
+            if (kind != wanted) {
+                throw SqlErrors.invalid("%s is a %s, not a %s", name, label(kind), label(wanted));
+            }
+            return this;
+        }
+    }
+
+    private final Cluster cluster;
+
+    NameResolver(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    static String label(ObjectKind kind) {
+        return kind.words().toLowerCase(Locale.ROOT);
+    }
+
+    /** Fails with NOT_FOUND, or with FORBIDDEN if the caller lacks the right on the table. */
+    Entry require(String name, Access access, Access.Right right, Deadline deadline) {
+        return find(name, deadline).orElseThrow(() -> notFound(name, access)).usedBy(access, right);
+    }
+
+    Optional<Entry> find(String name, Deadline deadline) {
+        return find(cluster.state(), name).or(() -> find(refresh(deadline), name));
+    }
+
+    /** Looks only at what this node has heard. */
+    Optional<Entry> findKnown(String name) {
+        return find(cluster.state(), name);
+    }
+
+    /** A definition that has this schema version, which another node may have heard of first. */
+    TableDefinition withSchema(TableDefinition table, int schemaVersion, Deadline deadline) {
+        TableDefinition found = table.schema().version() >= schemaVersion
+                ? table
+                : refresh(deadline).table(table.id()).definition();
+        if (found.schema().version() < schemaVersion) {
+            throw QueryErrors.of(
+                    ErrorCode.UNAVAILABLE, "This node has not yet heard of the latest change to " + table.name());
+        }
+        return found;
+    }
+
+    /** By name, all that the caller may read. */
+    List<Entry> all(Access access) {
+        return registered(cluster.state())
+                .liveTables()
+                .map(TablePlacement::definition)
+                .filter(table -> access.allows(Access.Right.READ, table))
+                .flatMap(NameResolver::entries)
+                .sorted(Comparator.comparing(Entry::name, String.CASE_INSENSITIVE_ORDER))
+                .toList();
+    }
+
+    /** The dropped tables that the caller may bring back, the latest first. */
+    Stream<TableDefinition> dropped(Access access) {
+        return registered(cluster.state()).tables().values().stream()
+                .map(TablePlacement::definition)
+                .filter(table ->
+                        !table.isLive() && !StagingTables.isStaging(table) && access.allows(Access.Right.ADMIN, table))
+                .sorted(Comparator.comparingLong(
+                        table -> -Objects.requireNonNull(table.dropped()).atMillis()));
+    }
+
+    TidewaterException notFound(String name, Access access) {
+        List<String> known = all(access).stream().map(Entry::name).toList();
+        return new TidewaterException(
+                ErrorCode.NOT_FOUND,
+                "There is no table, view or index named \"%s\"%s"
+                        .formatted(name, NameSuggester.suggestion(name, known)));
+    }
+
+    /** Fails if the controller cannot be reached: this node may be the one cut off, while DDL goes on without it. */
+    ClusterState refresh(Deadline deadline) {
+        Deadline soon = deadline.atMostMillis(REFRESH_MILLIS);
+        try {
+            return soon.await(cluster.refresh(soon));
+        } catch (TidewaterException e) {
+            if (!e.code().isTransient()) {
+                throw e;
+            }
+            throw QueryErrors.of(
+                    ErrorCode.UNAVAILABLE,
+                    "This node cannot reach the controller for the current tables: " + e.getMessage());
+        }
+    }
+
+    private static ClusterState registered(ClusterState state) {
+        if (state.incarnation() == 0) {
+            throw QueryErrors.of(ErrorCode.UNAVAILABLE, "This node has not yet learned the cluster's tables");
+        }
+        return state;
+    }
+
+    private static Optional<Entry> find(ClusterState state, String name) {
+        return state
+                .findTable(name)
+                .or(() -> state.findTableOfView(name))
+                .or(() -> state.findTableOfIndex(name))
+                .stream()
+                .flatMap(table -> entries(table.definition()))
+                .filter(entry -> entry.name().equalsIgnoreCase(name))
+                .findFirst();
+    }
+
+    static Stream<Entry> entries(TableDefinition table) {
+        return Stream.of(
+                        Stream.of(new Entry(ObjectKind.TABLE, table.name(), table)),
+                        table.views().stream().map(view -> new Entry(ObjectKind.VIEW, view.name(), table)),
+                        table.plainViews().stream().map(view -> new Entry(ObjectKind.PLAIN_VIEW, view.name(), table)),
+                        table.indexes().stream().map(index -> new Entry(ObjectKind.INDEX, index.name(), table)))
+                .flatMap(entries -> entries);
+    }
+}

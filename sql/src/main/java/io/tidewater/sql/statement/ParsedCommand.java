@@ -1,0 +1,146 @@
+package io.tidewater.sql.statement;
+
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.spi.table.Stemming;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One statement. {@code start} is the index in its text at which its SELECT or VALUES begins. */
+public sealed interface ParsedCommand {
+    record Select(int start) implements ParsedCommand {}
+
+    record Explain(boolean analyze, int start) implements ParsedCommand {}
+
+    /** No columns means all of the table's, in order. */
+    record Insert(String table, List<String> columns, int start) implements ParsedCommand {}
+
+    record ShowTables() implements ParsedCommand {}
+
+    record ShowCreate(ObjectKind kind, String name) implements ParsedCommand {}
+
+    record DescribeTable(List<String> path) implements ParsedCommand {}
+
+    record DescribeSelect(int start) implements ParsedCommand {}
+
+    record CancelQuery(String queryId) implements ParsedCommand {}
+
+    /** A statement that changes the catalog. */
+    sealed interface Definition extends ParsedCommand {
+        /** As PostgreSQL would tag it. */
+        String tag();
+    }
+
+    /** The columns' field IDs are already given. {@code primaryKey} is empty if there is none. */
+    record CreateTable(
+            String name,
+            boolean ifNotExists,
+            List<Column> columns,
+            List<String> primaryKey,
+            @Nullable String version,
+            int partitions,
+            @Nullable String time,
+            @Nullable String key,
+            long retentionMillis)
+            implements Definition {
+        @Override
+        public String tag() {
+            return "CREATE TABLE";
+        }
+
+        CreateTable withColumns(List<Column> others) {
+            return new CreateTable(
+                    name, ifNotExists, others, primaryKey, version, partitions, time, key, retentionMillis);
+        }
+    }
+
+    /** The table has no columns yet. */
+    record CreateTableAs(CreateTable table, int start) implements ParsedCommand {}
+
+    record CreateView(ObjectKind kind, String name, boolean ifNotExists, boolean orReplace, int start)
+            implements Definition {
+        @Override
+        public String tag() {
+            return "CREATE " + kind.words();
+        }
+    }
+
+    record CreateIndex(String name, boolean ifNotExists, String table, String column, Stemming stemming)
+            implements Definition {
+        @Override
+        public String tag() {
+            return "CREATE INDEX";
+        }
+    }
+
+    record AlterTable(String name, boolean ifExists, Change change) implements Definition {
+        @Override
+        public String tag() {
+            return "ALTER TABLE";
+        }
+    }
+
+    /** With {@code restrict}, a table that has views or indexes stays. With {@code purge}, it cannot be brought back. */
+    record Drop(ObjectKind kind, String name, boolean ifExists, boolean restrict, boolean purge) implements Definition {
+        @Override
+        public String tag() {
+            return kind == ObjectKind.INDEX ? "DROP INDEX" : "DROP " + kind.words();
+        }
+    }
+
+    /** A DELETE or an ERASE. From {@code start}, its text is a query of its rows: FROM, and perhaps WHERE. */
+    record Delete(String table, int start, boolean erases) implements ParsedCommand {
+        public String tag() {
+            return erases ? "ERASE" : "DELETE";
+        }
+    }
+
+    /** Brings back the table that was last dropped under this name. */
+    record Undrop(String name) implements Definition {
+        @Override
+        public String tag() {
+            return "UNDROP TABLE";
+        }
+    }
+
+    /** Erases all dropped tables of this name, and never a live one. */
+    record Purge(String name) implements Definition {
+        @Override
+        public String tag() {
+            return "PURGE TABLE";
+        }
+    }
+
+    /** What a name in the catalog can be. */
+    enum ObjectKind {
+        TABLE("TABLE"),
+        VIEW("MATERIALIZED VIEW"),
+        PLAIN_VIEW("VIEW"),
+        INDEX("SEARCH INDEX");
+
+        private final String words;
+
+        ObjectKind(String words) {
+            this.words = words;
+        }
+
+        public String words() {
+            return words;
+        }
+    }
+
+    /** What ALTER TABLE does. */
+    sealed interface Change {}
+
+    record AddColumn(String name, ColumnType type, boolean ifNotExists) implements Change {}
+
+    record DropColumn(String name, boolean ifExists) implements Change {}
+
+    record RenameColumn(String name, String newName) implements Change {}
+
+    record WidenColumn(String name, ColumnType type) implements Change {}
+
+    record RenameTable(String newName) implements Change {}
+
+    record SetRetention(long millis) implements Change {}
+}
