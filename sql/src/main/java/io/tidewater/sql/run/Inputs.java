@@ -383,8 +383,7 @@ final class Inputs {
 
     private void requireUnexpired(TableDefinition table, List<ColumnFilter> filters) {
         Cut cut = snapshot.cut(table.id());
-        PositionRanges wanted =
-                Objects.requireNonNullElseGet(snapshot.only(table.id()), () -> PositionRanges.upTo(cut.positions()));
+        PositionRanges wanted = snapshot.reach(table);
         if (!query.request().at().isEmpty() && !query.request().withoutErased()) {
             unerased.requireNoneSince(query.request().at(), cut, wanted, filters);
         }

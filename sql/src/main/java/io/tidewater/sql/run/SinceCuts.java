@@ -120,6 +120,19 @@ final class SinceCuts {
                 start.cuts().getFirst().positions(), end.cut().positions());
     }
 
+    /** The rows on which the answer can depend. A row that a new one replaces, or that a new DELETE takes, lies before the start. */
+    PositionRanges reach(TableDefinition table, Cuts.Chosen end) {
+        PositionRanges added = upTo(end);
+        Cut start = cutOf(table.id());
+        return added == null
+                        || start == null
+                        || (table.primaryKey() != null && !added.isEmpty())
+                        || table.deletionsAt(end.cut()).size()
+                                > table.deletionsAt(start).size()
+                ? PositionRanges.upTo(end.cut().positions())
+                : added;
+    }
+
     @Nullable
     Cut cutOf(long tableId) {
         Token token = starts.get(tableId);

@@ -10,6 +10,7 @@ import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -118,6 +119,11 @@ final class StatementSnapshot {
     @Nullable
     PositionRanges only(long tableId) {
         return since.upTo(Objects.requireNonNull(chosen.get(tableId)));
+    }
+
+    /** The rows on which a read of the table can depend. For changes they are more than {@link #only}. */
+    PositionRanges reach(TableDefinition table) {
+        return since.reach(table, Objects.requireNonNull(chosen.get(table.id())));
     }
 
     Token token() {
