@@ -103,9 +103,6 @@ sealed interface Condition {
         }
 
         private boolean overlaps(long from, long to) {
-            if (hashes.length == 1) {
-                return from <= hashes[0] && hashes[0] <= to;
-            }
             int found = hashes.length == 0 ? 0 : Arrays.binarySearch(hashes, from);
             return from <= to && (found >= 0 || (~found < hashes.length && hashes[~found] <= to));
         }

@@ -161,14 +161,6 @@ public final class RowFilter {
         return conditions.getFirst().overlaps(extent);
     }
 
-    /** From the least such value to the greatest. Null unless they are numbers. */
-    public ValueRange.@Nullable Numbers namedNumbers() {
-        long[] named = conditions.getFirst().hashes();
-        return conditions.getFirst() instanceof Condition.OnNumbers
-                ? new ValueRange.Numbers(named[0], named[named.length - 1])
-                : null;
-    }
-
     /** From a row on, in steps of 1 or -1, the first in which that column may have such a value, or else one past the end. */
     public int nextNamed(ColumnValues named, int fromRow, int step) {
         return conditions.getFirst().next(named, fromRow, step);

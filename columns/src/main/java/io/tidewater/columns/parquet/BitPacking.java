@@ -1,7 +1,6 @@
 package io.tidewater.columns.parquet;
 
 import io.tidewater.columns.vector.Bytes;
-import io.tidewater.columns.vector.ValueRange;
 import java.util.Arrays;
 
 /** Parquet's bit-packed encodings. One thread uses an instance. */
@@ -11,12 +10,6 @@ final class BitPacking {
     private static final int MINIBLOCK = BLOCK / MINIBLOCKS;
     /** A wider value could straddle a word, so it is stored in 64 bits. */
     private static final int MAX_PACKED_BITS = 56;
-
-    /** By width up to 4, the lowest bit of each of 16 packed values. */
-    private static final long[] LOW_BITS = {0, 0xFFFFL, 0x5555_5555L, 0x2492_4924_9249L, 0x1111_1111_1111_1111L};
-
-    /** The values {@code [from, to)} of a page. */
-    record Span(int from, int to) {}
 
     private final long[] deltas = new long[BLOCK];
 
@@ -57,7 +50,9 @@ final class BitPacking {
 
     /** Passes over some values, and reads the next into {@code values[from..to)}. */
     static void readDeltas(Bytes in, boolean narrow, int skipped, long[] values, int from, int to) {
-        readCount(in, skipped + to - from);
+        if (in.readVarint() != BLOCK || in.readVarint() != MINIBLOCKS || in.readVarint() < skipped + to - from) {
+            throw new IllegalStateException("A page has delta blocks of a foreign size");
+        }
         long value = in.readSignedVarint();
         if (skipped == 0 && from < to) {
             values[from] = value;
@@ -72,10 +67,7 @@ final class BitPacking {
                 byte[] bytes = in.array;
                 int base = in.at;
                 int passed = Math.clamp(from - start, 0, MINIBLOCK);
-                value += least * passed
-                        + (passed == MINIBLOCK
-                                ? sumOfMiniblock(bytes, base, width)
-                                : sumOf(bytes, base, width, passed));
+                value += least * passed + sumOf(bytes, base, width, passed);
                 for (int index = start + passed, end = Math.min(to, start + MINIBLOCK), bit = passed * width;
                         index < end;
                         index++) {
@@ -86,69 +78,6 @@ final class BitPacking {
                 in.at += width * MINIBLOCK / 8;
             }
         }
-    }
-
-    /**
-     * A span outside which no value is wanted. It decodes none: the values of an ascending miniblock lie between its ends, and any
-     * other miniblock is taken to have some.
-     */
-    static Span searchDeltas(Bytes in, boolean narrow, ValueRange.Numbers wanted) {
-        int count = readCount(in, 1);
-        long value = in.readSignedVarint();
-        int to = value >= wanted.lower() && value <= wanted.upper() ? 1 : 0;
-        int from = 0;
-        int wrap = narrow ? 32 : 0;
-        for (int start = 1; start < count; ) {
-            long least = in.readSignedVarint();
-            int widths = in.readInt();
-            for (int miniblock = 0; miniblock < MINIBLOCKS && start < count; miniblock++, start += MINIBLOCK) {
-                int width = widths >>> (8 * miniblock) & 0xFF;
-                long before = value;
-                long sum = before + least * MINIBLOCK + sumOfMiniblock(in.array, in.at, width);
-                value = sum << wrap >> wrap;
-                // The steps are not negative, and neither their sum nor a value has overflowed.
-                boolean ascends =
-                        least >>> MAX_PACKED_BITS == 0 && width <= MAX_PACKED_BITS && sum >= before && sum == value;
-                if (!ascends || (before <= wanted.upper() && value >= wanted.lower())) {
-                    from = to == 0 ? start : from;
-                    to = Math.min(count, start + MINIBLOCK);
-                }
-                in.at += width * MINIBLOCK / 8;
-            }
-        }
-        return new Span(from, to);
-    }
-
-    private static int readCount(Bytes in, int least) {
-        long count = in.readVarint() == BLOCK && in.readVarint() == MINIBLOCKS ? in.readVarint() : -1;
-        if (count < least) {
-            throw new IllegalStateException("A page has delta blocks of a foreign size");
-        }
-        return Math.toIntExact(count);
-    }
-
-    /** Most of a lookup's work is passing over miniblocks, so this takes as many values from each word as it can. */
-    private static long sumOfMiniblock(byte[] bytes, int base, int width) {
-        long sum = 0;
-        if (width < LOW_BITS.length) {
-            long first = (long) Bytes.LONG.get(bytes, base);
-            long second = (long) Bytes.LONG.get(bytes, base + 2 * width);
-            for (int bit = 0; bit < width; bit++) {
-                long plane = LOW_BITS[width] << bit;
-                sum += (long) (Long.bitCount(first & plane) + Long.bitCount(second & plane)) << bit;
-            }
-            return sum;
-        }
-        if (2 * width > MAX_PACKED_BITS) {
-            return sumOf(bytes, base, width, MINIBLOCK);
-        }
-        long mask = (1L << width) - 1;
-        for (int pair = 0; pair < MINIBLOCK / 2; pair++) {
-            int bit = 2 * width * pair;
-            long word = (long) Bytes.LONG.get(bytes, base + (bit >>> 3)) >>> (bit & 7);
-            sum += (word & mask) + (word >>> width & mask);
-        }
-        return sum;
     }
 
     private static long sumOf(byte[] bytes, int base, int width, int count) {

@@ -113,24 +113,21 @@ public final class FileRead {
     private void read(PageRun run, PageDecoder decoder, Vectors vectors) throws IOException {
         Column named = filter.namedColumn();
         if (named == null) {
-            filter.add(run.rowCount(), new Rows(run, decoder, vectors, 0, run.rowCount(), 0, null, 0), only);
+            filter.add(run.rowCount(), new Rows(run, decoder, vectors, 0, run.rowCount(), 0, null), only);
             return;
         }
         ColumnValues keys = decoder.searched.reset(named.type());
-        int keysFrom = decoder.readAround(run, named.fieldId(), filter.namedNumbers(), keys);
+        decoder.read(run, named.fieldId(), keys);
         int first = filter.nextNamed(keys, 0, 1);
         if (first == keys.size) {
             return;
         }
-        int fromRow = run.startAtOrBefore(keysFrom + first);
-        int toRow = keysFrom + filter.nextNamed(keys, keys.size - 1, -1) + 1;
-        filter.add(
-                toRow - fromRow,
-                new Rows(run, decoder, vectors, fromRow, toRow, named.fieldId(), keys, keysFrom),
-                only);
+        int fromRow = run.startAtOrBefore(first);
+        int toRow = filter.nextNamed(keys, keys.size - 1, -1) + 1;
+        filter.add(toRow - fromRow, new Rows(run, decoder, vectors, fromRow, toRow, named.fieldId(), keys), only);
     }
 
-    /** Some of a run's rows. {@code keys} has one field of all of them, if that has been decoded, and starts at the row {@code keysFrom}. */
+    /** Some of a run's rows. {@code keys} has one field of all of them, if that has been decoded. */
     private record Rows(
             PageRun run,
             PageDecoder decoder,
@@ -138,8 +135,7 @@ public final class FileRead {
             int from,
             int to,
             int keyFieldId,
-            @Nullable ColumnValues keys,
-            int keysFrom)
+            @Nullable ColumnValues keys)
             implements Columns.Loader<IOException>, RowFilter.Unchanging {
         @Override
         public long @Nullable [] keptRows() {
@@ -158,7 +154,7 @@ public final class FileRead {
         @Override
         public void load(int fieldId, ColumnValues into) throws IOException {
             if (keys != null && fieldId == keyFieldId && into.type.equals(keys.type)) {
-                into.add(keys, from - keysFrom, to - keysFrom);
+                into.add(keys, from, to);
             } else {
                 decoder.read(run, from, to, fieldId, into);
             }
@@ -168,7 +164,7 @@ public final class FileRead {
         public Columns.Part<IOException> around(int fromRow, int toRow) {
             int start = run.startAtOrBefore(from + fromRow);
             return new Columns.Part<>(
-                    start - from, new Rows(run, decoder, vectors, start, from + toRow, keyFieldId, keys, keysFrom));
+                    start - from, new Rows(run, decoder, vectors, start, from + toRow, keyFieldId, keys));
         }
     }
 

@@ -4,7 +4,6 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.tidewater.columns.vector.Bytes;
 import io.tidewater.columns.vector.ColumnValues;
-import io.tidewater.columns.vector.ValueRange;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.objects.FileCache.Piece;
 import java.io.IOException;
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class PageDecoder implements AutoCloseable {
     private static final int MAX_IDLE_BYTES = 1 << 20;
     private static final int MAX_HEAD_BYTES = 64;
-    private static final int NO_NULLS = -1;
 
     /** Making zstd's context costs more than a lookup's pages do. */
     private static final Queue<PageDecoder> IDLE = new ArrayBlockingQueue<>(8);
@@ -52,34 +50,6 @@ final class PageDecoder implements AutoCloseable {
         read(part, base + fromRow, base + toRow, fieldId, out, () -> {});
     }
 
-    /**
-     * The same for a stretch of their rows outside which no value is wanted. Returns its first row, which is one that {@link
-     * PageRun#startAtOrBefore} gives. Only a lone page is searched, since the wanted rows of a longer run fill much of it.
-     */
-    int readAround(PageRun run, int fieldId, ValueRange.@Nullable Numbers wanted, ColumnValues out) throws IOException {
-        int index = run.footer().indexOf(fieldId);
-        if (wanted == null
-                || index < 0
-                || run.to() - run.from() > 1
-                || run.group().chunks.get(index).encoding() != Encoding.DELTA_BINARY_PACKED
-                || !run.footer().columns.get(index).type().equals(out.type)) {
-            read(run, fieldId, out);
-            return 0;
-        }
-        Column column = run.footer().columns.get(index);
-        Footer.Chunk chunk = run.group().chunks.get(index);
-        run.file().read(run.dataOf(index), stored);
-        Bytes in = body(readDataHead(chunk, run.rowCount()), chunk.compressed());
-        int start = in.at;
-        BitPacking.Span span = passLevels(in, column) == NO_NULLS
-                ? BitPacking.searchDeltas(in, isNarrow(column), wanted)
-                : new BitPacking.Span(0, run.rowCount());
-        in.at = start;
-        int fromRow = run.startAtOrBefore(span.from());
-        decode(in, chunk.encoding(), column, fromRow, span.to(), out);
-        return fromRow;
-    }
-
     /** {@code afterPage} may take the values that have been added, but must leave their heap. */
     void read(PageRun run, int fieldId, ColumnValues out, Runnable afterPage) throws IOException {
         int[] firstRows = run.pages().firstRows();
@@ -110,9 +80,12 @@ final class PageDecoder implements AutoCloseable {
         }
         run.file().read(run.dataOf(index), stored);
         for (int page = run.from(); page < run.to(); page++) {
-            int rows = run.pages().rows(page);
-            PageHead header = readDataHead(chunk, rows);
+            PageHead header = PageHead.read(stored);
             int next = stored.at + header.storedBytes();
+            int rows = run.pages().rows(page);
+            verify(!header.isDictionary()
+                    && header.valueCount() == rows
+                    && header.encoding() == chunk.encoding().getValue());
             int first = out.size;
             int start = run.pages().firstRows()[page];
             int skipped = Math.max(0, fromRow - start);
@@ -150,14 +123,6 @@ final class PageDecoder implements AutoCloseable {
         }
     }
 
-    private PageHead readDataHead(Footer.Chunk chunk, int rows) throws IOException {
-        PageHead header = PageHead.read(stored);
-        verify(!header.isDictionary()
-                && header.valueCount() == rows
-                && header.encoding() == chunk.encoding().getValue());
-        return header;
-    }
-
     private Bytes body(PageHead header, boolean compressed) throws IOException {
         verify(header.checksum() == Bytes.checksum(stored.array, stored.at, header.storedBytes()));
         if (!compressed) {
@@ -179,16 +144,22 @@ final class PageDecoder implements AutoCloseable {
         int first = out.grow(rows);
         int skipped = fromRow;
         int count = rows;
-        int levels = passLevels(in, column);
-        if (levels != NO_NULLS) {
-            skipped = countBits(in.array, levels, fromRow);
-            levels += fromRow / Byte.SIZE;
-            count = countBits(in.array, levels, rows);
+        int levels = 0;
+        if (column.nullable()) {
+            int length = in.readInt();
+            int end = in.at + length;
+            if ((in.readVarint() & 1) == 1) {
+                skipped = countBits(in.array, in.at, fromRow);
+                levels = in.at + fromRow / Byte.SIZE;
+                count = countBits(in.array, levels, rows);
+            }
+            in.at = end;
         }
         long[] words = out.words;
         switch (encoding) {
             case DELTA_BINARY_PACKED ->
-                BitPacking.readDeltas(in, isNarrow(column), skipped, words, first, first + count);
+                BitPacking.readDeltas(
+                        in, PhysicalType.physical(column.type()) == Type.INT32, skipped, words, first, first + count);
             case RLE_DICTIONARY -> {
                 BitPacking.readRun(in, in.array[in.at++], skipped, words, first, first + count);
                 for (int row = first; row < first + count; row++) {
@@ -200,22 +171,6 @@ final class PageDecoder implements AutoCloseable {
         if (count < rows) {
             spread(in.array, levels, first, count, out);
         }
-    }
-
-    /** Moves on to the page's values. Returns where its definition levels start, if it has a bit for each row. */
-    private static int passLevels(Bytes in, Column column) {
-        if (!column.nullable()) {
-            return NO_NULLS;
-        }
-        int length = in.readInt();
-        int end = in.at + length;
-        int levels = (in.readVarint() & 1) == 1 ? in.at : NO_NULLS;
-        in.at = end;
-        return levels;
-    }
-
-    private static boolean isNarrow(Column column) {
-        return PhysicalType.physical(column.type()) == Type.INT32;
     }
 
     private static int countBits(byte[] bytes, int at, int bitCount) {

@@ -82,10 +82,6 @@ public final class TimeWords {
 
     /** The time without its AM, PM or BC. Null unless it has such a word, and for an instant, which has a day and a zone. */
     static @Nullable String ofLocalTime(String text) {
-        // Nearly every time is plain ISO text, and this runs for each parameter on a network thread.
-        if (text.chars().allMatch(letter -> letter <= ':' || letter == 'T')) {
-            return null;
-        }
         Matcher parts = partsOf(text);
         return parts == null || (parts.group("zone") != null && parts.group("day") != null) ? null : withoutWords(text);
     }
