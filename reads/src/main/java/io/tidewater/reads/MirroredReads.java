@@ -58,7 +58,7 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
                     @Override
                     public @Nullable CompletableFuture<Optional<Answer>> run(
                             List<@Nullable Object> params, Arguments arguments, Object caller, int timeoutMillis) {
-                        return MirroredReads.this.run(shape, plan.isBatchedLookup(), params, arguments, timeoutMillis);
+                        return MirroredReads.this.run(shape, params, arguments, timeoutMillis);
                     }
 
                     @Override
@@ -86,11 +86,7 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
     }
 
     private @Nullable CompletableFuture<Optional<Answer>> run(
-            MirrorStatement shape,
-            boolean suitsBatches,
-            List<@Nullable Object> params,
-            Arguments arguments,
-            int timeoutMillis) {
+            MirrorStatement shape, List<@Nullable Object> params, Arguments arguments, int timeoutMillis) {
         if (open.get() >= MirrorService.MAX_OPEN_READS) {
             return CompletableFuture.failedFuture(QueryErrors.overloaded("Too many reads are waiting for mirrors"));
         }
@@ -100,7 +96,7 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
         }
         Read read = new Read(bound, timeoutMillis);
         open.incrementAndGet();
-        mirrors.find(bound.wanted(), timeoutMillis, suitsBatches, read);
+        mirrors.find(bound.wanted(), timeoutMillis, read);
         return read.answer;
     }
 

@@ -38,10 +38,6 @@ final class MirrorOwners {
                 .toList();
     }
 
-    static boolean hasTwins(ClusterState state) {
-        return state.members().size() >= MIN_NODES_FOR_TWO_OWNERS;
-    }
-
     /** A view's recent rows are few. */
     static boolean isDivisible(Subject subject) {
         return subject.viewId() == 0 && subject.keyIndex() >= 0;
@@ -98,7 +94,7 @@ final class MirrorOwners {
             return List.of();
         }
         Optional<Member> twin = able.stream()
-                .filter(member -> !member.equals(first) && hasTwins(state))
+                .filter(member -> !member.equals(first) && state.members().size() >= MIN_NODES_FOR_TWO_OWNERS)
                 .min(Comparator.comparing((Member member) -> member.zone().equals(first.zone()))
                         .thenComparing(order));
         return Stream.concat(Stream.of(first), twin.stream()).map(Member::id).toList();

@@ -55,11 +55,10 @@ public final class MirrorService implements AutoCloseable {
     }
 
     /** Any thread may call. */
-    public void find(LookupKeys wanted, int timeoutMillis, boolean suitsBatches, LookupResult.Listener listener) {
+    public void find(LookupKeys wanted, int timeoutMillis, LookupResult.Listener listener) {
         // The other half is for the general path.
         long spareNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis / 2);
-        loop.execute(
-                () -> route(new WaitingReads.Read(wanted, listener, System.nanoTime() + spareNanos, suitsBatches)));
+        loop.execute(() -> route(new WaitingReads.Read(wanted, listener, System.nanoTime() + spareNanos)));
     }
 
     /** What was found was not enough, and a mirror from this time on would have been. Any thread may call. */

@@ -3,7 +3,6 @@ package io.tidewater.reads.mirror;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.reads.mirror.MirrorProtocol.Prospect;
 import io.tidewater.reads.rows.Subject;
-import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.HedgeDelay;
 import io.tidewater.spi.node.Peers;
 import java.util.ArrayDeque;
@@ -66,7 +65,6 @@ final class ReadForwarder {
     }
 
     private final String self;
-    private final Cluster cluster;
     private final Peers peers;
     private final EventExecutor loop;
     private final FallbackLimiter fallbackLimiter;
@@ -79,7 +77,6 @@ final class ReadForwarder {
         this.startAgain = startAgain;
         this.fallbackLimiter =
                 new FallbackLimiter(() -> sources.cluster().state().readers().size(), System.nanoTime());
-        this.cluster = sources.cluster();
         this.peers = sources.node().peers();
         this.loop = loop;
         this.self = sources.node().nodeId();
@@ -107,10 +104,7 @@ final class ReadForwarder {
     }
 
     private void park(Shard shard, WaitingReads.Read read) {
-        // A small cluster's batches carry thousands of lookups a second, and the mirror may turn out not to fit.
-        boolean goesOn =
-                read.suitsBatches() && shard.prospect == Prospect.BUILDING && !MirrorOwners.hasTwins(cluster.state());
-        if (goesOn || shard.parked.size() >= MAX_PARKED) {
+        if (shard.parked.size() >= MAX_PARKED) {
             read.listener().accept(null);
         } else if (shard.parked.add(read) && shard.parked.size() == 1) {
             loop.schedule(() -> retry(shard), RETRY_NANOS, TimeUnit.NANOSECONDS);

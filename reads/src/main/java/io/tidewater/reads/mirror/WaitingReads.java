@@ -9,12 +9,7 @@ final class WaitingReads {
     /** Above what a node lets in, so that its own reads are refused there and do not overflow into a dearer path. */
     private static final int MAX_WAITING = 2 * MirrorService.MAX_OPEN_READS;
 
-    /** @param suitsBatches whether, without a mirror, it would share the cost of its answer with others */
-    record Read(LookupKeys wanted, LookupResult.Listener listener, long untilNanos, boolean suitsBatches) {
-        Read(LookupKeys wanted, LookupResult.Listener listener, long untilNanos) {
-            this(wanted, listener, untilNanos, false);
-        }
-    }
+    record Read(LookupKeys wanted, LookupResult.Listener listener, long untilNanos) {}
 
     private List<Read> next = new ArrayList<>();
     private List<Read> current = new ArrayList<>();

@@ -26,7 +26,6 @@ public final class CachedPlan {
     final @Nullable Plan inJava;
 
     private final @Nullable PlainSelect plain;
-    private final boolean isBatchedLookup;
 
     /** What the router's paths have made of it. Two threads may both set it, to no harm. */
     volatile @Nullable List<ShortReadRouter.Route> routes;
@@ -49,19 +48,10 @@ public final class CachedPlan {
                         && pushedDown.reads().getFirst().needsNoEngine()
                 ? pushedDown
                 : null;
-        this.isBatchedLookup = inJava != null
-                && table.isAppendOnly()
-                && inJava.reads().getFirst() instanceof Read.Scan scan
-                && scan.isNarrow();
     }
 
     public Optional<PlainSelect> plain() {
         return Optional.ofNullable(plain);
-    }
-
-    /** Whether it reads few of a table's rows, in a way that {@link BatchedReads} usually takes. */
-    public boolean isBatchedLookup() {
-        return isBatchedLookup;
     }
 
     /**
