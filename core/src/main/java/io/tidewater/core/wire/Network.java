@@ -11,6 +11,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -78,7 +79,9 @@ public final class Network implements AutoCloseable {
         this.tls = tls;
         ThreadFactory factory = new DefaultThreadFactory(name, true);
         IoHandlerFactory handlers = epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-        loops = paced ? new PacedLoops(threads, factory, handlers) : new Loops(threads, factory, handlers);
+        loops = paced
+                ? new PacedLoops(threads, factory, handlers)
+                : new MultiThreadIoEventLoopGroup(threads, factory, handlers);
     }
 
     /** Under thousands of messages a second from many connections, its threads take those of a millisecond or two at a time. */

@@ -2,6 +2,8 @@ package io.tidewater.core.wire;
 
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicReference;
@@ -10,7 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Event loops that each obey a {@link Pacer}. */
-final class PacedLoops extends Loops {
+final class PacedLoops extends MultiThreadIoEventLoopGroup {
     private volatile Supplier<RoundSchedule> rounds = () -> RoundSchedule.NONE;
 
     PacedLoops(int threads, ThreadFactory factory, IoHandlerFactory handlers) {
@@ -23,7 +25,7 @@ final class PacedLoops extends Loops {
 
     @Override
     protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... arguments) {
-        return new Loop(this, executor, handlers) {
+        return new SingleThreadIoEventLoop(this, executor, handlers) {
             private final Pacer pacer = new Pacer(System.nanoTime());
 
             // The loop's thread, during a rest that a task ends.
