@@ -112,11 +112,6 @@ final class HotLog implements HotTier, SealSource {
     }
 
     @Override
-    public boolean isSurging() {
-        return node.isSurging();
-    }
-
-    @Override
     public double pressure() {
         return node.load().fill();
     }

@@ -73,7 +73,6 @@ public final class LogPart implements AutoCloseable {
                 context.settings().get(LogSettings.LINGER_MICROS));
         FileDisk disk = new FileDisk(folder, thread);
         disk.onSync(context.metrics().latency("log_sync_seconds", "Syncs of the write-ahead log")::recordNanos);
-        context.background().pacer().watchLoad(disk::isBusy);
         LogLimits limits = LogSettings.limits(context, disk.availableBytes());
         NodeLogEnvironment world =
                 new NodeLogEnvironment(context.peers(), cluster, durableTables, storeKnownDown, thread);

@@ -77,7 +77,7 @@ public final class TableFiles implements ParquetFiles {
 
     @Override
     public Written seal(TableDefinition table, HotRows rows) {
-        return seal(new HotSlices(table, rows.batches(), sealSliceBytes()), DayPartitioner.TOGETHER)
+        return seal(new HotSlices(table, rows.batches(), sealSliceBytes()), DayPartitioner.TOGETHER, null)
                 .getFirst();
     }
 
@@ -86,8 +86,8 @@ public final class TableFiles implements ParquetFiles {
         long today = TimeUnit.MILLISECONDS.toDays(System.currentTimeMillis());
         HotSlices hot = new HotSlices(table, rows.batches(), sealSliceBytes());
         return hot.rowsBefore(TimeUnit.DAYS.toMicros(today - 1)) < MIN_BACKFILL_ROWS
-                ? seal(hot, DayPartitioner.TOGETHER)
-                : seal(hot, DayPartitioner.apart(today));
+                ? seal(hot, DayPartitioner.TOGETHER, null)
+                : seal(hot, DayPartitioner.apart(today), pacer);
     }
 
     /** Two long seals then leave room in the pool for hurried ones, and for views. */
@@ -95,7 +95,7 @@ public final class TableFiles implements ParquetFiles {
         return sliceBytes * 3 / 4;
     }
 
-    private List<Written> seal(HotSlices hot, DayPartitioner partitioner) {
+    private List<Written> seal(HotSlices hot, DayPartitioner partitioner, @Nullable BulkPacer paced) {
         FileColumns columns = hot.columns();
         TableDefinition table = columns.table();
         // A backfill gets row groups of its own, which queries of recent time can then skip.

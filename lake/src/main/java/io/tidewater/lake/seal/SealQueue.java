@@ -40,9 +40,6 @@ public final class SealQueue {
     /** After a small upload that took longer, none is announced until one has been quicker, since it would hold up other nodes' rows. */
     private static final long SLOW_UPLOAD_MILLIS = 400;
 
-    /** While the log surges, half a full seal is taken after this long. The fastest tables still fill theirs. */
-    private static final long SURGE_WAIT_MILLIS = 1_500;
-
     private static final long REMINDER_MILLIS = 5_000;
     private static final long MIN_TAKE_BYTES = 64 << 10;
     private static final long RETRY_MILLIS = 100;
@@ -51,14 +48,8 @@ public final class SealQueue {
     /**
      * The node's backlog: of this queue's partitions, of all tables (which matters only under pressure), and as a share of its
      * budget.
-     *
-     * @param isSurging see {@link io.tidewater.spi.log.SealSource#isSurging}
      */
-    public record Load(long tableBytes, long nodeBytes, double pressure, boolean isSurging) {
-        public Load(long tableBytes, long nodeBytes, double pressure) {
-            this(tableBytes, nodeBytes, pressure, false);
-        }
-    }
+    public record Load(long tableBytes, long nodeBytes, double pressure) {}
 
     /** One sending of a seal. An answer to an earlier {@code round} is ignored. */
     public record Attempt(long sealId, long round, TableUpdate.Append append, boolean trickle) {}
@@ -194,9 +185,7 @@ public final class SealQueue {
             return true;
         }
         if (waitingBytes >= settings.trickleBytes()) {
-            boolean holdsUpLog = load.isSurging() && waitingBytes >= settings.sealMaxBytes() / 2;
-            dueMillis =
-                    rowsSinceMillis + Math.min(settings.sealIntervalMillis(), holdsUpLog ? SURGE_WAIT_MILLIS : NEVER);
+            dueMillis = rowsSinceMillis + settings.sealIntervalMillis();
             return nowMillis >= dueMillis;
         }
         // The first rows of a fast stream look like a trickle too, so they get a moment to be joined by more.

@@ -59,6 +59,8 @@ public final class TableSealer implements AutoCloseable {
     private static final long MAX_REST_MILLIS = 5_000;
 
     private static final long PROPOSAL_TIMEOUT_MILLIS = 10_000;
+    /** By then a new leader has taken over its partition, and can seal the rows that it found there. */
+    private static final long TAKEOVER_MILLIS = 1_500;
 
     /** What all of a node's sealers share. */
     public record Services(
@@ -121,9 +123,9 @@ public final class TableSealer implements AutoCloseable {
 
     // Owned by the task.
     private final SealChains chains;
-    private final HandoverSeals handovers;
     private @Nullable TablePlacement placement;
     private long markedVersion;
+    private long hurryAtMillis = Long.MAX_VALUE;
 
     /** The newest revision that a file was written under. */
     private long revision;
@@ -133,7 +135,6 @@ public final class TableSealer implements AutoCloseable {
         this.tableId = tableId;
         this.incarnation = incarnation;
         this.chains = new SealChains(services.settings(), Threads.nowMillis());
-        this.handovers = new HandoverSeals(services.settings().sealIntervalMillis());
         this.both = List.of(
                 new Chain(chains.queues().getFirst(), true),
                 new Chain(chains.queues().getLast(), false));
@@ -214,7 +215,8 @@ public final class TableSealer implements AutoCloseable {
             return Task.SLEEP;
         }
         catchUp(latest, known.root());
-        if (handovers.takeIfDue(Threads.nowMillis())) {
+        if (Threads.nowMillis() >= hurryAtMillis) {
+            hurryAtMillis = Long.MAX_VALUE;
             allAwaited.set(true);
         }
         if (allAwaited.getAndSet(false)) {
@@ -271,7 +273,7 @@ public final class TableSealer implements AutoCloseable {
             return 0;
         }
         if (load.tableBytes() == 0 && queue.isEmpty()) {
-            return chain.isHurried || (asksLog && handovers.dueMillis() == HandoverSeals.NEVER)
+            return chain.isHurried || (asksLog && hurryAtMillis == Long.MAX_VALUE)
                     ? Task.SLEEP
                     : SealQueue.PROBE_MILLIS / 2;
         }
@@ -279,7 +281,7 @@ public final class TableSealer implements AutoCloseable {
         boolean resting = queue.isEmpty() && !hasGrown && load.pressure() < SealQueue.PRESSURE;
         boolean pressed = load.pressure() >= SealQueue.PRESSURE / 4;
         if (resting) {
-            long leftMillis = Math.min(queue.dueMillis(), handovers.dueMillis()) - Threads.nowMillis();
+            long leftMillis = Math.min(queue.dueMillis(), hurryAtMillis) - Threads.nowMillis();
             return queue.millisToWait(
                     Threads.nowMillis(),
                     pressed || leftMillis <= 0 ? RESTING_TICK_MILLIS : Math.min(leftMillis, MAX_REST_MILLIS));
@@ -294,7 +296,9 @@ public final class TableSealer implements AutoCloseable {
             chains.queues().forEach(SealQueue::sendAgain);
         }
         if (latest != placement && hasLeaderMoved(latest)) {
-            handovers.leaderMoved(Threads.nowMillis());
+            // Rows that have waited under the old leader must not wait a whole interval again.
+            allAwaited.set(true);
+            hurryAtMillis = Threads.nowMillis() + TAKEOVER_MILLIS;
         }
         int lost = 0;
         for (Chain chain : both) {
@@ -363,7 +367,7 @@ public final class TableSealer implements AutoCloseable {
                 : state.tables().keySet().stream()
                         .mapToLong(source::backlogBytes)
                         .sum();
-        return new SealQueue.Load(tableBytes, nodeBytes, pressure, source.isSurging());
+        return new SealQueue.Load(tableBytes, nodeBytes, pressure);
     }
 
     /** An idle table's log knows the durable ends, and is spared a mark for each partition. */

@@ -16,7 +16,6 @@ import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
-import io.tidewater.spi.task.BulkPacer;
 import io.tidewater.spi.task.FailureTracker;
 import io.tidewater.spi.task.Threads;
 import java.io.UncheckedIOException;
@@ -69,7 +68,6 @@ public final class MergeWorker implements AutoCloseable {
     private final ErasingMerge merge;
     private final Queue<CompletableFuture<?>> running = new ConcurrentLinkedQueue<>();
     private final Uploader uploader;
-    private final BulkPacer pacer;
     private final long targetFileBytes;
     private final Threads threads;
     private final BooleanSupplier sealsBehind;
@@ -91,7 +89,6 @@ public final class MergeWorker implements AutoCloseable {
         this.cache = cache.at(ObjectStore.Priority.BACKGROUND);
         this.merge = merge;
         this.uploader = uploader;
-        this.pacer = node.background().pacer();
         this.targetFileBytes = settings.targetFileBytes();
         this.threads = threads;
         int count = Math.clamp(node.cores() / 8, 1, 2);
@@ -171,9 +168,6 @@ public final class MergeWorker implements AutoCloseable {
 
     private FileEntry upload(Order order, int level, ParquetFiles.Written file) {
         FileMergePolicy.Job job = order.job();
-        if (isLarge(job)) {
-            pacer.giveWay(0);
-        }
         int day = job.splitByDay() ? Objects.requireNonNullElse(file.day(), FileEntry.NULL_DAY) : job.day();
         DataFile uploaded =
                 uploader.upload(order.table().id(), order.basis(), level, file, ObjectStore.Priority.BACKGROUND);
@@ -202,7 +196,6 @@ public final class MergeWorker implements AutoCloseable {
         FileMergePolicy.Job job = order.job();
         Deadline deadline = Deadline.afterMillis(Uploader.timeoutMillis(job.bytes()));
         Queue<FileCache.Lease> leases = new ConcurrentLinkedQueue<>();
-        Queue<FileEntry> unread = new ConcurrentLinkedQueue<>();
         try {
             List<Path> paths = Threads.inParallel(job.inputs(), input -> {
                 // Such a file was written when the cache was larger, and must still be rewritten for retention.
@@ -210,20 +203,14 @@ public final class MergeWorker implements AutoCloseable {
                         ? uploader.download(input.file(), deadline)
                         : cache.open(input.key(), input.file().sizeBytes(), deadline);
                 leases.add(lease);
-                if (lease.fetchedBytes() == input.file().sizeBytes()) {
-                    unread.add(input);
-                }
                 return lease.path();
             });
             ErasedRowFinder.Found erased = merge.find(order.table(), paths);
             if (order.onlyErases() && erased.rows().isEmpty()) {
                 return null;
             }
-            List<ParquetFiles.Written> written = Deadline.afterMillis(Integer.MAX_VALUE)
+            return Deadline.afterMillis(Integer.MAX_VALUE)
                     .await(lane.threads().supply(() -> merge(order, paths, erased)));
-            // No query had read these on this node. The sooner they go, the fewer reach the disk.
-            unread.forEach(input -> cache.forget(input.key(), input.file().sizeBytes()));
-            return written;
         } finally {
             leases.forEach(FileCache.Lease::close);
         }

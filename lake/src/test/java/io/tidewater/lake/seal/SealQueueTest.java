@@ -33,19 +33,6 @@ class SealQueueTest {
     }
 
     @Test
-    void aSurgingLogHasHalfASealTakenEarly() {
-        long half = Tables.settings().sealMaxBytes() / 2;
-        SealQueue bulk = new SealQueue(Tables.settings("seal.interval", "15s"), 0);
-        assertThat(bulk.shouldTake(new SealQueue.Load(half, half, 0, true), 0)).isFalse();
-        assertThat(bulk.shouldTake(new SealQueue.Load(half, half, 0, false), 1_500))
-                .isFalse();
-        assertThat(bulk.shouldTake(new SealQueue.Load(half - 1, half, 0, true), 1_500))
-                .isFalse();
-        assertThat(bulk.shouldTake(new SealQueue.Load(half, half, 0, true), 1_500))
-                .isTrue();
-    }
-
-    @Test
     void waitsForDurableShareASealWhileOneIsInFlight() {
         queue.hurry();
         assertThat(queue.shouldTake(SOME_ROWS, 0)).isTrue();

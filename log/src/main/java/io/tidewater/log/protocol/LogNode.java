@@ -262,11 +262,6 @@ public final class LogNode {
         return partition == null ? Token.UNKNOWN : partition.replica.lastRowBefore(start.position());
     }
 
-    /** Any thread may ask. */
-    public boolean isSurging() {
-        return context.wal().isSurging();
-    }
-
     /** See {@link io.tidewater.spi.log.HotTier#keepAfter}. */
     public void keepAfter(long tableId, long @Nullable [] positions) {
         trimmer.keepAfter(tableId, positions);

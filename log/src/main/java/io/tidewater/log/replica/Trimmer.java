@@ -68,8 +68,7 @@ public final class Trimmer {
 
     /** How much of the log may be neither backlog nor snapshot. It grows with the snapshots, so they stay a small cost. */
     public long allowanceBytes() {
-        long keptBytes = wal.isSurging() ? windowBytes / 4 : windowBytes;
-        return (wal.hasSlack() ? keptBytes : 0) + segmentBytes + 2 * backlog.snapshotBytes();
+        return (wal.hasSlack() ? windowBytes : 0) + segmentBytes + 2 * backlog.snapshotBytes();
     }
 
     public void keepAfter(long tableId, long @Nullable [] positions) {
@@ -106,7 +105,6 @@ public final class Trimmer {
     private boolean isWanted(int segment, Collection<Replica> replicas) {
         boolean isWanted = !wanted.isEmpty()
                 && backlog.addedBytes() >= keepAgainAtBytes
-                && !wal.isSurging()
                 && wal.hasSlack()
                 && wal.sizeBytes() < budgetBytes / 2
                 && hasWantedRows(segment, replicas);

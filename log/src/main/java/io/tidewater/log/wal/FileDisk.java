@@ -152,10 +152,6 @@ public final class FileDisk implements Disk, AutoCloseable {
         return syncDelay.nanos();
     }
 
-    public boolean isBusy() {
-        return syncDelay.isBusy(System.nanoTime());
-    }
-
     @Override
     public void sync(Runnable work, Runnable done) {
         long bytes = unsyncedBytes.sumThenReset();

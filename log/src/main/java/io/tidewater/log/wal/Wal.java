@@ -31,7 +31,6 @@ public final class Wal {
     /** Holds a full turn of this node and of two that it follows. */
     private static final int MAX_BUFFER_BYTES = 4 << 20;
 
-    private static final long SURGE_BYTES_PER_SECOND = 125_000_000;
     private static final int RECENT_CHECK_BITS = 14;
     private static final MemorySegment PADDING = MemorySegment.ofArray(new byte[8]);
 
@@ -66,8 +65,6 @@ public final class Wal {
     private long syncStarted;
     private long unsyncedBytes;
     private boolean syncing;
-    private long bytesThisSecond;
-    private volatile boolean surging;
 
     public Wal(Disk disk, int segmentBytes, RandomGenerator random) {
         this.disk = disk;
@@ -175,7 +172,6 @@ public final class Wal {
         segment.end += entryBytes;
         sizeBytes += entryBytes;
         unsyncedBytes += entryBytes;
-        bytesThisSecond += entryBytes;
         end = location + entryBytes;
         return location;
     }
@@ -300,14 +296,6 @@ public final class Wal {
         return unsyncedBytes;
     }
 
-    /**
-     * Whether the log is written so fast that its ring of files must stay short, to fit a disk's write cache. See
-     * journal/disk-traffic.md. Any thread may ask.
-     */
-    public boolean isSurging() {
-        return surging;
-    }
-
     /** A closed segment counts with its whole file, since nothing else can use the rest of that. */
     public long sizeBytes() {
         return sizeBytes;
@@ -356,10 +344,6 @@ public final class Wal {
     public void tick(long nowMillis, long maxResidentBytes) {
         // A seal passes over its records many times, and would fault them in again for each.
         boolean sparesPinned = nowMillis / 1_000 / PINNED_SECONDS == tickedSeconds / PINNED_SECONDS;
-        if (nowMillis / 1_000 != tickedSeconds) {
-            surging = bytesThisSecond >= SURGE_BYTES_PER_SECOND;
-            bytesThisSecond = 0;
-        }
         tickedSeconds = nowMillis / 1_000;
         pool.tick(nowMillis);
         long residentBytes = 0;

@@ -96,35 +96,6 @@ class TrimmerTest {
         }
     }
 
-    @Test
-    void aSurgingLogKeepsFewDurableRowsUntilItCalmsDown(@TempDir Path folder) throws InterruptedException {
-        int segmentBytes = 8 << 20;
-        try (FileDisk disk = new FileDisk(folder, done::add)) {
-            Wal wal = new Wal(disk, segmentBytes, new SplittableRandom(1));
-            LogBacklog backlog = newBacklog();
-            Replay.run(wal, backlog, (_, _) -> {});
-            Trimmer trimmer = new Trimmer(wal, backlog, 1 << 30, 5L * segmentBytes, segmentBytes);
-            trimmer.keepAfter(1, new long[1]);
-            Replica busy = started(0, wal, backlog);
-            List<Long> sizes = new ArrayList<>();
-            for (long bytes : List.of(130_000_000L, 60_000_000L)) {
-                for (long endBytes = wal.sizeBytes() + bytes; wal.sizeBytes() < endBytes; ) {
-                    append(busy);
-                }
-                busy.learnDurable(busy.last());
-                wal.tick(1_000L * (sizes.size() + 1), Long.MAX_VALUE);
-                for (int round = 0; round < 3; round++) {
-                    sync(wal);
-                    trimmer.step(List.of(busy));
-                }
-                sizes.add(wal.sizeBytes());
-            }
-
-            assertThat(sizes.getFirst()).isLessThan(3L * segmentBytes);
-            assertThat(sizes.getLast()).isGreaterThanOrEqualTo(sizes.getFirst() + 60_000_000);
-        }
-    }
-
     /** Its durable mark rises, and its newest records are replaced, between the steps of its moves. */
     @Test
     void aRestartFindsEveryRecordOfAPartitionThatChangedWhileItWasMoved(@TempDir Path folder)

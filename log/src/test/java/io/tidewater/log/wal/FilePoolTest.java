@@ -15,21 +15,6 @@ class FilePoolTest {
     private static final int FILE_BYTES = 4_096;
 
     @Test
-    void unusedSparesAreDeletedOneEachSecond(@TempDir Path folder) {
-        try (FileDisk disk = new FileDisk(folder, _ -> {})) {
-            FilePool pool = new FilePool(disk, FILE_BYTES);
-            for (int spare = 0; spare < 10; spare++) {
-                pool.add(disk.allocate(FILE_BYTES));
-            }
-            for (long now = 61_000; now < 64_000; now += 20) {
-                pool.tick(now);
-            }
-        }
-
-        assertThat(folder.toFile().list()).hasSize(7);
-    }
-
-    @Test
     void aDiskThatRefusedAFileIsTriedAgainThoughNoneIsNeeded(@TempDir Path parent)
             throws IOException, InterruptedException {
         Path folder = parent.resolve("log");

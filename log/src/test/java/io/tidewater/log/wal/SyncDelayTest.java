@@ -32,16 +32,6 @@ class SyncDelayTest {
         assertThat(delay.nanos()).isLessThan(MILLISECOND);
     }
 
-    @Test
-    void onlyALogThatWritesMuchNowIsBusy() {
-        sync(100, 1_000, 20);
-        assertThat(delay.isBusy(now)).isFalse();
-
-        sync(100, 1_000_000, 20);
-        assertThat(delay.isBusy(now)).isTrue();
-        assertThat(delay.isBusy(now + 2_000 * MILLISECOND)).isFalse();
-    }
-
     private void sync(int times, long bytes, long waitMillis) {
         for (int count = 0; count < times; count++) {
             long start = now;

@@ -40,22 +40,14 @@ final class BlockFetcher {
     private final ObjectStore store;
     private final CacheSpace space;
     private final BulkPacer pacer;
-    private final Writeback writeback;
     private final long trustNanos;
     private final Semaphore urgentHeap;
     private final Semaphore otherHeap;
     private final LongAdder damaged;
 
     BlockFetcher(
-            ObjectStore store,
-            CacheSpace space,
-            long heapBytes,
-            long trustMillis,
-            BulkPacer pacer,
-            Writeback writeback,
-            Metrics metrics) {
+            ObjectStore store, CacheSpace space, long heapBytes, long trustMillis, BulkPacer pacer, Metrics metrics) {
         this.pacer = pacer;
-        this.writeback = writeback;
         this.store = store;
         this.space = space;
         this.trustNanos = TimeUnit.MILLISECONDS.toNanos(trustMillis);
@@ -131,15 +123,9 @@ final class BlockFetcher {
         try {
             // Room is made after the download, so that reads which fail in an outage evict nothing.
             keep(demand, run, demand.source().read(object.offsetOf(run.first()), length));
-            if (object.sizeBytes() >= Writeback.MIN_BYTES) {
-                boolean isBrief = demand.priority() == Priority.BACKGROUND;
-                writeback.add(object.path(), object.offsetOf(run.first()), length, isBrief, Deadline.nowMillis());
-            }
             if (isBulk) {
                 pacer.awaitTurn(length);
-                if (writeback.isOverdue(Deadline.nowMillis())) {
-                    object.writeOut();
-                }
+                object.writeOut();
             }
         } finally {
             heap.release(length);

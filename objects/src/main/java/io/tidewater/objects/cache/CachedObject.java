@@ -70,10 +70,6 @@ final class CachedObject {
         return data;
     }
 
-    long sizeBytes() {
-        return sizeBytes;
-    }
-
     long offsetOf(int block) {
         return Math.min(sizeBytes, (long) block * BLOCK_BYTES);
     }

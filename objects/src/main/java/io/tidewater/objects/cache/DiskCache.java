@@ -58,7 +58,6 @@ public final class DiskCache implements FileCache, AutoCloseable {
     public static final List<Setting<?>> SETTINGS = List.of(MAX_BYTES, MIN_FREE_BYTES, VERIFY_INTERVAL);
 
     private static final long TRIM_INTERVAL_SECONDS = 2;
-    private static final long WRITEBACK_INTERVAL_MILLIS = 500;
     private static final long ERASE_INTERVAL_MILLIS = 20_000;
     private static final long LOOK_MILLIS = 60_000;
     private static final int LOOKS_AT_ONCE = 64;
@@ -69,9 +68,6 @@ public final class DiskCache implements FileCache, AutoCloseable {
     /** Room for the file of the largest write, which no smaller seal can take. */
     private static final long SEAL_BYTES = 40 << 20;
 
-    /** A larger file comes from a merge, which has synced it. */
-    private static final long MAX_UNSYNCED_BYTES = 64 << 20;
-
     /** What the caches of all priorities have in common. */
     private record Shared(
             Path scratch,
@@ -79,8 +75,6 @@ public final class DiskCache implements FileCache, AutoCloseable {
             CacheSpace space,
             BlockFetcher fetcher,
             CacheReplicator replicator,
-            Writeback writeback,
-            Threads writer,
             Threads trimmer,
             LongAdder hits,
             LongAdder misses,
@@ -121,23 +115,12 @@ public final class DiskCache implements FileCache, AutoCloseable {
             metrics.gauge("cache_max_bytes", "The file cache's budget", space::maxBytes);
             metrics.gauge("cache_objects", "Objects in the file cache, whole or in part", space::objectCount);
             long verifyMillis = context.settings().get(VERIFY_INTERVAL);
-            Writeback writeback = new Writeback(
-                    new DirtyPages(Path.of("/proc")), context.background().pacer()::awaitTurn);
-            Threads writer = Threads.platform("cache-writeback", 1);
-            context.background()
-                    .task(
-                            "Writing out cached files",
-                            Background.NO_TABLE,
-                            writer,
-                            () -> writeback.writeNext(Deadline.nowMillis()) ? 0 : WRITEBACK_INTERVAL_MILLIS)
-                    .wake();
             BlockFetcher fetcher = new BlockFetcher(
                     store,
                     space,
                     context.bytesFor(MemoryShare.FILE_FETCHES),
                     verifyMillis,
                     context.background().pacer(),
-                    writeback,
                     metrics);
             Threads trimmer = Threads.virtual("cache-trim");
             context.background()
@@ -153,18 +136,7 @@ public final class DiskCache implements FileCache, AutoCloseable {
             CacheReplicator replicator = new CacheReplicator(context, store, space, fetcher);
             return new DiskCache(
                     new Shared(
-                            scratch,
-                            store,
-                            space,
-                            fetcher,
-                            replicator,
-                            writeback,
-                            writer,
-                            trimmer,
-                            hits,
-                            misses,
-                            fetched,
-                            verifyMillis),
+                            scratch, store, space, fetcher, replicator, trimmer, hits, misses, fetched, verifyMillis),
                     Priority.URGENT,
                     () -> {});
         } catch (IOException e) {
@@ -348,7 +320,6 @@ public final class DiskCache implements FileCache, AutoCloseable {
     @Override
     public void close() {
         shared.replicator().close();
-        shared.writer().close();
         shared.trimmer().close();
     }
 
@@ -378,9 +349,6 @@ public final class DiskCache implements FileCache, AutoCloseable {
                 if (slot.object().adopt(file, System.nanoTime())) {
                     unusedBytes = 0;
                     shared.replicator().noteWritten(key, sizeBytes);
-                    if (sizeBytes >= Writeback.MIN_BYTES && sizeBytes <= MAX_UNSYNCED_BYTES) {
-                        shared.writeback().add(slot.object().path(), 0, sizeBytes, false, Deadline.nowMillis());
-                    }
                 }
             }
         } finally {

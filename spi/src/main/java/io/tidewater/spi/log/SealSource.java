@@ -46,11 +46,6 @@ public interface SealSource {
     /** The share of the tightest budget for rows that are not yet durable that is in use, from 0 to 1. */
     double pressure();
 
-    /** Whether the node's log is written so fast that each second for which rows wait keeps over 100 MB of it from being reused. */
-    default boolean isSurging() {
-        return false;
-    }
-
     /**
      * Says that the catalog holds all records up to these marks, by partition. The log passes that on to its followers,
      * and trims. Marks never lower what it knows.

@@ -2,7 +2,6 @@ package io.tidewater.spi.task;
 
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -31,13 +30,6 @@ public final class BulkPacer {
     /** So work that gives way still runs for a third of the time. */
     private static final int RESTS_PER_WORK = 2;
 
-    /** A hold outlasts the slow syncs by this much, so that the disk's write cache can drain. */
-    private static final long HOLD_NANOS = SECOND_NANOS;
-
-    /** Holds spend time that was saved up while syncs were quick, so a disk that is always slow has none. */
-    private static final long MAX_CREDIT_NANOS = 20 * SECOND_NANOS;
-
-    private volatile BooleanSupplier isLogBusy = () -> false;
     private volatile LongSupplier syncDelayNanos = () -> 0;
     private volatile boolean isCpuShort;
 
@@ -45,22 +37,15 @@ public final class BulkPacer {
     private double rate = START_RATE;
     private long ratedNanos;
     private long freeNanos;
-    private long heldUntilNanos;
-    private long creditNanos;
 
     public BulkPacer(long nowNanos) {
         ratedNanos = nowNanos;
         freeNanos = nowNanos;
-        heldUntilNanos = nowNanos;
     }
 
     /** @param delayNanos how much longer the log's recent syncs took than their bytes explain */
     public void watchSyncs(LongSupplier delayNanos) {
         syncDelayNanos = delayNanos;
-    }
-
-    public void watchLoad(BooleanSupplier isBusy) {
-        isLogBusy = isBusy;
     }
 
     /** Takes the share of the machine's CPU that has lately been in use. */
@@ -76,21 +61,6 @@ public final class BulkPacer {
     /** For work that can wait, between its steps and with nothing held. */
     public void giveWay(long workedNanos) {
         pause(isCpuShort ? Math.min(SECOND_NANOS, RESTS_PER_WORK * workedNanos) : 0);
-        long nanos;
-        while (!Thread.currentThread().isInterrupted() && (nanos = hold(System.nanoTime())) > 0) {
-            pause(nanos);
-        }
-    }
-
-    /** Returns how long such work must leave the disk to the log, before it asks again. */
-    synchronized long hold(long nowNanos) {
-        if (nowNanos - heldUntilNanos >= 0) {
-            boolean isSlow = syncDelayNanos.getAsLong() > SLOW_SYNC_NANOS;
-            long spentNanos = isSlow && isLogBusy.getAsBoolean() ? Math.min(HOLD_NANOS, creditNanos) : 0;
-            creditNanos = Math.min(MAX_CREDIT_NANOS, creditNanos + (isSlow ? -spentNanos : nowNanos - heldUntilNanos));
-            heldUntilNanos = nowNanos + spentNanos;
-        }
-        return heldUntilNanos - nowNanos;
     }
 
     /** Returns how long the write must wait. */

@@ -32,30 +32,6 @@ class BulkPacerTest {
         assertThat(megabytesIn(1)).isGreaterThan(100);
     }
 
-    @Test
-    void workThatCanWaitLeavesTheDiskToABusyLogForABoundedTime() {
-        pacer.watchLoad(() -> true);
-        assertThat(secondsHeldAfter(60, 0)).isZero();
-        assertThat(secondsHeldAfter(1, 20)).isEqualTo(20);
-        assertThat(secondsHeldAfter(60, 20)).as("the disk is always slow").isZero();
-        assertThat(secondsHeldAfter(3, 0)).isZero();
-
-        pacer.watchLoad(() -> false);
-        assertThat(secondsHeldAfter(1, 20)).isZero();
-        pacer.watchLoad(() -> true);
-        assertThat(secondsHeldAfter(1, 20)).isEqualTo(3);
-    }
-
-    private long secondsHeldAfter(int seconds, long delayMillis) {
-        pacer.watchSyncs(() -> delayMillis * 1_000_000);
-        nowNanos += seconds * SECOND_NANOS;
-        long startNanos = nowNanos;
-        for (long nanos = pacer.hold(nowNanos); nanos > 0; nanos = pacer.hold(nowNanos)) {
-            nowNanos += nanos;
-        }
-        return (nowNanos - startNanos) / SECOND_NANOS;
-    }
-
     private long megabytesIn(int seconds) {
         long megabytes = 0;
         for (long endNanos = nowNanos + seconds * SECOND_NANOS; nowNanos < endNanos; megabytes++) {
