@@ -317,11 +317,6 @@ public final class Stages implements Cuts {
         return all;
     }
 
-    /** Like {@link #await}, for the tokens of writes to a table that clients need not be able to reach. */
-    public CompletableFuture<Void> awaitDurable(TableDefinition table, List<Token> tokens, Deadline deadline) {
-        return await(table, admit(tokens, table.id()), Stage.DURABLE.name(), deadline);
-    }
-
     /** Says how far the tokens have got, without waiting for any stage or hurrying one. */
     public List<CompletableFuture<TokenProgress>> progressOf(List<Token> tokens, Access access, Deadline deadline) {
         return TokenMarks.tablesOf(tokens).stream()

@@ -93,7 +93,7 @@ public final class QueryPart implements AutoCloseable {
             ObjectStore store,
             FileCache cache,
             Supplier<Cuts> cuts,
-            Supplier<RowWriter> writer,
+            RowWriter writer,
             List<SystemTable> systemTables) {
         Engine engine = enginePart.engine();
         Catalog forScans = catalog;

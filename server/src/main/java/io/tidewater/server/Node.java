@@ -56,6 +56,7 @@ import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.sql.RowWriter;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.task.Background;
 import java.nio.file.Path;
@@ -174,6 +175,8 @@ public final class Node implements AutoCloseable {
         NodeReports reports = new NodeReports(context, cluster);
         List<SystemTable> systemTables = new ArrayList<>(new ClusterTables(cluster, reports, laterStages::join).all());
         systemTables.addAll(lake.systemTables());
+        RowWriter inserts =
+                (table, batch, level, deadline) -> laterWrites.join().write(table, batch, level, deadline);
         QueryPart query = own(QueryPart.start(
                 context,
                 engine,
@@ -184,7 +187,7 @@ public final class Node implements AutoCloseable {
                 store,
                 objects.cache(),
                 laterStages::join,
-                laterWrites::join,
+                inserts,
                 systemTables));
 
         ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(

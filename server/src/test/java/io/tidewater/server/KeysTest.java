@@ -65,7 +65,6 @@ class KeysTest {
                             sql(key, "SELECT (SELECT max(id) FROM theirs)"),
                             sql(key, "DROP TABLE theirs"),
                             sql(key, "CREATE TABLE another (id BIGINT)"),
-                            sql(key, "CREATE TABLE another AS FROM mine"),
                             sql(key, "CREATE MATERIALIZED VIEW peek AS SELECT id, count(*) FROM theirs GROUP BY id"),
                             write(key, "theirs", "p", 1),
                             get(key, "/v1/tables/theirs/watermarks"),

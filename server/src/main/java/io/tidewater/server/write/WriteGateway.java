@@ -26,7 +26,6 @@ import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.log.PartitionLogs;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.sql.Access;
-import io.tidewater.spi.sql.BulkWrite;
 import io.tidewater.spi.sql.RowWriter;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
@@ -152,15 +151,6 @@ public final class WriteGateway implements RowWriter {
         } catch (TidewaterException e) {
             return CompletableFuture.failedFuture(e);
         }
-    }
-
-    @Override
-    public BulkWrite fill(TableDefinition staging, Deadline deadline) {
-        return new RoundRobinWrite(
-                staging,
-                deadline,
-                request -> new Forwarding(staging, request, Deadline.afterMillis(request.timeoutMillis())).run(),
-                tokens -> stages.awaitDurable(staging, tokens, deadline));
     }
 
     /** A partition for a write without a producer: one of this node's if a few draws find one, and else one that is up. */

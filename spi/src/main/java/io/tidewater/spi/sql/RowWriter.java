@@ -11,7 +11,4 @@ import java.util.concurrent.CompletableFuture;
 public interface RowWriter {
     /** Checks a batch that was made under this definition, and writes it whole to one partition, without a producer. */
     CompletableFuture<WriteAck> write(TableDefinition table, ColumnBatch batch, Level level, Deadline deadline);
-
-    /** For a staging table that has no rows yet. */
-    BulkWrite fill(TableDefinition staging, Deadline deadline);
 }

@@ -39,7 +39,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Runs each kind of statement, with this node as its coordinator. */
@@ -55,7 +54,6 @@ public final class Coordinator implements SqlService, AutoCloseable {
     private static final List<ResultColumn> PLAN_COLUMNS = List.of(text("plan"));
     private static final List<ResultColumn> DELETE_COLUMNS =
             List.of(ResultColumn.of("rows", ColumnType.BIGINT), text("token"));
-    private static final List<ResultColumn> COUNT_COLUMNS = List.of(ResultColumn.of("rows", ColumnType.BIGINT));
     private static final List<ResultColumn> STATEMENT_COLUMNS = List.of(text("statement"));
     private static final List<ResultColumn> TABLE_COLUMNS = List.of(text("name"), text("kind"));
     private static final List<ResultColumn> DESCRIPTION_COLUMNS =
@@ -69,7 +67,6 @@ public final class Coordinator implements SqlService, AutoCloseable {
     private final Selects selects;
     private final Inserts inserts;
     private final Ddl ddl;
-    private final CreateTableAs.Services creating;
     private final ShowCreate showCreate;
     private final Semaphore pauses = new Semaphore(MAX_PAUSED);
 
@@ -78,7 +75,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
             Engine engine,
             Cluster cluster,
             QueryReaders readers,
-            Supplier<RowWriter> writer,
+            RowWriter writer,
             List<SystemTable> otherSystemTables) {
         this.engine = engine;
         Parser parser = new Parser(engine);
@@ -98,12 +95,6 @@ public final class Coordinator implements SqlService, AutoCloseable {
         inserts = new Inserts(names, parser, selects, writer, node.memory());
         showCreate = new ShowCreate(names, catalogTables, parser, views);
         ddl = new Ddl(cluster, readers, names, parser, views, selects, log, node.settings());
-        creating = new CreateTableAs.Services(
-                node.runId(),
-                cluster,
-                readers.catalog(),
-                ddl,
-                new ResultCopier(parser, selects, writer, node.memory()));
     }
 
     @Override
@@ -176,9 +167,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
 
         private ParsedCommand begin() {
             ParsedCommand command = parse(query.sql());
-            if (command instanceof ParsedCommand.Select
-                    || command instanceof ParsedCommand.Explain
-                    || command instanceof ParsedCommand.CreateTableAs) {
+            if (command instanceof ParsedCommand.Select || command instanceof ParsedCommand.Explain) {
                 abandoned.thenRun(() -> query.end(RunningQuery.cancelled()));
             }
             return command;
@@ -262,9 +251,6 @@ public final class Coordinator implements SqlService, AutoCloseable {
                 case ParsedCommand.Delete delete ->
                     new Description(
                             describe(request, delete.start(), access, deadline).parameters(), List.of());
-                case ParsedCommand.CreateTableAs create ->
-                    new Description(
-                            describe(request, create.start(), access, deadline).parameters(), List.of());
                 case ParsedCommand.ShowCreate _ -> new Description(List.of(), STATEMENT_COLUMNS);
                 case ParsedCommand.ShowTables _ -> new Description(List.of(), TABLE_COLUMNS);
                 case ParsedCommand.DescribeTable _, ParsedCommand.DescribeSelect _ ->
@@ -303,7 +289,6 @@ public final class Coordinator implements SqlService, AutoCloseable {
                         case ParsedCommand.DescribeSelect(int start) -> shown.apply(start);
                         case ParsedCommand.Explain explain -> shown.apply(explain.start());
                         case ParsedCommand.Delete delete -> shown.apply(delete.start());
-                        case ParsedCommand.CreateTableAs create -> shown.apply(create.start());
                         case ParsedCommand.CreateView view -> shown.apply(view.start());
                         case ParsedCommand.Insert insert -> inserts.sourceOf(insert, sql, access, deadline);
                         default -> null;
@@ -378,7 +363,6 @@ public final class Coordinator implements SqlService, AutoCloseable {
                         Stream.of(List.of(deleted.rows(), deleted.token().toString())),
                         query);
             }
-            case ParsedCommand.CreateTableAs create -> createTableAs(create, query);
             case ParsedCommand.Definition definition -> {
                 ddl.run(definition, query);
                 yield done(definition.tag(), head(List.of()), query);
@@ -403,18 +387,6 @@ public final class Coordinator implements SqlService, AutoCloseable {
                                 .columns()),
                         query);
         };
-    }
-
-    /** Its result is the count of rows, or no row if the table existed. */
-    private SqlResult createTableAs(ParsedCommand.CreateTableAs create, RunningQuery query) {
-        Optional<CreateTableAs.Done> done = new CreateTableAs(creating, create, query).run();
-        // system.queries counts the stored rows, and not the one that reports them.
-        done.ifPresent(_ -> query.addRows(-1));
-        return listing(
-                "CREATE TABLE AS",
-                done.map(made -> head(COUNT_COLUMNS, made.snapshot())).orElseGet(() -> head(COUNT_COLUMNS)),
-                done.stream().map(made -> List.of(made.rows())),
-                query);
     }
 
     private SqlResult explain(ParsedCommand.Explain explain, RunningQuery query) {

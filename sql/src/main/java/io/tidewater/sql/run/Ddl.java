@@ -198,7 +198,7 @@ final class Ddl {
         }
     }
 
-    void runUntilJudged(Runnable change, RunningQuery query) {
+    private void runUntilJudged(Runnable change, RunningQuery query) {
         boolean uncertain = false;
         long version = currentVersion(query, Outcome.NOT_WRITTEN);
         for (int attempt = 1; ; attempt++) {
@@ -252,8 +252,10 @@ final class Ddl {
     private void apply(ParsedCommand.Definition command, RunningQuery query) {
         switch (command) {
             case ParsedCommand.CreateTable create -> {
+                query.access().require(Access.Right.ADMIN, create.name());
                 TableDefinition table = TableDefinitions.create(create, newId());
-                if (mayCreate(create, query)) {
+                if (isFree(create.name(), create.ifNotExists(), ObjectKind.TABLE)) {
+                    requireRightToName(query);
                     propose(() -> cluster.createTable(table, query.deadline()), query);
                     awaitPartitions(table, query);
                 }
@@ -274,16 +276,6 @@ final class Ddl {
                 undrop(dropped(name, query).getFirst(), query);
             case ParsedCommand.Purge(String name) -> purge(dropped(name, query), query);
         }
-    }
-
-    /** False if the table exists and that is allowed. */
-    boolean mayCreate(ParsedCommand.CreateTable create, RunningQuery query) {
-        query.access().require(Access.Right.ADMIN, create.name());
-        boolean isFree = isFree(create.name(), create.ifNotExists(), ObjectKind.TABLE);
-        if (isFree) {
-            requireRightToName(query);
-        }
-        return isFree;
     }
 
     private void createView(ParsedCommand.CreateView create, RunningQuery query) {
@@ -429,7 +421,7 @@ final class Ddl {
         }
     }
 
-    static void propose(Supplier<CompletableFuture<?>> change, RunningQuery query) {
+    private static void propose(Supplier<CompletableFuture<?>> change, RunningQuery query) {
         TidewaterException ended = query.failure();
         if (ended != null) {
             throw new TidewaterException(ended.problem().withOutcome(Outcome.NOT_WRITTEN), ended);
@@ -489,7 +481,7 @@ final class Ddl {
         query.access().require(Access.Right.ADMIN, "");
     }
 
-    long newId() {
+    private long newId() {
         return random.nextLong(1, Long.MAX_VALUE);
     }
 }

@@ -45,7 +45,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -60,10 +59,10 @@ final class Inserts {
     private final NameResolver names;
     private final Parser parser;
     private final Selects selects;
-    private final Supplier<RowWriter> writer;
+    private final RowWriter writer;
     private final MemoryPool pool;
 
-    Inserts(NameResolver names, Parser parser, Selects selects, Supplier<RowWriter> writer, MemoryPool pool) {
+    Inserts(NameResolver names, Parser parser, Selects selects, RowWriter writer, MemoryPool pool) {
         this.pool = pool;
         this.names = names;
         this.parser = parser;
@@ -164,7 +163,7 @@ final class Inserts {
         try {
             CompletableFuture<WriteAck> written = query.once(
                     WriteAck.class,
-                    () -> writer.get().write(table, batch, query.request().level(), query.deadline()));
+                    () -> writer.write(table, batch, query.request().level(), query.deadline()));
             query.pauseFor(written);
             return query.await(written);
         } catch (TidewaterException e) {
@@ -224,8 +223,7 @@ final class Inserts {
         return source.withBody(select.withItems(items));
     }
 
-    /** The SELECT with the two readings of each of its values. */
-    static String converting(String sql, List<Column> columns) {
+    private static String converting(String sql, List<Column> columns) {
         return pairs(index -> new Expr.Positional(index + 1), columns).stream()
                 .map(SqlPrinter::print)
                 .collect(Collectors.joining(", ", "SELECT ", " FROM (" + sql + ")"));
@@ -287,7 +285,12 @@ final class Inserts {
     private static ColumnBatch collect(BatchStream pairs, List<Column> columns, RequestMemory memory) {
         BatchBuilder rows = BatchBuilder.forWrite(columns, memory::growTo);
         for (ColumnBatch batch = pairs.next(); batch != null; batch = pairs.next()) {
-            addConverted(batch, columns, rows.rowCount(), rows);
+            int before = rows.rowCount();
+            for (int index = 0; index < columns.size(); index++) {
+                ColumnVector converted = batch.column(2 * index);
+                requireConverted(converted, batch.column(2 * index + 1), columns.get(index), before);
+                rows.column(index).addRows(converted, 0, batch.rowCount());
+            }
             if (rows.sizeBytes() > ColumnBatch.MAX_WRITE_BYTES) {
                 throw Problem.of(
                                 ErrorCode.TOO_LARGE,
@@ -299,16 +302,7 @@ final class Inserts {
         return rows.buildForWrite();
     }
 
-    /** Adds a batch of a SELECT that is {@link #converting}, or fails at a bad value. */
-    static void addConverted(ColumnBatch pairs, List<Column> columns, long rowsBefore, BatchBuilder rows) {
-        for (int index = 0; index < columns.size(); index++) {
-            ColumnVector converted = pairs.column(2 * index);
-            requireConverted(converted, pairs.column(2 * index + 1), columns.get(index), rowsBefore);
-            rows.column(index).addRows(converted, 0, pairs.rowCount());
-        }
-    }
-
-    private static void requireConverted(ColumnVector converted, ColumnVector wasNull, Column column, long rowsBefore) {
+    private static void requireConverted(ColumnVector converted, ColumnVector wasNull, Column column, int rowsBefore) {
         for (int row = 0; converted.hasNulls() && row < converted.rowCount(); row++) {
             if (converted.isNull(row) && !(wasNull.booleanAt(row) && column.nullable())) {
                 throw BatchCheck.invalidValue(

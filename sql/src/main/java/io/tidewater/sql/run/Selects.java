@@ -290,7 +290,7 @@ final class Selects {
 
         /** Waits for the query's turn and starts it. */
         BatchStream start() {
-            prepare(false);
+            prepare();
             return unerased.guard(open());
         }
 
@@ -306,22 +306,16 @@ final class Selects {
 
         /** Like {@link #start}, but for a write. {@code enclose} may put the coordinator's SQL inside more. */
         BatchStream startWithin(UnaryOperator<String> enclose) {
-            prepare(false);
+            prepare();
             EngineStatement enclosed = new EngineStatement(
                     enclose.apply(plan.sql()), arguments.values(), inputs.of(plan, statement.hasJoins()));
             return unerased.guard(query.hold(engine.runForWrite(enclosed, query.deadline()), BatchStream::close));
         }
 
-        /** Likewise for any number of rows. It takes its turn as a long query, however little it reads, since it waits for the store. */
-        BatchStream startForCopy(UnaryOperator<String> enclose) {
-            prepare(true);
-            return unerased.guard(run(enclose.apply(plan.sql()), inputs.of(plan, statement.hasJoins())));
-        }
-
-        private void prepare(boolean staysLong) {
+        private void prepare() {
             boolean isLong = isLong();
             query.beginStep(QueryWait.Cause.TURN);
-            inputs.whenFetching(admission.admit(query, isLong || staysLong));
+            inputs.whenFetching(admission.admit(query, isLong));
             query.beginStep(QueryWait.Cause.CUT);
             query.access().requireValid();
             snapshot.renewIfOld();

@@ -128,7 +128,7 @@ public final class CommandParser {
             throw tokens.errorAt(tokens.peek(), "Write OR REPLACE or IF NOT EXISTS, but not both");
         }
         if (tokens.accept("TABLE")) {
-            return createTable();
+            return ended(createTable());
         }
         boolean materialized = tokens.accept("MATERIALIZED VIEW");
         if (materialized || tokens.accept("VIEW")) {
@@ -162,16 +162,6 @@ public final class CommandParser {
     private ParsedCommand createTable() {
         boolean ifNotExists = tokens.accept("IF NOT EXISTS");
         String name = tableName(path());
-        if (tokens.hasAhead("AS")) {
-            if (tokens.isAt("(")) {
-                throw tokens.errorAt(
-                        tokens.peek(),
-                        "A list of columns is not supported in CREATE TABLE AS; name and cast them in its SELECT");
-            }
-            ParsedCommand.CreateTable table = tableOptions().create(name, ifNotExists, List.of(), List.of());
-            tokens.expect("AS");
-            return new ParsedCommand.CreateTableAs(table, queryStart());
-        }
         List<Column> columns = new ArrayList<>();
         List<List<String>> primaryKeys = list(() -> tableElement(columns)).stream()
                 .filter(names -> !names.isEmpty())
@@ -180,20 +170,12 @@ public final class CommandParser {
             throw SqlErrors.invalid(
                     "A table has only one primary key. For one of several columns, write PRIMARY KEY (a, b)");
         }
-        return ended(tableOptions()
-                .create(
-                        name,
-                        ifNotExists,
-                        List.copyOf(columns),
-                        primaryKeys.isEmpty() ? List.of() : primaryKeys.getFirst()));
-    }
-
-    private TableOptions tableOptions() {
         TableOptions options = new TableOptions(tokens);
         if (tokens.accept("WITH")) {
             list(options::read);
         }
-        return options;
+        return options.create(
+                name, ifNotExists, List.copyOf(columns), primaryKeys.isEmpty() ? List.of() : primaryKeys.getFirst());
     }
 
     /** Reads a column, which it adds, or a table's constraint. Returns the primary key that it declares, or no names. */

@@ -224,17 +224,14 @@ final class Backend {
                     "%s cannot be rolled back, so it cannot run at this point of a transaction; commit first, and send it before any INSERT"
                             .formatted(change.keyword().toUpperCase(Locale.ROOT)));
         }
-        boolean copies =
-                change.keyword().equals("create") && isTableAs(change.sql().text());
-        boolean selects = inserts || copies;
-        List<Token> at = selects
+        List<Token> at = inserts
                 ? cutThatIsSet(flat.sql(), deadline)
                 : session.variables().at();
-        if ((selects || deletes) && at.isEmpty()) {
+        if ((inserts || deletes) && at.isEmpty()) {
             awaitOwnWrites(flat.sql(), deadline);
         }
         // A view that is being created has no cut.
-        Typing typing = new Typing(selects ? at : List.of(), deadline, cancel);
+        Typing typing = new Typing(inserts ? at : List.of(), deadline, cancel);
         UnrolledStatement typed = explaining(change.sql(), () -> typing.convert(flat, parameters));
         try (SqlResult result = execute(request(typed.sql(), typed.values(), at, deadline), session.access(), cancel)) {
             if (deletes) {
@@ -247,25 +244,10 @@ final class Backend {
             } else if (writes && !inserts) {
                 session.noteDefinition(result.command());
             }
-            if (copies) {
-                ColumnBatch count = result.next();
-                // Only reaching the end finishes the statement.
-                result.next();
-                return count == null
-                        ? result.command()
-                        : "SELECT " + count.column(0).longAt(0);
-            }
             return inserts ? "INSERT 0 " + (ack == null ? 0 : ack.rows()) : result.command();
         } catch (TidewaterException e) {
             throw explain(noteFailure(e), change.sql());
         }
-    }
-
-    private static boolean isTableAs(String create) {
-        List<Lexeme> words = Lexer.all(create);
-        return words.size() > 1
-                && words.get(1).is("table")
-                && words.stream().takeWhile(word -> !word.is("(")).anyMatch(word -> word.is("as") || word.is("with"));
     }
 
     private static boolean isOrReplace(String create) {
