@@ -1,6 +1,7 @@
 package io.tidewater.log;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
@@ -16,6 +17,8 @@ import io.tidewater.spi.log.SealSource;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.task.Background;
+import io.tidewater.spi.task.FailureTracker;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -44,6 +47,7 @@ public final class LogPart implements AutoCloseable {
     private final QueuedLogs logs;
     private final HotLog hot;
     private final NodeLogEnvironment world;
+    private final FailureTracker growing;
 
     private LogPart(
             NodeContext context,
@@ -56,6 +60,7 @@ public final class LogPart implements AutoCloseable {
         this.disk = disk;
         this.node = node;
         this.world = world;
+        this.growing = context.background().failureTracker("Adding a log file", Background.NO_TABLE);
         this.logs = new QueuedLogs(context, thread, node, world, disk);
         this.hot = new HotLog(cluster, thread, node, world);
     }
@@ -121,9 +126,16 @@ public final class LogPart implements AutoCloseable {
         return node.load().fill();
     }
 
-    /** One thread calls it, and often: each call starts a measurement of the free space, which the next call uses. */
+    /** One thread calls it, and often: each call starts a measurement of the free space, which the next call uses, and reports a full disk. */
     public boolean isDiskFullOrHung() {
         disk.measure();
+        if (node.isDiskFull()) {
+            growing.failed(new TidewaterException(
+                    ErrorCode.OVERLOADED,
+                    "The disk is full, so writes are refused until the backlog drains or space is freed"));
+        } else {
+            growing.succeeded();
+        }
         return disk.isFullOrHung();
     }
 

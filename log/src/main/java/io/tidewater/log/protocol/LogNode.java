@@ -69,6 +69,7 @@ public final class LogNode {
 
     private volatile LogLoad load = LogLoad.IDLE;
     private volatile long producersOnHeap;
+    private volatile boolean isDiskFull;
     private volatile @Nullable Map<PartitionId, Long> replayedEnds;
 
     public LogNode(
@@ -127,6 +128,11 @@ public final class LogNode {
     /** For any thread, which may see a figure that is a moment old. */
     public long producersOnHeap() {
         return producersOnHeap;
+    }
+
+    /** For any thread: whether writes are refused for that reason. */
+    public boolean isDiskFull() {
+        return isDiskFull;
     }
 
     /** Reads what earlier runs left on the disk. */
@@ -351,6 +357,7 @@ public final class LogNode {
         context.backlog().producers().step(partitions.replicas());
         trimmer.step(partitions.replicas());
         load = admission.tick(now);
+        isDiskFull = !context.wal().hasSlack();
         producersOnHeap = context.backlog().producers().onHeap();
         if (now - upkeepMillis >= UPKEEP_MILLIS) {
             upkeepMillis = now;
@@ -467,7 +474,8 @@ public final class LogNode {
     }
 
     private Problem explained(Problem refusal) {
-        return refusal.withCode(refusal.code(), context.world().explain(refusal.message()));
+        String message = isDiskFull ? refusal.message() + ", and its disk is full" : refusal.message();
+        return refusal.withCode(refusal.code(), context.world().explain(message));
     }
 
     /** A replica that counts may still be far behind, as after a pause. Made leader, it would stall writes while it fetched. */

@@ -80,7 +80,7 @@ final class ProducerPages {
      */
     boolean store(NavigableMap<ProducerPage.Key, ProducerState> changes, long applied, long maxPageBytes) {
         // An empty producer page comes first, so that a crash between two halves leaves no hash without one.
-        if (byHash.isEmpty() && !write(0, Long.MAX_VALUE, 0, Wal.NO_BYTES)) {
+        if (byHash.isEmpty() && !write(0, Long.MAX_VALUE, 0, Wal.NO_BYTES, false)) {
             return false;
         }
         Place place = placeOf(changes.firstKey().hash());
@@ -102,7 +102,7 @@ final class ProducerPages {
     }
 
     boolean add(ProducerPageCopy copy) {
-        return write(copy.low(), copy.high(), 0, copy.producers());
+        return write(copy.low(), copy.high(), 0, copy.producers(), false);
     }
 
     boolean anyThrough(int segment) {
@@ -111,7 +111,8 @@ final class ProducerPages {
 
     /** Copies the oldest producer page to the end of the shared log. */
     boolean moveOldest() {
-        return add(requireNonNull(after(0)));
+        ProducerPageCopy oldest = requireNonNull(after(0));
+        return write(oldest.low(), oldest.high(), 0, oldest.producers(), true);
     }
 
     /**
@@ -144,16 +145,16 @@ final class ProducerPages {
         if (body.byteSize() <= maxBytes
                 || half == 0
                 || producers.get(half - 1).getKey().hash() == middle) {
-            return write(low, high, applied, body);
+            return write(low, high, applied, body, false);
         }
         return writeSplit(producers.subList(0, half), low, middle - 1, applied, maxBytes)
                 && writeSplit(producers.subList(half, producers.size()), middle, high, applied, maxBytes);
     }
 
-    private boolean write(long low, long high, long applied, MemorySegment body) {
+    private boolean write(long low, long high, long applied, MemorySegment body, boolean isForDraining) {
         MemorySegment head = ProducerPage.head(id, lineage, applied, low, high);
         int bytes = Math.toIntExact(head.byteSize() + body.byteSize());
-        if (!wal.makeRoom(bytes)) {
+        if (!wal.makeRoom(bytes, isForDraining)) {
             return false;
         }
         note(low, high, wal.append(EntryType.PRODUCER_PAGE, head, body), bytes);

@@ -228,7 +228,7 @@ public final class Replica {
     /** Writes the next record, as leader. */
     public boolean append(LogRecord.Kind kind, long position, LogRecord.Origin origin, MemorySegment batch) {
         LogRecord head = LogRecord.head(kind, id, last(), position, committed, origin);
-        if (!wal.makeRoom(head.sizeBytes() + batch.byteSize())) {
+        if (!wal.makeRoom(head.sizeBytes() + batch.byteSize(), kind == LogRecord.Kind.START)) {
             return false;
         }
         add(head, wal.append(EntryType.RECORD, head.bytes(), batch), head.sizeBytes() + (int) batch.byteSize());
@@ -242,7 +242,7 @@ public final class Replica {
 
     /** Takes a record that it {@link #isFollowedBy}, and that has this CRC32C. */
     public boolean follow(LogRecord record, int crc) {
-        if (!wal.makeRoom(record.sizeBytes())) {
+        if (!makeRoomFor(record)) {
             return false;
         }
         add(record, wal.append(EntryType.RECORD, record.bytes(), Wal.NO_BYTES, crc), record.sizeBytes());
@@ -260,7 +260,7 @@ public final class Replica {
         if (holds(record)) {
             return true;
         }
-        if (!wal.makeRoom(record.sizeBytes())) {
+        if (!makeRoomFor(record)) {
             return false;
         }
         if (record.number() <= lastNumber()) {
@@ -377,7 +377,7 @@ public final class Replica {
 
     /** Writes down how far the log is durable, unless the disk is full. Returns the last record that is written down so. */
     public long noteDurable() {
-        if (noted < durable && wal.makeRoom(DurableNote.BYTES)) {
+        if (noted < durable && wal.makeRoom(DurableNote.BYTES, true)) {
             wal.append(EntryType.DURABLE_NOTE, new DurableNote(id, index.mark(durable)).encode(), Wal.NO_BYTES);
             noted = durable;
         }
@@ -487,7 +487,7 @@ public final class Replica {
         moved = copies;
         for (long leftBytes = maxBytes; copies.lastNumber() < lastNumber(); ) {
             LogRecord record = read(copies.lastNumber() + 1);
-            if (leftBytes <= 0 || !wal.makeRoom(record.sizeBytes())) {
+            if (leftBytes <= 0 || !wal.hasSlack() || !wal.makeRoom(record.sizeBytes())) {
                 return false;
             }
             long location = wal.append(EntryType.MOVED_RECORD, record.bytes(), Wal.NO_BYTES);
@@ -503,6 +503,11 @@ public final class Replica {
         }
         moved = null;
         return true;
+    }
+
+    /** What {@link #relocate} has still to copy. */
+    long unmovedBytes() {
+        return backlogBytes() - (moved == null ? 0 : records().sizeBytes(durable, moved.lastNumber()));
     }
 
     synchronized void trimThrough(int segment) {
@@ -560,6 +565,10 @@ public final class Replica {
         return true;
     }
 
+    private boolean makeRoomFor(LogRecord record) {
+        return wal.makeRoom(record.sizeBytes(), record.kind() == LogRecord.Kind.START);
+    }
+
     private boolean holds(LogRecord record) {
         return records().contains(new LogMark(record.number(), record.position()));
     }
@@ -581,7 +590,7 @@ public final class Replica {
 
     private boolean write(ReplicaSnapshot snapshot) {
         MemorySegment bytes = snapshot.encode();
-        if (!wal.makeRoom(bytes.byteSize())) {
+        if (!wal.makeRoom(bytes.byteSize(), true)) {
             return false;
         }
         long location = wal.append(EntryType.SNAPSHOT, bytes, Wal.NO_BYTES);

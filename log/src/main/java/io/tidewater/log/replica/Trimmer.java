@@ -86,7 +86,7 @@ public final class Trimmer {
                 int segment = wal.oldestClosedSegment();
                 if (segment == 0
                         || (segment > forcedThrough
-                                && (unneededBytes() <= allowanceBytes() || isWanted(segment, replicas)))
+                                && (unneededBytes() <= toleratedBytes() || isWanted(segment, replicas)))
                         || !release(segment, replicas)) {
                     return;
                 }
@@ -128,6 +128,11 @@ public final class Trimmer {
         return foundWantedRows;
     }
 
+    /** A full disk gets back whatever is worth the snapshots, or a short log would refuse writes for good. */
+    private long toleratedBytes() {
+        return wal.hasSlack() ? allowanceBytes() : 2 * backlog.snapshotBytes();
+    }
+
     private long unneededBytes() {
         return wal.sizeBytes() - backlog.bytes() - backlog.snapshotBytes();
     }
@@ -145,6 +150,12 @@ public final class Trimmer {
                     return false;
                 }
             }
+        }
+        // Half a move frees nothing, and takes the room that writes could have had until the seal.
+        if (!stragglers.isEmpty()
+                && !wal.hasRoomFor(
+                        stragglers.stream().mapToLong(Replica::unmovedBytes).sum())) {
+            return false;
         }
         long stopAtBytes = wal.sizeBytes() + STEP_BYTES;
         for (Replica straggler : stragglers) {

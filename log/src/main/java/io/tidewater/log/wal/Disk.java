@@ -12,6 +12,17 @@ public interface Disk {
     @Nullable
     SegmentFile allocate(int sizeBytes);
 
+    /**
+     * A file for a disk that {@link #allocate} has found full, and that still counts as full afterwards.
+     *
+     * @param makesRoom whether it may take from the room that is left for sealing
+     */
+    @Nullable
+    SegmentFile allocateRemnant(int sizeBytes, boolean makesRoom);
+
+    /** About how much {@link #allocate} could still give. It does not block. */
+    long roomBytes();
+
     /** Whether others have lately taken the room that {@link #allocate} leaves for sealing. It does not block. */
     default boolean lacksRoomToSeal() {
         return false;

@@ -48,7 +48,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private CompletableFuture<Void> measuring = CompletableFuture.completedFuture(null);
     private volatile LongConsumer onSync = _ -> {};
     private volatile boolean full;
-    private volatile boolean lacksRoomToSeal;
+    private volatile long roomBytes;
     private volatile @Nullable Deadline syncOverdue;
 
     /** {@code logThread} hears of finished work, and is handed a task that throws if the work failed. */
@@ -64,6 +64,7 @@ public final class FileDisk implements Disk, AutoCloseable {
             Files.createDirectories(folder);
             forceFolder(folder.toAbsolutePath().resolve(".."));
         });
+        roomBytes = freeBytes.getAsLong();
     }
 
     /** The space that the log could use: what is free, and what it has already. */
@@ -93,17 +94,26 @@ public final class FileDisk implements Disk, AutoCloseable {
     /** One at a time, or the log's thread and a chore would both count on the same free bytes. */
     @Override
     public synchronized @Nullable SegmentFile allocate(int sizeBytes) {
+        SegmentFile file = create(sizeBytes, Math.max(sizeBytes, sealBytes()));
+        full = file == null;
+        return file;
+    }
+
+    @Override
+    public synchronized @Nullable SegmentFile allocateRemnant(int sizeBytes, boolean makesRoom) {
+        return create(sizeBytes, makesRoom ? 0 : Math.max(sizeBytes, sealBytes()));
+    }
+
+    private @Nullable SegmentFile create(int sizeBytes, long keptBytes) {
         Path path = folder.resolve(UUID.randomUUID() + ".wal");
         try {
-            if (freeBytes.getAsLong() < sizeBytes + Math.max(sizeBytes, sealBytes())) {
+            if (freeBytes.getAsLong() < sizeBytes + keptBytes) {
                 throw new IOException("What is left of the disk is kept for sealing");
             }
             try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
                 Preallocator.reserve(path, channel, sizeBytes);
             }
-            SegmentFile file = map(path, FileChannel.open(path, READ, WRITE));
-            full = false;
-            return file;
+            return map(path, FileChannel.open(path, READ, WRITE));
         } catch (IOException e) {
             if (!full) {
                 LOG.warn(
@@ -111,10 +121,14 @@ public final class FileDisk implements Disk, AutoCloseable {
                         folder,
                         e.toString());
             }
-            full = true;
             uncheck(() -> Files.deleteIfExists(path));
             return null;
         }
+    }
+
+    @Override
+    public long roomBytes() {
+        return roomBytes;
     }
 
     /** Only a seal frees the log, and it needs a file on this disk that may be as large as the largest record. */
@@ -124,14 +138,14 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public boolean lacksRoomToSeal() {
-        return lacksRoomToSeal;
+        return roomBytes < 0;
     }
 
     /** Looks at the free space, on another thread since the disk may hang. A quiet log asks for no file that would show it. One thread calls. */
     public CompletableFuture<Void> measure() {
         if (measuring.isDone()) {
             measuring = CompletableFuture.runAsync(
-                    () -> lacksRoomToSeal = freeBytes.getAsLong() < sealBytes(), Thread::startVirtualThread);
+                    () -> roomBytes = freeBytes.getAsLong() - sealBytes(), Thread::startVirtualThread);
         }
         return measuring;
     }
@@ -139,7 +153,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     /** Whether the last attempt to add a file failed, a seal may not fit, or a sync hangs. */
     public boolean isFullOrHung() {
         Deadline overdue = syncOverdue;
-        return full || lacksRoomToSeal || (overdue != null && overdue.hasPassed());
+        return full || lacksRoomToSeal() || (overdue != null && overdue.hasPassed());
     }
 
     /** The listener hears how many nanoseconds each sync took. */
@@ -236,7 +250,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         private final Path path;
         private final FileChannel channel;
         private final MemorySegment mapped;
-        private final MemorySegment bytes;
+        private volatile MemorySegment bytes;
         private volatile boolean nameSynced;
 
         MappedFile(Path path, FileChannel channel, MemorySegment mapped) {
@@ -275,6 +289,12 @@ public final class FileDisk implements Disk, AutoCloseable {
         @Override
         public void unload() {
             mapped.unload();
+        }
+
+        @Override
+        public void shrink(int sizeBytes) {
+            bytes = bytes.asSlice(0, sizeBytes);
+            uncheck(() -> channel.truncate(sizeBytes));
         }
 
         @Override

@@ -18,6 +18,9 @@ final class FilePool {
     /** One is the slack for a full disk, and the other is the next segment. */
     private static final int MIN_SPARES = 2;
 
+    /** A full disk's last bytes are taken in files of this part of a segment. */
+    private static final int REMNANT_DIVISOR = 64;
+
     private record Spare(SegmentFile file, long sinceMillis) {}
 
     private final Disk disk;
@@ -56,6 +59,17 @@ final class FilePool {
             allocateAhead(MIN_SPARES - spares.size());
         }
         return file;
+    }
+
+    /** For when {@link #take} has failed. See {@link Disk#allocateRemnant}. */
+    @Nullable
+    SegmentFile takeRemnant(int neededBytes, boolean makesRoom) {
+        return disk.allocateRemnant(Math.max(neededBytes, fileBytes / REMNANT_DIVISOR), makesRoom);
+    }
+
+    /** Whether it would still have its spares after so many more bytes of segments. */
+    boolean hasRoomFor(long bytes) {
+        return bytes + (long) (MIN_SPARES - spares.size()) * fileBytes <= disk.roomBytes();
     }
 
     boolean hasSpare() {

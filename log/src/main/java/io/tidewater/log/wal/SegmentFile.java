@@ -16,5 +16,8 @@ public interface SegmentFile {
     /** Takes the file's pages out of this process's resident memory. They come back when they are read. */
     void unload();
 
+    /** Gives the disk all but so many bytes back. Nothing may be reading beyond those. */
+    void shrink(int sizeBytes);
+
     void delete();
 }

@@ -97,6 +97,11 @@ public final class Wal {
                     adopt(segment);
                 },
                 visitor);
+        Segment last = segments.peekLast();
+        if (last != null && !hasSlack()) {
+            // The rest of that file was the last run's room for records on their way, and this run cannot append to it.
+            last.file.shrink(last.end);
+        }
         for (Segment segment : segments) {
             sizeBytes += segment.capacity();
             end = location(segment.number(), segment.end);
@@ -118,6 +123,11 @@ public final class Wal {
 
     /** Whether an entry of this size can be appended now. False means that the disk is full. */
     public boolean makeRoom(long payloadBytes) {
+        return makeRoom(payloadBytes, false);
+    }
+
+    /** @param isForDraining whether no seal or trim may be possible without the entry, so that it may take the disk's last bytes */
+    public boolean makeRoom(long payloadBytes, boolean isForDraining) {
         if (payloadBytes > Segment.MAX_PAYLOAD_BYTES) {
             throw new IllegalArgumentException("A log entry cannot hold %d bytes".formatted(payloadBytes));
         }
@@ -126,6 +136,9 @@ public final class Wal {
             return true;
         }
         SegmentFile file = pool.take(SegmentHeader.BYTES + entryBytes);
+        if (file == null) {
+            file = pool.takeRemnant(SegmentHeader.BYTES + entryBytes, isForDraining);
+        }
         if (file == null) {
             return false;
         }
@@ -145,6 +158,11 @@ public final class Wal {
     /** Whether a whole segment is free for recovery and trimming, which must go on when the disk is full. */
     public boolean hasSlack() {
         return pool.hasSpare();
+    }
+
+    /** Whether so many bytes can be appended without using up the slack. */
+    public boolean hasRoomFor(long bytes) {
+        return pool.hasRoomFor(bytes);
     }
 
     /** Appends the two parts as one payload, for which {@link #makeRoom} has just said yes. */

@@ -19,6 +19,10 @@ public final class SimDisk implements Disk {
     private static final int SECTOR_BYTES = 128;
 
     public boolean full;
+
+    /** What other files leave of the disk. As on a real one, the log leaves a part of it for sealing. */
+    public long capacityBytes = Long.MAX_VALUE;
+
     public boolean failNextSync;
     public int maxSyncMillis = 2;
     long syncs;
@@ -88,7 +92,29 @@ public final class SimDisk implements Disk {
 
     @Override
     public SegmentFile allocate(int sizeBytes) {
-        if (full) {
+        return allocate(sizeBytes, Math.max(sizeBytes, sealBytes()));
+    }
+
+    @Override
+    public SegmentFile allocateRemnant(int sizeBytes, boolean makesRoom) {
+        return makesRoom ? allocate(sizeBytes, 0) : allocate(sizeBytes);
+    }
+
+    @Override
+    public long roomBytes() {
+        return freeBytes() - sealBytes();
+    }
+
+    private long freeBytes() {
+        return full ? 0 : capacityBytes - sizeBytes();
+    }
+
+    private int sealBytes() {
+        return files.stream().mapToInt(file -> file.cached.length).max().orElse(0);
+    }
+
+    private SegmentFile allocate(int sizeBytes, int leftBytes) {
+        if (freeBytes() < sizeBytes + leftBytes) {
             return null;
         }
         files.add(new SimFile(new byte[sizeBytes], false));
@@ -132,9 +158,9 @@ public final class SimDisk implements Disk {
     }
 
     private final class SimFile implements SegmentFile {
-        final byte[] stored;
-        final byte[] cached;
-        final MemorySegment view;
+        byte[] stored;
+        byte[] cached;
+        MemorySegment view;
         boolean named;
         int dirtyFrom = Integer.MAX_VALUE;
         int dirtyTo;
@@ -175,6 +201,13 @@ public final class SimDisk implements Disk {
 
         @Override
         public void unload() {}
+
+        @Override
+        public void shrink(int sizeBytes) {
+            stored = Arrays.copyOf(stored, sizeBytes);
+            cached = Arrays.copyOf(cached, sizeBytes);
+            view = MemorySegment.ofArray(cached);
+        }
 
         @Override
         public void delete() {
