@@ -22,7 +22,6 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.commons.io.file.PathUtils;
 
@@ -53,7 +52,7 @@ public final class DuckEngine implements Engine, AutoCloseable {
         Path directory = node.directory().resolve("engine").toAbsolutePath();
         long spillBytes = node.settings().get(SPILL_BYTES);
         spoolBudget = new FileSpool.Budget(
-                emptyFolder(directory.resolve("spools")), node.memory().newSpare(), new AtomicLong(spillBytes / 2));
+                emptyFolder(directory.resolve("spools")), node.memory().newSpare(), spillBytes / 2);
         room = OutputBuffer.Room.of(node.memory(), () -> newSpool(List.of()));
         timer.setRemoveOnCancelPolicy(true);
         threads = new GrowingPool(

@@ -183,6 +183,9 @@ final class Execution implements BatchStream {
         if (last instanceof EngineReply.Failed(ErrorCode code, String _) && code == ErrorCode.OVERLOADED) {
             return process.refuse(attempt);
         }
+        if (last.equals(new EngineReply.Failed(ErrorCode.TOO_LARGE, QueryErrors.NO_SPILL_SPACE))) {
+            throw QueryErrors.noSpillSpace(process.refuse(attempt).isToBlame());
+        }
         process.release(attempt);
         if (last instanceof EngineReply.Failed(ErrorCode code, String message)) {
             throw QueryErrors.of(code, message);

@@ -27,8 +27,12 @@ final class FileSpool implements Engine.Spool {
     /** The JDK keeps a native buffer for each thread, as large as its largest read or write. */
     private static final int PART_BYTES = 256 << 10;
 
-    /** The bytes that all of a node's spools may still take. */
-    record Budget(Path directory, SpareMemory heap, AtomicLong diskBytes) {}
+    /** The bytes that all of a node's spools may take, of which {@code diskBytes} are left. */
+    record Budget(Path directory, SpareMemory heap, long maxDiskBytes, AtomicLong diskBytes) {
+        Budget(Path directory, SpareMemory heap, long maxDiskBytes) {
+            this(directory, heap, maxDiskBytes, new AtomicLong(maxDiskBytes));
+        }
+    }
 
     private final Budget budget;
     private final List<ResultColumn> columns;
@@ -52,8 +56,8 @@ final class FileSpool implements Engine.Spool {
             try {
                 for (ColumnBatch batch = stream.next(); batch != null; batch = stream.next()) {
                     if (!spool.add(batch)) {
-                        throw new TidewaterException(
-                                ErrorCode.TOO_LARGE, "The query needs more spill space than query.spill_bytes allows");
+                        throw QueryErrors.noSpillSpace(
+                                spool.diskBytes.get() + batch.sizeBytes() > budget.maxDiskBytes());
                     }
                 }
                 return spool;

@@ -9,6 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class QueryErrors {
     private static final long RETRY_MILLIS = 500;
     private static final String ENGINE_BUG = "The SQL engine has a bug. ";
+    static final String NO_SPILL_SPACE = "The query needs more spill space than query.spill_bytes allows";
 
     private QueryErrors() {}
 
@@ -29,6 +30,13 @@ public final class QueryErrors {
         return failure.code() == ErrorCode.INVALID_SQL
                 || (failure.code() == ErrorCode.INTERNAL
                         && failure.problem().message().startsWith(ENGINE_BUG));
+    }
+
+    /** All of a node's queries share that space. */
+    public static TidewaterException noSpillSpace(boolean isToBlame) {
+        return isToBlame
+                ? of(ErrorCode.TOO_LARGE, NO_SPILL_SPACE)
+                : overloaded("The query needs more spill space than others have left free");
     }
 
     public static TidewaterException cancelled() {

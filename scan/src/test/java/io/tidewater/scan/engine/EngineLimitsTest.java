@@ -62,6 +62,27 @@ class EngineLimitsTest {
     }
 
     @Test
+    void aSortIsNotBlamedForTheSpillSpaceThatAnotherHolds() {
+        EngineStatement sort = EngineStatement.of("SELECT range FROM range(3000000) ORDER BY hash(range)");
+        try (BatchStream first = engine.run(sort, soon())) {
+            assertThat(first.next()).isNotNull();
+
+            assertIsToBeRetried(catchThrowableOfType(
+                    TidewaterException.class, () -> engine.run(sort, soon()).drain()));
+        }
+    }
+
+    @Test
+    void aSpoolIsBlamedOnlyIfItAloneHasFilledTheSpace() {
+        try (Engine.Spool _ = spool(7_000_000)) {
+            assertIsToBeRetried(catchThrowableOfType(TidewaterException.class, () -> spool(7_000_000)));
+        }
+        assertThat(catchThrowableOfType(TidewaterException.class, () -> spool(14_000_000))
+                        .code())
+                .isEqualTo(ErrorCode.TOO_LARGE);
+    }
+
+    @Test
     void whatCannotSpillIsRefusedAtTheMemoryLimit() {
         long process = engine.pid(soon());
 
@@ -99,7 +120,7 @@ class EngineLimitsTest {
         try (BatchStream _ = engine.run(EngineStatement.of("SELECT count(*) FROM range(1000000000000)"), soon())) {
             assertThat(row("""
                             SELECT TIMESTAMPTZ '2027-01-05 10:00+02'::TEXT, current_setting('Calendar'), current_setting('threads')::TEXT,
-                              current_setting('autoinstall_known_extensions') OR current_setting('allow_community_extensions')""")).containsExactly("2027-01-05 08:00:00+00", "gregorian", "2", false);
+                              current_setting('autoinstall_known_extensions') OR current_setting('allow_community_extensions')""")).containsExactly("2027-01-05 08:00:00+00", "gregorian", "3", false);
             assertThat(
                             row(
                                     "SELECT current_setting('disable_database_invalidation'), current_setting('disabled_optimizers')"))
@@ -123,6 +144,16 @@ class EngineLimitsTest {
         row("SELECT max(range) FROM '%s'".formatted(file));
 
         assertThat(row("SELECT count(*) FROM duckdb_external_file_cache()")).containsExactly(0L);
+    }
+
+    private static Engine.Spool spool(int rows) {
+        return engine.materialize(engine.run(EngineStatement.of("FROM range(" + rows + ")"), soon()));
+    }
+
+    private static void assertIsToBeRetried(TidewaterException refusal) {
+        assertThat(refusal).hasMessageContaining("spill space");
+        assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(refusal.problem().retryAfterMillis()).isPositive();
     }
 
     private static String coresOf(Path task) throws IOException {

@@ -110,7 +110,7 @@ public final class AlternativePlans {
                 && (facts.sources.size() < 2
                         || (statement.limit().count() != null
                                 && statement.orderBy().isEmpty()));
-        // DuckDB hangs, and cannot be interrupted, if a recursive step reads a table in place.
+        // A recursive step would read a table in place again each time.
         boolean recurses =
                 statement.blocks().flatMap(block -> block.ctes().stream()).anyMatch(Query.Cte::recursive);
         if (streams || recurses || statement.allNodes().anyMatch(Expr.Collate.class::isInstance)) {

@@ -24,7 +24,7 @@ final class Database {
     private final ExtraThreads extraThreads;
 
     Database(Path spill, long memoryBytes, int width, long spillBytes, Executor threads) {
-        database = open(options(memoryBytes, width, spill));
+        database = open(options(memoryBytes, tasksFor(width), spill));
         extraThreads = new ExtraThreads(database, width - 1, threads);
         withSession(session -> {
             // As an option at opening, DuckDB would take this limit and ignore it.
@@ -54,11 +54,21 @@ final class Database {
         }
     }
 
+    /**
+     * Into how many tasks DuckDB divides a step, which need not all have a thread. A RIGHT or FULL ASOF join's task goes to sleep
+     * at a key that the left side lacks, until another task comes by. With as few tasks as threads, all can do so at once.
+     */
+    private static int tasksFor(int width) {
+        return width < 3 ? width + 1 : width;
+    }
+
     private static Map<String, String> options(long memoryBytes, int threads, Path spill) {
         return Map.ofEntries(
                 Map.entry("threads", Integer.toString(threads)),
                 Map.entry("external_threads", Integer.toString(threads)),
                 Map.entry("async_threads", "0"),
+                // Otherwise a scan leaves its reading to another thread, and a recursive step waits for that for ever.
+                Map.entry("debug_physical_table_scan_execution_strategy", "SYNCHRONOUS"),
                 Map.entry("pin_threads", "off"),
                 Map.entry("memory_limit", memoryBytes + "B"),
                 Map.entry("temp_directory", spill.toString()),

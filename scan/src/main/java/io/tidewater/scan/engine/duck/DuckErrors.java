@@ -41,8 +41,7 @@ final class DuckErrors {
         String firstLine = message.lines().findFirst().orElse("");
         if (message.startsWith("Out of Memory Error")) {
             return message.contains("max_temp_directory_size")
-                    ? QueryErrors.of(
-                            ErrorCode.TOO_LARGE, "The query needs more spill space than this node has. " + firstLine)
+                    ? QueryErrors.noSpillSpace(true)
                     : QueryErrors.of(ErrorCode.OVERLOADED, firstLine);
         }
         if (message.startsWith("IO Error")) {
