@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * can leave it with a replica of every partition, so the smallest node decides. journal/cluster-capacity.md has the
  * measurements behind the weights.
  */
-final class ClusterCapacity {
+public final class ClusterCapacity {
     /** A third of the heap. */
     private static final int MEMORY_SHARE = 8;
 
@@ -65,7 +65,8 @@ final class ClusterCapacity {
         return tables.stream().mapToLong(size).sum();
     }
 
-    private static long heapBytes(TableDefinition table) {
+    /** About what the table takes on a node that has a replica of all its partitions. */
+    public static long heapBytes(TableDefinition table) {
         long stages = (long) table.views().size() + table.indexes().size();
         long columns = table.schemas().stream()
                 .mapToLong(schema -> schema.columns().size())
