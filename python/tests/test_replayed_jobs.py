@@ -35,6 +35,7 @@ class Partition:
         written = body and body["sequence"] < len(self.batches)
         return {
             **{"table_id": "1", "held": True, "generation": 1, "incarnation": 1, "level": "replicated", "token": "t"},
+            "last_removal": 0,
             "state": "written" if written else "not_written",
             "next_sequence": len(self.batches),
             "bookmark": self.bookmark,

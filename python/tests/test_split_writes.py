@@ -163,6 +163,54 @@ def test_a_repeated_write_that_fails_no_more_leaves_the_next_its_beginning(clien
     assert stored(client, table) == [*range(200), *range(1000, 1100), *range(200, 400), *range(1100, 1400)]
 
 
+def die_within(client, table, monkeypatch, rows):
+    """Leaves two batches of the rows, with another producer's row between them."""
+    for batch in (0, 1):
+        fail_once(monkeypatch, batch, arrives=True)
+        with pytest.raises(TidewaterError, match="No answer"):
+            client.producer(table, "job").write(rows)
+        client.query(f"INSERT INTO {table} (id) VALUES (-1 - {batch})")
+
+
+@pytest.mark.parametrize("verb", ["DELETE", "ERASE"])
+@pytest.mark.parametrize(("condition", "others"), [("id >= 0", [-2, -1]), ("id = -1", [-2])])
+def test_a_job_that_removes_rows_before_it_writes_may_be_run_again(client, table, monkeypatch, verb, condition, others):
+    die_within(client, table, monkeypatch, as_arrow(range(400)))
+    producer = client.producer(table, "job")
+    client.query(f"{verb} FROM {table} WHERE {condition}")
+
+    producer.write(as_arrow(range(400)))
+
+    assert sorted(stored(client, table)) == [*others, *range(400)]
+    assert client.producer(table, "job").next_sequence == 1
+
+
+def test_a_write_is_refused_while_only_some_of_its_earlier_rows_are_left(client, table, monkeypatch):
+    die_within(client, table, monkeypatch, as_arrow(range(400)))
+    client.query(f"DELETE FROM {table} WHERE id < 7")
+    producer = client.producer(table, "job")
+
+    with pytest.raises(TidewaterError, match="193 of") as refusal:
+        producer.write(as_arrow(range(400)))
+    assert (refusal.value.code, refusal.value.outcome) == ("INVALID_REQUEST", "not_written")
+
+    client.query(f"DELETE FROM {table} WHERE id >= 7")
+    producer.write(as_arrow(range(400)))
+    assert stored(client, table) == list(range(400))
+
+
+def test_a_repeated_write_replaces_a_row_that_came_in_between(client, table, monkeypatch):
+    keyed = f"{table}_keyed"
+    client.query(f"CREATE TABLE {keyed} (id BIGINT PRIMARY KEY, note TEXT) WITH (partitions = 1)")
+    die_within(client, keyed, monkeypatch, as_arrow(range(400)))
+    client.query(f"INSERT INTO {keyed} VALUES (0, 'between')")
+
+    client.producer(keyed, "job").write(as_arrow(range(400)))
+
+    counts = client.query(f"SELECT count(*) AS n, count(note) AS notes FROM {keyed} WHERE id >= 0")
+    assert counts.to_dicts() == [{"n": 400, "notes": 0}]
+
+
 def test_a_write_goes_on_in_a_restarted_cluster(cluster, client, table, monkeypatch):
     fail_once(monkeypatch, 1, arrives=True)
     with pytest.raises(TidewaterError):

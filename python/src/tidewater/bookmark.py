@@ -43,18 +43,28 @@ class Bookmark:
     inherited: tuple[Piece, ...] = ()
     #: Those that this process has written or repeated since it last finished a write. The last one grows.
     own: tuple[Piece, ...] = ()
+    #: No piece has a batch before this one.
+    first_batch: int = 0
+    #: The table's `last_removal` before that batch was sent.
+    last_removal: int = 0
 
     @staticmethod
     def parse(text: str, batches: int) -> "Bookmark":
         if not re.fullmatch(r"split,\d+,\d+(,\d+:[\w-]+)*", text):
             return Bookmark()
         _, extra_batches, last_write, *pieces = text.split(",")
-        inherited = tuple(Piece(int(rows), digest) for rows, digest in (piece.split(":") for piece in pieces))
-        return Bookmark(int(extra_batches), int(last_write), inherited).after_writes(batches - int(extra_batches))
+        fields = [piece.split(":") for piece in pieces]
+        inherited = tuple(Piece(int(rows), digest) for rows, digest in fields if rows != "0")
+        start = re.search(r",0:(\d+)-(\d+)", text)
+        first_batch, last_removal = map(int, start.groups()) if start else (0, 0)
+        bookmark = Bookmark(int(extra_batches), int(last_write), inherited, (), first_batch, last_removal)
+        return bookmark.after_writes(batches - int(extra_batches))
 
     def __str__(self) -> str:
         pieces = [f"{piece.rows}:{piece.digest}" for piece in self.pieces[-MAX_PIECES:]]
-        return ",".join(["split", str(self.extra_batches), str(self.last_write), *pieces])
+        # It has the form of a piece without rows, so that earlier releases can read the rest.
+        start = [f"0:{self.first_batch}-{self.last_removal}"] if pieces else []
+        return ",".join(["split", str(self.extra_batches), str(self.last_write), *start, *pieces])
 
     @property
     def pieces(self) -> tuple[Piece, ...]:
@@ -75,7 +85,9 @@ class Bookmark:
         """After a batch that does not finish its write."""
         own = self.own if extends else (*self.own[-MAX_PIECES:], NO_ROWS)
         grown = (*own[:-1], own[-1].followed_by(rows))
-        return Bookmark(self.extra_batches + 1, max(self.last_write, last_write), self.inherited, grown)
+        return replace(
+            self, extra_batches=self.extra_batches + 1, last_write=max(self.last_write, last_write), own=grown
+        )
 
     def after_writes(self, finished: int) -> "Bookmark":
         return replace(self, inherited=self.inherited if finished <= self.last_write else (), own=())

@@ -3,11 +3,12 @@
 import json
 import re
 import secrets
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from types import TracebackType
 from typing import Any, Literal, Self, TypeAlias
 
 from tidewater.bookmark import MAX_PIECES, Bookmark
+from tidewater.earlier import EarlierRows, in_doubt
 from tidewater.encoding import Rows, Sliceable, encode_rows, to_sequence
 from tidewater.errors import TidewaterError
 from tidewater.transport import Transport, attempt_seconds, retry
@@ -83,6 +84,7 @@ class Producer:
         self._id = producer_id
         self._timeout = timeout
         self._table_id = transport.call(path, timeout)["table_id"]
+        self._earlier = EarlierRows(transport, path, producer_id, timeout)
         #: Batches that are only accepted, with their tokens. They are sent again if their leader loses them.
         self._held: list[tuple[_Batch, str]] = []
         self._write: _Write | None = None
@@ -115,10 +117,13 @@ class Producer:
         whole = to_sequence(
             rows, lambda name: any(name.lower() == column["name"].lower() for column in self._columns())
         )
-        write = _Write(level, [whole])
-        while self._bookmark.inherited and (bookmark := self._bookmark.repeating(rest := whole[write.rows_written :])):
-            self._bookmark = bookmark
+        write, bookmark = _Write(level, [whole]), self._bookmark
+        while bookmark.inherited and (further := bookmark.repeating(rest := whole[write.rows_written :])):
+            bookmark = further
             write.skip(rest, bookmark.own[-1].rows)
+        if write.rows_written and not self._may_skip():
+            write, bookmark = _Write(level, [whole]), replace(bookmark, inherited=(), own=())
+        self._bookmark = bookmark
         # A call that goes on with a failed one needs a piece of its own only for a job that restarts from that call.
         if len(self._bookmark.pieces) >= MAX_PIECES and self._bookmark.own and len(whole) == self._rows_left:
             write.extends = True
@@ -178,6 +183,24 @@ class Producer:
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
         self.flush()
+
+    def _may_skip(self) -> bool:
+        """Whether the bookmark's pieces can stand for their rows. If not, writing those again doubles none."""
+        self.flush()
+        try:
+            table = self._describe()
+            if not table:
+                raise in_doubt("the table no longer has this name")
+            # Another write may have replaced a keyed row, and its second copy only replaces the first.
+            if table.get("has_primary_key"):
+                return False
+            if table.get("last_removal") == self._bookmark.last_removal:
+                return True
+            batches = self.next_sequence + self._bookmark.extra_batches
+            return self._earlier.are_live(table, range(self._bookmark.first_batch, batches))
+        except TidewaterError as error:
+            error.outcome = "not_written"
+            raise
 
     def _finish(self, write: _Write) -> Ack:
         self._write = write
@@ -257,13 +280,16 @@ class Producer:
     def _next_batch(self, write: _Write) -> _Batch:
         rows, before = write.parts[-1], self._bookmark
         body, content_type, arguments = _encode(rows)
+        sequence = self.next_sequence + before.extra_batches
         if len(write.parts) > 1:
             after = before.after_part(rows, write.extends, self.next_sequence + self._open_calls - 1)
+            if not before.pieces:
+                after = replace(after, first_batch=sequence, last_removal=self._describe().get("last_removal", 0))
         else:
             after = before.after_writes(self.next_sequence + 1)
         if after != before:
             arguments["bookmark"] = str(after)
-        return _Batch(self.next_sequence + before.extra_batches, body, content_type, arguments, len(rows), after)
+        return _Batch(sequence, body, content_type, arguments, len(rows), after)
 
     def _note_written(self, write: _Write, batch: _Batch, accepted_token: str | None) -> None:
         write.uncertain = None
@@ -332,6 +358,16 @@ class Producer:
             return Ack(ack["level"], ack["token"], batch.sequence)
 
         return retry(attempt, self._timeout)
+
+    def _describe(self) -> Any:
+        """The table as it is now, or nothing if it has lost its name."""
+        try:
+            table = self._transport.call(self._path, self._timeout)
+        except TidewaterError as error:
+            if error.code not in ("NOT_FOUND", "FORBIDDEN"):
+                raise
+            return {}
+        return table if table["table_id"] == self._table_id else {}
 
     def _columns(self) -> Any:
         return self._transport.call(self._path, self._timeout)["columns"]

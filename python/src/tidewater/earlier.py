@@ -1,0 +1,49 @@
+"""Finds out whether the rows that an earlier process left of its split writes are still in the table."""
+
+from typing import Any
+
+from tidewater.errors import TidewaterError
+from tidewater.transport import Transport
+
+
+class EarlierRows:
+    def __init__(self, transport: Transport, path: str, producer_id: str, timeout: float) -> None:
+        self._transport = transport
+        self._path = path
+        self._producer_id = producer_id
+        self._timeout = timeout
+
+    def are_live(self, table: Any, sequences: range) -> bool:
+        """True if all rows of these batches are live, and False if none is. Anything else is an error."""
+        try:
+            batches = [self._recall(table, sequence) for sequence in sequences]
+            live = self._count(table, batches)
+        except TidewaterError as error:
+            if error.is_transient:
+                raise
+            raise in_doubt(f"they could not be counted ({error})") from error
+        written = sum(batch["rows"] for batch in batches)
+        if 0 < live < written:
+            raise in_doubt(f"only {live} of that process's last {written} rows are left")
+        return live > 0
+
+    def _recall(self, table: Any, sequence: int) -> Any:
+        body = {"producer": self._producer_id, "sequence": sequence, "table_id": table["table_id"]}
+        return self._transport.call(f"{self._path}/recall", self._timeout, body)
+
+    def _count(self, table: Any, batches: list[Any]) -> int:
+        name = table["name"].replace('"', '""')
+        ranges = " OR ".join(
+            f"_position BETWEEN {batch['position'] - batch['rows'] + 1:d} AND {batch['position']:d}"
+            for batch in batches
+        )
+        sql = f'SELECT count(*) FROM "{name}" WHERE _partition = {batches[0]["partition"]:d} AND ({ranges})'
+        return int(self._transport.call("/v1/sql", self._timeout, {"sql": sql})["rows"][0][0])
+
+
+def in_doubt(reason: str) -> TidewaterError:
+    return TidewaterError(
+        "INVALID_REQUEST",
+        f"An earlier process wrote the first of these rows, but a DELETE or ERASE may have taken some: {reason}. "
+        "Delete the rest of them, and write the rows again. If this error stays, use another producer ID",
+    )
