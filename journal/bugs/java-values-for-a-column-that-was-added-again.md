@@ -18,4 +18,4 @@ It would change the bytes of a retry, and guess that the name still means the sa
 
 **Cost.** One pass over the columns for each native write to a table that has been altered. Clients of 0.4.0 get the same refusal.
 
-**Test.** `ReaddedColumnTest`.
+**Test.** `AlteredColumnsTest`.

@@ -8,4 +8,4 @@ A retry of a written batch is refused too. The refusal speaks only of that attem
 
 **Cost.** Java clients before 0.4.0 can no longer write. HTTP and PostgreSQL writes go by name, and are untouched.
 
-**Test.** `ReaddedColumnTest.aWriteThatNamesNoColumnsIsRefused`.
+**Test.** `AlteredColumnsTest.aWriteThatNamesNoColumnsIsRefused`.

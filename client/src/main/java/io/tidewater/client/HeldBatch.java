@@ -5,10 +5,15 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.WriteAck;
 import java.util.concurrent.CompletableFuture;
 
-/** A numbered batch, from when a producer takes it until it is safe or has failed. */
+/**
+ * A numbered batch, from when a producer takes it until it is safe or has failed.
+ *
+ * @param columns the {@code Schema.fingerprint} under which its field IDs have their names
+ */
 record HeldBatch(
         long sequence,
         ColumnBatch rows,
+        int columns,
         String bookmark,
         CompletableFuture<WriteAck> acknowledged,
         CompletableFuture<WriteAck> safe) {

@@ -2,6 +2,7 @@ package io.tidewater.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
@@ -11,9 +12,12 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.Schema;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -30,18 +34,21 @@ public final class Producer implements AutoCloseable {
     private final Session session;
     private final Sender sender;
     private final String bookmark;
+    private final int columns;
 
     // Guarded by this.
     private @Nullable OpenBatch open;
     private long nextSequence;
     private @Nullable CompletableFuture<WriteAck> lastSafe;
-    private boolean closed;
+    /** Set by the first call of {@link #close}, and done once every batch has its outcome. */
+    private @Nullable CompletableFuture<?> closing;
 
     Producer(Table table, ProducerOptions options, WriteStatus opened, Session session, Sender sender) {
         this.table = table;
         this.options = options;
         this.nextSequence = opened.nextSequence();
         this.bookmark = Objects.requireNonNullElse(opened.bookmark(), "");
+        this.columns = table.schema().fingerprint();
         this.session = session;
         this.sender = sender;
     }
@@ -112,7 +119,7 @@ public final class Producer implements AutoCloseable {
             requireRunning();
             sendOpenBatch();
             CompletableFuture<WriteAck> acknowledged = new CompletableFuture<>();
-            submit(stamped, bookmark, acknowledged);
+            submit(stamped, columnsOf(batch), bookmark, acknowledged);
             return acknowledged;
         }
     }
@@ -143,21 +150,39 @@ public final class Producer implements AutoCloseable {
         return table.status(id(), sequence, sender.lastHold(), level);
     }
 
-    /** Waits as {@link #flush} does, and throws if any batch has failed. */
+    /** Waits as {@link #flush} does, and throws if any batch has failed. So does each later call, until one has seen the end. */
     @Override
     public void close() {
-        CompletableFuture<Token> flushed;
-        synchronized (this) {
-            if (closed) {
-                return;
-            }
-            closed = true;
-            flushed = flush();
+        if (!session.producers().contains(this)) {
+            return;
         }
-        Blocking.await(flushed.whenComplete((_, _) -> {
-            sender.close();
-            session.producers().remove(this);
-        }));
+        CompletableFuture<?> ended = beginClosing();
+        Blocking.await(ended.handle((_, _) -> true));
+        session.producers().remove(this);
+        Blocking.await(ended);
+    }
+
+    /** Takes no more rows, and sends what is lingering. */
+    synchronized CompletableFuture<?> beginClosing() {
+        if (closing == null) {
+            closing = flush().whenComplete((_, _) -> sender.close());
+        }
+        return closing;
+    }
+
+    /** The client's threads are about to stop. */
+    void abandon() {
+        if (!beginClosing().isDone()) {
+            sender.abandon(Problem.of(ErrorCode.UNAVAILABLE, "The client was closed before this batch was replicated"));
+        }
+    }
+
+    /** A batch from another lookup, or of another table, goes under its own columns, for the node to judge. */
+    private int columnsOf(ColumnBatch batch) {
+        List<Column> own = table.schema().columns();
+        return own.equals(batch.builtFor()) || Set.copyOf(own).containsAll(batch.builtFor())
+                ? columns
+                : Schema.fingerprintOf(batch.builtFor());
     }
 
     private synchronized void endLinger(long sequence) {
@@ -169,17 +194,17 @@ public final class Producer implements AutoCloseable {
     private void sendOpenBatch() {
         if (open != null && open.rowCount() > 0) {
             CompletableFuture<WriteAck> acknowledged = open.acknowledged();
-            submit(open.take(), "", acknowledged);
+            submit(open.take(), columns, "", acknowledged);
         }
     }
 
-    private void submit(ColumnBatch batch, String bookmark, CompletableFuture<WriteAck> acknowledged) {
+    private void submit(ColumnBatch batch, int builtFor, String bookmark, CompletableFuture<WriteAck> acknowledged) {
         lastSafe = new CompletableFuture<>();
-        sender.submit(new HeldBatch(nextSequence++, batch, bookmark, acknowledged, lastSafe));
+        sender.submit(new HeldBatch(nextSequence++, batch, builtFor, bookmark, acknowledged, lastSafe));
     }
 
     private void requireRunning() {
-        if (closed) {
+        if (closing != null) {
             throw new IllegalStateException("Producer %s is closed".formatted(id()));
         }
         Problem cause = sender.stoppedBy();

@@ -188,7 +188,18 @@ final class SendWindow {
         }
     }
 
+    /** Stops without a status call, since no answer will be read any more. */
+    void abandon(Problem problem, long nowNanos) {
+        if (stoppedBy == null) {
+            round++;
+            stop(problem, nowNanos);
+        }
+    }
+
     void onStatus(WriteStatus status, long nowNanos) {
+        if (stoppedBy != null) {
+            return;
+        }
         Problem cause = requireNonNull(settlingAfter);
         settlingAfter = null;
         Slot oldest = window.getFirst();

@@ -104,6 +104,14 @@ final class Sender implements Router.Follower {
         });
     }
 
+    /** Fails every batch that it holds. The event loop runs this before it stops. */
+    void abandon(Problem problem) {
+        loop.execute(() -> {
+            window.abandon(problem, System.nanoTime());
+            advance();
+        });
+    }
+
     void close() {
         router.unfollow(this);
         if (options.ownConnection()) {
@@ -211,7 +219,7 @@ final class Sender implements Router.Follower {
                 ATTEMPT_MILLIS,
                 write.batch().rows(),
                 write.batch().bookmark(),
-                table.schema().fingerprint(),
+                write.batch().columns(),
                 null);
         callLeader(ClientProtocol.WRITE, request, ack -> window.onAck(write, ack, System.nanoTime()), problem -> {
             if (problem.code() == ErrorCode.OVERLOADED && problem.retryAfterMillis() != null) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class Session implements AutoCloseable {
     private final Map<Long, Router> routers = new ConcurrentHashMap<>();
     private final Set<Producer> producers = ConcurrentHashMap.newKeySet();
     private final UnknownOutcomes unknownOutcomes = new UnknownOutcomes();
+    private final AtomicBoolean closed = new AtomicBoolean();
     private final Nodes nodes;
     private final MemoryBudget memory;
 
@@ -53,7 +55,7 @@ final class Session implements AutoCloseable {
         return memory;
     }
 
-    /** The producers that are open. */
+    /** The producers whose end no call of {@code close} has seen. */
     Set<Producer> producers() {
         return producers;
     }
@@ -78,6 +80,10 @@ final class Session implements AutoCloseable {
 
     @Override
     public void close() {
+        if (closed.getAndSet(true)) {
+            return;
+        }
+        producers.forEach(Producer::abandon);
         networks.forEach(Network::close);
         nodes.abandonCalls();
         readers.forEach(ReadLoop::abandon);

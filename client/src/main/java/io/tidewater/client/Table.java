@@ -17,9 +17,10 @@ import io.tidewater.core.schema.Schema;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A table as it was when it was looked up. Its producers go on working after the table is altered, and never write to a
+ * A table as it was when it was looked up. Its producers go on after any change that harms none of their values, and never write to a
  * later table of the same name. Any thread may call.
  */
 public final class Table {
@@ -97,11 +98,12 @@ public final class Table {
      * Producer#status} tells them apart. If none has, it asks about whichever batch has the sequence, and fences no producer.
      */
     public CompletableFuture<WriteStatus> status(String producerId, long sequence, int generation) {
-        return status(producerId, sequence, generation, Level.REPLICATED);
+        return status(producerId, sequence, generation, null);
     }
 
     /** The same, but answers only once the batch, or else its fence, has reached a level. */
-    public CompletableFuture<WriteStatus> status(String producerId, long sequence, int generation, Level level) {
+    public CompletableFuture<WriteStatus> status(
+            String producerId, long sequence, int generation, @Nullable Level level) {
         return session.unknownOutcomes().holdsOf(id(), producerId, sequence).stream()
                 .filter(hold -> generation == 0 || generation == hold.generation())
                 .map(hold -> status(producerId, sequence, hold, level))
@@ -109,13 +111,16 @@ public final class Table {
                 .orElseGet(() -> status(producerId, sequence, new ProducerClaim(0, generation, 0), level));
     }
 
-    /** Asks about whichever batch has the sequence. If none has, it fences the ID's present holder. */
+    /**
+     * Asks about whichever batch has the sequence. If none has, it fences the ID's present holder, and answers once that fence is
+     * durable.
+     */
     public CompletableFuture<WriteStatus> status(String producerId, long sequence) {
-        return status(producerId, sequence, Level.REPLICATED);
+        return status(producerId, sequence, null);
     }
 
     /** The same, but answers only once the batch, or else its fence, has reached a level. */
-    public CompletableFuture<WriteStatus> status(String producerId, long sequence, Level level) {
+    public CompletableFuture<WriteStatus> status(String producerId, long sequence, @Nullable Level level) {
         return askStatus(millis -> new StatusRequest(id(), producerId, sequence, null, millis).at(level));
     }
 
@@ -128,7 +133,7 @@ public final class Table {
                         Nodes.Retry.ALWAYS);
     }
 
-    CompletableFuture<WriteStatus> status(String producerId, long sequence, ProducerClaim hold, Level level) {
+    CompletableFuture<WriteStatus> status(String producerId, long sequence, ProducerClaim hold, @Nullable Level level) {
         return askStatus(millis -> hold.ask(id(), producerId, sequence, millis).at(level));
     }
 

@@ -107,12 +107,12 @@ public final class TidewaterClient implements AutoCloseable {
                 .nodes();
     }
 
-    /** Closes the producers that are still open, which waits for their rows, and throws if any of them failed. */
+    /** Closes the producers that are open or still closing, which waits for their rows, and throws if any of them failed. */
     @Override
     public void close() {
         try (session) {
             List<Producer> open = List.copyOf(session.producers());
-            open.forEach(Producer::flush);
+            open.forEach(Producer::beginClosing);
             TidewaterException first = null;
             for (Producer producer : open) {
                 try {

@@ -293,6 +293,41 @@ class ProducerTest {
     }
 
     @Test
+    void closingTheClientWaitsForAProducerWhoseOwnCloseWasInterrupted() {
+        TidewaterClient client = cluster.client().build();
+        Producer producer = client.table("t").producer(OPTIONS);
+        CompletableFuture<Empty> arriving = new CompletableFuture<>();
+        cluster.arriving = arriving;
+        CompletableFuture<WriteAck> sent = producer.send(batchOf(0));
+        interrupted(producer::close);
+
+        Thread closer = Thread.ofPlatform().start(client::close);
+        while (closer.isAlive() && closer.getState() != Thread.State.WAITING) {
+            Thread.onSpinWait();
+        }
+        arriving.complete(Empty.VALUE);
+
+        assertThat(sent).succeedsWithin(Duration.ofSeconds(30));
+        assertThat(cluster.of("p").values()).isEqualTo(upTo(1));
+    }
+
+    @Test
+    void aClientThatCannotWaitGivesEveryBatchAnOutcome() {
+        TidewaterClient client = cluster.client().build();
+        Producer producer = client.table("t").producer(OPTIONS);
+        cluster.arriving = new CompletableFuture<>();
+        CompletableFuture<WriteAck> sent = producer.send(batchOf(0));
+        while (cluster.writes.get() == 0) {
+            Thread.onSpinWait();
+        }
+
+        interrupted(client::close);
+
+        assertThat(sent).failsWithin(Duration.ofSeconds(30)).withThrowableThat().withMessageContaining("closed");
+        assertThat(problemOf(producer::close).outcome()).isEqualTo(Outcome.UNKNOWN);
+    }
+
+    @Test
     void aWrongKeyIsReportedAndNotRetried() {
         try (TidewaterClient client =
                 cluster.client().key("guess").timeout(Duration.ofHours(1)).build()) {
@@ -311,6 +346,13 @@ class ProducerTest {
         assertThat(problemOf(producer::close).outcome()).isEqualTo(Outcome.UNKNOWN);
         cluster.beforeStatus = () -> {};
         cluster.arriving = arrived;
+    }
+
+    private static void interrupted(ThrowingCallable close) {
+        Thread.currentThread().interrupt();
+        Throwable thrown = catchThrowable(close);
+        assertThat(Thread.interrupted()).isTrue();
+        assertThat(thrown).isInstanceOf(TidewaterException.class);
     }
 
     private static void sendAll(List<Producer> producers, long from, long to) {

@@ -100,6 +100,7 @@ class SendWindowSimulationTest {
                 HeldBatch batch = new HeldBatch(
                         sequence,
                         ModelPartition.batchOf(sequence),
+                        ModelPartition.SCHEMA.fingerprint(),
                         "",
                         new CompletableFuture<>(),
                         new CompletableFuture<>());

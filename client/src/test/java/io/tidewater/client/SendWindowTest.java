@@ -102,6 +102,7 @@ class SendWindowTest {
                     new HeldBatch(
                             sequence,
                             ModelPartition.batchOf(sequence),
+                            ModelPartition.SCHEMA.fingerprint(),
                             "",
                             new CompletableFuture<>(),
                             new CompletableFuture<>()),

@@ -56,7 +56,7 @@ class RestoredColumnsTest {
                 Connection connection = new Connection(
                         network, new InetSocketAddress("127.0.0.1", cluster.port(node) + 1), Hello.ofClient(null));
                 assertThatThrownBy(connection.call(ClientProtocol.WRITE, request, 120_000)::join)
-                        .hasMessageContaining("lacks this producer's columns");
+                        .hasMessageContaining("a restored backup lacks them");
             }
 
             before.producer("earlier").add(2L).join();

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.client.Producer;
 import io.tidewater.client.ProducerOptions;
+import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
@@ -17,6 +18,7 @@ import io.tidewater.core.protocol.StatusRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +81,7 @@ class RetriesTest {
     void aFenceOutlivesEveryDisk(@TempDir Path directory) throws IOException {
         cluster = new InProcessCluster(directory, Map.of());
         cluster.sql(0, "CREATE TABLE t (id BIGINT, note TEXT) WITH (partitions = 1)");
-        Map<String, ?> fence = Map.of("producer", "p", "sequence", 0, "generation", 0);
+        Map<String, ?> fence = Map.of("producer", "p", "sequence", 0, "generation", 0, "level", "replicated");
         Supplier<String> level = () -> answer(() -> cluster.post(0, "/v1/tables/t/status", fence))
                 .path("fence")
                 .asText();
@@ -95,6 +97,52 @@ class RetriesTest {
         assertThat(settled(() -> cluster.write(0, "t", "producer=p&sequence=0", BATCH))
                         .text())
                 .contains("FENCED");
+    }
+
+    @Test
+    void aCallerThatNamesNoIncarnationHearsNotWrittenOnlyBehindADurableFence(@TempDir Path directory)
+            throws IOException {
+        cluster = new InProcessCluster(directory, Map.of());
+        cluster.sql(0, "CREATE TABLE t (id BIGINT, note TEXT) WITH (partitions = 1)");
+        cluster.setStoreFaults("{\"down\": true}");
+        write("producer=p&sequence=0", BATCH);
+
+        // Until the leader has noticed the outage, it fences first, and its refusal names the new generation.
+        Map<String, ?> early = Map.of("producer", "early", "sequence", 0, "generation", 0, "timeout_ms", 1_500);
+        eventually(() -> {
+            JsonNode refusal = cluster.post(0, "/v1/tables/t/status", early).error(503, "UNAVAILABLE");
+            assertThat(refusal.path("outcome").asText()).isEqualTo("unknown");
+            assertThat(refusal.path("retry_after_ms").asLong()).isPositive();
+            return refusal.path("message").asText().contains("nothing was fenced");
+        });
+        try (TidewaterClient client =
+                cluster.client().timeout(Duration.ofSeconds(3)).build()) {
+            Table table = client.table("t");
+            List.of(table.status("p", 1), table.status("p", 1, 0))
+                    .forEach(call -> assertThatThrownBy(call::join).hasCauseInstanceOf(TidewaterException.class));
+        }
+        write("producer=p&sequence=1", BATCH);
+        assertThat(status(Map.of("producer", "p", "sequence", 1)).get("state").asText())
+                .isEqualTo("written");
+        JsonNode opened = status(Map.of("producer", "q", "sequence", Long.MAX_VALUE, "generation", 0, "holder", 7));
+        JsonNode held = status(Map.of(
+                "producer",
+                "q",
+                "sequence",
+                0,
+                "generation",
+                1,
+                "holder",
+                7,
+                "incarnation",
+                opened.get("incarnation").asLong()));
+        assertThat(held.get("fence").asText()).isEqualTo("replicated");
+
+        cluster.setStoreFaults("{}");
+        assertThat(status(Map.of("producer", "p", "sequence", 2, "generation", 0))
+                        .get("fence")
+                        .asText())
+                .isEqualTo("durable");
     }
 
     @Test
@@ -156,7 +204,7 @@ class RetriesTest {
                     Map.of("producer", "p", "sequence", 0, "generation", 1, "holder", 7, "incarnation", incarnation));
             assertThat(settled.get("state").asText()).isEqualTo("not_written");
             assertThat(settled.get("held").asBoolean()).isTrue();
-            status(Map.of("producer", "plain", "sequence", 0, "generation", 0));
+            status(Map.of("producer", "plain", "sequence", 0, "generation", 0, "level", "replicated"));
 
             loseAllDisks(directory);
             cluster.setStoreFaults("{}");
@@ -169,7 +217,7 @@ class RetriesTest {
         }
     }
 
-    /** A stated limit: its fence was only replicated, and the restored cluster cannot tell it from the producer's first. */
+    /** Its status call settled for a replicated fence, and the restored cluster cannot tell it from the producer's first. */
     private void limitALateAttemptThatNamesNoIncarnationPassesALostFence() {
         InProcessCluster.Answer late = settled(() -> cluster.write(0, "t", "producer=plain&sequence=0", BATCH));
         assertThatThrownBy(() -> late.error(409, "FENCED")).isInstanceOf(AssertionError.class);

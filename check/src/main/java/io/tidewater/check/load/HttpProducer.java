@@ -14,6 +14,7 @@ import io.tidewater.check.history.Receipt;
 import io.tidewater.check.history.RecordedHistory;
 import io.tidewater.check.testbed.Pause;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -44,7 +45,7 @@ final class HttpProducer {
     /** An earlier batch, whose status is asked again and again while many more follow it. */
     private @Nullable Batch watched;
 
-    /** The latest whose fence was called durable. It is sent after each restore. */
+    /** The latest whose fence was called durable, or had to be. It is sent after each restore. */
     private @Nullable Attempt fencedDurably;
 
     HttpProducer(CheckSession session, int number, SplittableRandom random) {
@@ -187,8 +188,10 @@ final class HttpProducer {
     }
 
     private Status finalStatus(Batch batch, long attemptGeneration) {
-        while (true) {
-            Status status = session.history.record(era, () -> askStatus(batch, attemptGeneration));
+        for (int tries = 0; ; tries++) {
+            // Without the store, only a call that settles for a replicated fence lets the producer go on.
+            boolean isFinal = tries == 0 || random.nextBoolean();
+            Status status = session.history.record(era, () -> askStatus(batch, attemptGeneration, isFinal));
             if (status.call().succeeded() && random.nextDouble() >= LOST_ANSWERS) {
                 generation = Math.max(generation, status.nextGeneration());
                 return status;
@@ -197,20 +200,24 @@ final class HttpProducer {
         }
     }
 
-    private Status askStatus(Batch batch, long attemptGeneration) {
+    private Status askStatus(Batch batch, long attemptGeneration, boolean isFinal) {
+        Map<String, Object> arguments = new HashMap<>(Map.of(
+                "producer",
+                CheckSession.nameOf(number),
+                "sequence",
+                batch.sequence(),
+                "generation",
+                attemptGeneration));
+        if (!isFinal) {
+            arguments.put("level", AckLevel.REPLICATED.text());
+        }
         Reply reply = session.http.post(
                 session.anyNode(random),
                 CheckSchema.TABLE_PATH + "/status",
-                Map.of(
-                        "producer",
-                        CheckSession.nameOf(number),
-                        "sequence",
-                        batch.sequence(),
-                        "generation",
-                        attemptGeneration),
+                arguments,
                 random.nextDouble() < SHORT_TIMEOUTS ? shortMillis() : Sql.TIMEOUT_MILLIS);
         JsonNode body = reply.body();
-        if (body.path("fence").asText().equals(AckLevel.DURABLE.text())) {
+        if (isFinal ? body.has("fence") : body.path("fence").asText().equals(AckLevel.DURABLE.text())) {
             fencedDurably = new Attempt(batch, attemptGeneration);
         }
         return new Status(

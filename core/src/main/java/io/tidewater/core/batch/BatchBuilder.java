@@ -19,6 +19,7 @@ public final class BatchBuilder {
     /** Columns that turn out to hold only nulls are left out of a write, so only {@link BatchCheck} can judge it to the byte. */
     private static final long SLACK_BYTES = 1 << 20;
 
+    private final List<Column> builtFor;
     private final List<ColumnBuilder> columns;
     private final long maxBytes;
     private final LongConsumer heap;
@@ -39,6 +40,7 @@ public final class BatchBuilder {
     }
 
     private BatchBuilder(List<Column> columns, long maxBytes, LongConsumer heap) {
+        this.builtFor = List.copyOf(columns);
         this.columns = new ArrayList<>(columns.size());
         this.maxBytes = maxBytes;
         this.heap = heap;
@@ -156,7 +158,7 @@ public final class BatchBuilder {
             offset += (int) column.bodyBytes();
         }
         truncate(0);
-        ColumnBatch batch = isLent ? new ColumnBatch(MemorySegment.ofArray(out).asSlice(0, size)) : ColumnBatch.of(out);
+        ColumnBatch batch = new ColumnBatch(MemorySegment.ofArray(out).asSlice(0, size), builtFor);
         if (schemaVersion != 0) {
             batch.setVersion(schemaVersion);
         }

@@ -23,7 +23,7 @@ public final class BatchCheck {
 
     /**
      * Fails with a message that names the cause, unless the batch is well formed and its rows fit the schema. Columns
-     * that the table has since dropped or widened are allowed, so that older producers keep working.
+     * that the table has since dropped or widened are left to {@link AlteredColumns}, since a retry may have them.
      */
     public static void verify(ColumnBatch batch, Schema schema) {
         if (batch.sizeBytes() > ColumnBatch.MAX_WRITE_BYTES) {

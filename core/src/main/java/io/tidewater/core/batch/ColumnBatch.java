@@ -1,11 +1,13 @@
 package io.tidewater.core.batch;
 
 import io.tidewater.core.Checksums;
+import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * A read-only view of rows in columns. Numbers are little-endian.
@@ -45,9 +47,15 @@ public final class ColumnBatch {
             .toArray(ColumnType[]::new);
 
     private final MemorySegment bytes;
+    private final List<Column> builtFor;
 
     public ColumnBatch(MemorySegment bytes) {
+        this(bytes, List.of());
+    }
+
+    ColumnBatch(MemorySegment bytes, List<Column> builtFor) {
         this.bytes = bytes;
+        this.builtFor = builtFor;
     }
 
     public static ColumnBatch of(byte[] bytes) {
@@ -56,6 +64,11 @@ public final class ColumnBatch {
 
     public MemorySegment bytes() {
         return bytes;
+    }
+
+    /** The columns of the builder that made it, whose names its bytes lack. Empty for a batch that was made from bytes. */
+    public List<Column> builtFor() {
+        return builtFor;
     }
 
     /** Its bytes, which must not be changed. They are copied only if they are not an array already. */

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     repeat
  * @param holder a number that the caller drew at random when it took the producer's ID, or 0. A fence remembers it
  * @param incarnation the one that the attempts named, or 0
- * @param level if it is durable, there is no answer until the batch, or else its fence, is durable
+ * @param level if it is durable, there is no answer until the batch, or else its fence, is durable. Null is as safe
+ *     as it takes to make the answer final
  */
 public record StatusRequest(
         long tableId,
@@ -45,7 +46,15 @@ public record StatusRequest(
         return sequence != UNUSED_SEQUENCE && sequence != LATEST_SEQUENCE;
     }
 
-    public StatusRequest at(Level wanted) {
+    /**
+     * Whether this answer must wait for the store. A fence that is only replicated goes with the disks, and then only their
+     * incarnation keeps attempts out of the restored cluster.
+     */
+    public boolean needsDurable(boolean written) {
+        return level == Level.DURABLE || (level == null && !written && incarnation == 0 && settlesAttempts());
+    }
+
+    public StatusRequest at(@Nullable Level wanted) {
         return new StatusRequest(tableId, producer, sequence, generation, holder, incarnation, wanted, timeoutMillis);
     }
 

@@ -19,6 +19,10 @@ public record Schema(int version, List<Column> columns, int lastFieldId) {
 
     /** Stands for the columns' field IDs and names, and is never 0. It is the same in every release. */
     public int fingerprint() {
+        return fingerprintOf(columns);
+    }
+
+    public static int fingerprintOf(List<Column> columns) {
         int hash = 1;
         for (Column column : columns) {
             hash = (hash * 0x9E3779B1 + column.fieldId()) * 0x9E3779B1

@@ -4,7 +4,10 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
+import io.tidewater.core.PartitionId;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteStatus;
@@ -18,6 +21,7 @@ import io.tidewater.server.http.RequestArguments;
 import io.tidewater.server.service.Services;
 import io.tidewater.server.write.NamedRows;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.node.RequestMemory;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.table.TableDefinition;
@@ -39,6 +43,7 @@ public final class WriteEndpoints {
         routes.add("POST", "/v1/tables/*/rows", this::write);
         routes.add("POST", "/v1/tables/*/check", this::check);
         routes.add("POST", "/v1/tables/*/status", this::status);
+        routes.add("POST", "/v1/tables/*/recall", this::recall);
     }
 
     private void describe(Exchange exchange, List<String> names) {
@@ -50,7 +55,9 @@ public final class WriteEndpoints {
         ObjectNode body = Json.object()
                 .put("name", table.name())
                 .put("table_id", Long.toString(table.id()))
-                .put("partitions", table.partitionCount());
+                .put("partitions", table.partitionCount())
+                .put("has_primary_key", table.primaryKey() != null)
+                .put("last_removal", lastRemovalOf(table));
         ArrayNode columns = body.putArray("columns");
         table.schema()
                 .columns()
@@ -172,7 +179,7 @@ public final class WriteEndpoints {
                                         : null,
                                 arguments.has("holder") ? (int) arguments.number("holder", Integer.MAX_VALUE) : 0,
                                 incarnationOf(arguments),
-                                arguments.level(),
+                                arguments.has("level") ? arguments.level() : null,
                                 deadline.remainingMillis()),
                         exchange.access())
                 .join();
@@ -191,6 +198,37 @@ public final class WriteEndpoints {
             body.put("bookmark", status.bookmark());
         }
         Json.send(exchange, 200, body);
+    }
+
+    private void recall(Exchange exchange, List<String> names) throws IOException {
+        RequestArguments arguments = RequestArguments.ofBody(exchange, "producer", "sequence", "table_id");
+        Deadline deadline = arguments.deadline();
+        TableDefinition table = services.tables()
+                .byNameOrId(names.getFirst(), arguments.tableId(), deadline)
+                .join()
+                .definition();
+        String producer = arguments.text("producer");
+        StatusRequest request = new StatusRequest(
+                table.id(), producer, arguments.number("sequence", Long.MAX_VALUE), null, deadline.remainingMillis());
+        OriginalBatch batch =
+                services.writes().recall(table, request, exchange.access()).join();
+        if (batch.equals(OriginalBatch.NONE)) {
+            throw new TidewaterException(ErrorCode.NOT_FOUND, "The producer has no batch " + request.sequence());
+        }
+        Json.send(
+                exchange,
+                200,
+                Json.object()
+                        .put("partition", PartitionId.ofProducer(producer, table.partitionCount()))
+                        .put("position", batch.position())
+                        .put("rows", batch.rows()));
+    }
+
+    /** The schema version of the latest DELETE or ERASE, or 0. */
+    private static int lastRemovalOf(TableDefinition table) {
+        return Math.max(
+                table.erasures().latest(),
+                table.deletions().isEmpty() ? 0 : table.deletions().getLast().schemaVersion());
     }
 
     private static long incarnationOf(RequestArguments arguments) {

@@ -150,7 +150,12 @@ public final class NativeEndpoints {
                             ? !status.written() && request.sequence() < status.nextSequence()
                             : TidewaterException.from(failure).code() == ErrorCode.FENCED;
                     StatusRequest ofAny = new StatusRequest(
-                            request.tableId(), request.producer(), request.sequence(), null, request.timeoutMillis());
+                                    request.tableId(),
+                                    request.producer(),
+                                    request.sequence(),
+                                    null,
+                                    request.timeoutMillis())
+                            .at(request.level());
                     return isTaken ? services.writes().status(table, ofAny, access) : asked;
                 })
                 .thenCompose(answer -> answer);

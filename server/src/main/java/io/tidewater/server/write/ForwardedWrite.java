@@ -3,15 +3,13 @@ package io.tidewater.server.write;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
+import io.tidewater.core.batch.AlteredColumns;
 import io.tidewater.core.protocol.WriteRequest;
-import io.tidewater.core.schema.Column;
-import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.Codecs;
 import io.tidewater.spi.table.TableDefinition;
-import java.util.Optional;
 
 /**
  * A write on its way to the leader. DDL does not wait for rows that are on their way or held in a block, so the write says
@@ -29,23 +27,24 @@ record ForwardedWrite(String tableName, int schemaVersion, WriteRequest request)
     private static final long RETRY_MILLIS = WriteGateway.SHORT_HINT_MILLIS + 1;
 
     /**
-     * Present if the leader has not heard of the rows' schema, since its positions must hold no row of a later one. Also if a
-     * name now means another table or column, or values were rounded to a type that has since been widened.
+     * The request for the leader's log. New rows are refused if the name now means another table, or by {@link AlteredColumns}.
+     * It throws if the leader has not heard of the rows' schema, since its positions must hold no row of a later one.
      */
-    Optional<Problem> refusalUnder(ClusterState state) {
+    WriteRequest under(ClusterState state) {
         TablePlacement known = state.tables().get(request.tableId());
         if (known == null || known.definition().schema().version() < schemaVersion) {
             // There is no hint, so the gateway tries again by itself.
-            return Optional.of(Problem.of(
+            throw Problem.of(
                             ErrorCode.UNAVAILABLE,
                             "The partition's leader has not yet heard of the last change to " + tableName)
-                    .withOutcome(Outcome.NOT_WRITTEN));
+                    .withOutcome(Outcome.NOT_WRITTEN)
+                    .toException();
         }
-        return Optional.of(known.definition())
-                .filter(table -> hasLostName(table, state) || hasAlteredColumn(table))
-                .map(_ -> Problem.of(
-                                ErrorCode.UNAVAILABLE,
-                                "%s was altered before these rows arrived; send them again".formatted(tableName))
+        if (!hasLostName(known.definition(), state) && !hasAlteredColumn(known.definition())) {
+            return request;
+        }
+        return request.refusedIfNew(
+                Problem.of(ErrorCode.UNAVAILABLE, tableName + " was altered before these rows arrived; send them again")
                         .withOutcome(Outcome.NOT_WRITTEN)
                         .withRetryAfterMillis(RETRY_MILLIS));
     }
@@ -57,16 +56,7 @@ record ForwardedWrite(String tableName, int schemaVersion, WriteRequest request)
 
     private boolean hasAlteredColumn(TableDefinition table) {
         return schemaVersion < table.schema().version()
-                && table.schema(schemaVersion).columns().stream()
-                        .filter(then -> request.batch().indexOf(then.fieldId()) >= 0)
-                        .anyMatch(then -> table.schema()
-                                .find(then.name())
-                                .filter(now -> wouldDiffer(then, now))
-                                .isPresent());
-    }
-
-    private static boolean wouldDiffer(Column then, Column now) {
-        return then.fieldId() != now.fieldId()
-                || (then.type().equals(ColumnType.REAL) && now.type().equals(ColumnType.DOUBLE));
+                && AlteredColumns.find(request.batch(), table.schema(schemaVersion), table.schema())
+                        .isPresent();
     }
 }

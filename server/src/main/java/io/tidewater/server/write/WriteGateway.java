@@ -9,12 +9,14 @@ import io.tidewater.core.PartitionId;
 import io.tidewater.core.Problem;
 import io.tidewater.core.ProducerNames;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.AlteredColumns;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.core.schema.Schema;
 import io.tidewater.core.wire.Method;
 import io.tidewater.cuts.Stages;
 import io.tidewater.cuts.route.LeaderRouter;
@@ -31,6 +33,7 @@ import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -94,7 +97,9 @@ public final class WriteGateway implements RowWriter {
         node.peers().serve(FORWARD, (write, _) -> appendForwarded(write));
         node.peers().serve(FORWARD_STATUS, (request, _) -> {
             requireLeaseAsLeader();
-            return logs.status(request).thenCompose(status -> makeDurable(status, request));
+            return requireStoreForFence(request)
+                    .thenCompose(_ -> logs.status(request))
+                    .thenCompose(status -> makeDurable(status, request));
         });
         node.peers().serve(FORWARD_RECALL, (request, _) -> logs.recall(request));
     }
@@ -109,12 +114,13 @@ public final class WriteGateway implements RowWriter {
                     .withOutcome(Outcome.NOT_WRITTEN)
                     .toException();
         }
-        if (!hasHad(table, given.columns())) {
+        Schema named = schemaWith(given.columns(), table).orElse(null);
+        if (named == null) {
             return refuseColumns(table, given, access);
         }
         verify(table, given, access);
-        WriteRequest request = ReplacedColumns.refusalOf(given, table)
-                .map(given::refusedIfNew)
+        WriteRequest request = AlteredColumns.find(given.batch(), named, table.schema())
+                .map(change -> given.refusedIfNew(outdated(table, change)))
                 .orElse(given)
                 .by(access.principal());
         if (request.level() != Level.DURABLE) {
@@ -168,7 +174,7 @@ public final class WriteGateway implements RowWriter {
     public CompletableFuture<WriteStatus> status(TableDefinition table, StatusRequest request, Access access) {
         access.require(Access.Right.WRITE, table);
         return askLeader(FORWARD_STATUS, table, request, access.principal()).thenApply(status -> {
-            if (request.level() == Level.DURABLE && status.level() != Level.DURABLE) {
+            if (request.needsDurable(status.written()) && status.level() != Level.DURABLE) {
                 throw notDurable(status).toException();
             }
             return status;
@@ -209,7 +215,8 @@ public final class WriteGateway implements RowWriter {
                 .thenApply(missing -> {
                     T answer = question.answer;
                     if (answer == null) {
-                        throw router.unreachable(table.id(), missing);
+                        throw Objects.requireNonNullElseGet(
+                                question.refusal, () -> router.unreachable(table.id(), missing));
                     }
                     return answer;
                 });
@@ -217,9 +224,7 @@ public final class WriteGateway implements RowWriter {
 
     private CompletableFuture<WriteAck> appendForwarded(ForwardedWrite write) {
         requireLeaseAsLeader();
-        return write.refusalUnder(cluster.state())
-                .map(refusal -> CompletableFuture.<WriteAck>failedFuture(refusal.toException()))
-                .orElseGet(() -> append(write.request()));
+        return append(write.under(cluster.state()));
     }
 
     private CompletableFuture<WriteAck> append(WriteRequest request) {
@@ -234,9 +239,21 @@ public final class WriteGateway implements RowWriter {
         return logs.append(request);
     }
 
-    private static boolean hasHad(TableDefinition table, int columns) {
+    /** The latest with this fingerprint. */
+    private static Optional<Schema> schemaWith(int columns, TableDefinition table) {
         return table.schema().fingerprint() == columns
-                || table.schemas().reversed().stream().anyMatch(schema -> schema.fingerprint() == columns);
+                ? Optional.of(table.schema())
+                : table.schemas().reversed().stream()
+                        .filter(schema -> schema.fingerprint() == columns)
+                        .findFirst();
+    }
+
+    private static Problem outdated(TableDefinition table, String change) {
+        return Problem.of(
+                        ErrorCode.INVALID_ROW,
+                        "These rows were built for other columns than " + table.name() + " has: " + change
+                                + ". Look the table up again, build the rows again, and send them with a new producer")
+                .withOutcome(Outcome.NOT_WRITTEN);
     }
 
     /** The client may have heard of a change before this node. It then sends the batch again, so that none overtakes another. */
@@ -246,12 +263,12 @@ public final class WriteGateway implements RowWriter {
                     access.require(Access.Right.WRITE, table);
                     return cluster.refresh(Deadline.afterMillis(request.timeoutMillis()));
                 })
-                .thenApply(fresh -> hasHad(fresh.table(table.id()).definition(), request.columns())
-                        ? Problem.of(ErrorCode.NOT_LEADER, "This node has only just heard of the table's columns")
-                        : Problem.of(
-                                ErrorCode.INVALID_ROW,
-                                "Table %s has been restored from a backup that lacks this producer's columns. Look it up again"
-                                        .formatted(table.name())))
+                .thenApply(fresh ->
+                        schemaWith(request.columns(), fresh.table(table.id()).definition())
+                                        .isPresent()
+                                ? Problem.of(
+                                        ErrorCode.NOT_LEADER, "This node has only just heard of the table's columns")
+                                : outdated(table, "they are another table's, or a restored backup lacks them"))
                 .handle((problem, failure) -> {
                     throw (failure == null
                                     ? problem
@@ -273,12 +290,33 @@ public final class WriteGateway implements RowWriter {
         }
     }
 
+    /** A fence that cannot be reported would only stop the caller from sending its batch again. */
+    private CompletableFuture<?> requireStoreForFence(StatusRequest request) {
+        if (!request.settlesAttempts() || !request.needsDurable(false) || !catalog.isStoreDown()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        StatusRequest ofLatest = new StatusRequest(
+                request.tableId(), request.producer(), StatusRequest.LATEST_SEQUENCE, null, request.timeoutMillis());
+        return logs.status(ofLatest).thenAccept(latest -> {
+            if (request.sequence() >= latest.nextSequence()) {
+                throw Problem.of(
+                                ErrorCode.UNAVAILABLE,
+                                "The batch has not arrived, but that cannot be made final while the object store is down, so nothing was fenced. Send the batch again, or ask later")
+                        .withRetryAfterMillis(STORE_DOWN_HINT_MILLIS)
+                        .withNextSequence(latest.nextSequence())
+                        .withGeneration(latest.generation())
+                        .withOutcome(Outcome.UNKNOWN)
+                        .toException();
+            }
+        });
+    }
+
     /**
-     * Waits for the store if the caller asks for that, and gives the level that was reached. A fence is always given a short
+     * Waits for the store if the answer needs that, and gives the level that was reached. A fence is always given a short
      * while: one that is only replicated would go with the disks, and let an old attempt in after the restore.
      */
     private CompletableFuture<WriteStatus> makeDurable(WriteStatus status, StatusRequest request) {
-        boolean isRequired = request.level() == Level.DURABLE;
+        boolean isRequired = request.needsDurable(status.written());
         boolean isWanted = isRequired || (!status.written() && request.settlesAttempts());
         if (!isWanted || status.level() == Level.DURABLE || catalog.isStoreDown()) {
             return CompletableFuture.completedFuture(status);
@@ -476,6 +514,8 @@ public final class WriteGateway implements RowWriter {
         private final String principal;
         private final Deadline deadline;
         private volatile @Nullable T answer;
+        /** One that names the next sequence is the leader's verdict, so the router must not ask again. */
+        private volatile @Nullable TidewaterException refusal;
 
         Question(Method<StatusRequest, T> method, StatusRequest request, String principal, Deadline deadline) {
             this.method = method;
@@ -488,8 +528,16 @@ public final class WriteGateway implements RowWriter {
             StatusRequest timed = request.by(principal, deadline.remainingMillis());
             return node.peers()
                     .call(nodeId, method, timed, deadline.remainingMillis())
-                    .thenApply(status -> {
-                        answer = status;
+                    .handle((status, failure) -> {
+                        TidewaterException cause = failure == null ? null : TidewaterException.from(failure);
+                        if (cause != null && cause.problem().nextSequence() == null) {
+                            throw cause;
+                        }
+                        if (cause == null) {
+                            answer = status;
+                        } else {
+                            refusal = cause;
+                        }
                         return List.of();
                     });
         }

@@ -32,8 +32,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Java producers that outlive a column, whose name another then takes. */
-class ReaddedColumnTest {
+/** Java producers and batches that outlive the columns which they were made for. */
+class AlteredColumnsTest {
     @AutoClose
     private static InProcessCluster cluster;
 
@@ -83,14 +83,51 @@ class ReaddedColumnTest {
     }
 
     @Test
-    void aDropStopsNoProducerThatNeverKnewTheColumnByTheLiveName() {
+    void aChangeThatHarmsNoValueStopsNoProducer() {
         create("migrated");
-        alter("migrated", "RENAME COLUMN note TO old; ADD COLUMN note TEXT");
-        try (Producer producer = client.table("migrated").producer("p")) {
-            alter("migrated", "DROP COLUMN old");
-            producer.add(1L, "dropped", "kept");
+        alter("migrated", "RENAME COLUMN note TO old; ADD COLUMN note TEXT; ADD COLUMN n INTEGER");
+        Table before = client.table("migrated");
+        try (Producer producer = before.producer("p")) {
+            alter("migrated", "DROP COLUMN old; RENAME COLUMN note TO remark; ALTER COLUMN n TYPE BIGINT");
+            producer.add(1L, null, "kept", 7);
         }
-        assertThat(cluster.sql(0, "FROM migrated").get("rows")).hasToString("[[1,\"kept\"]]");
+        try (Producer later = client.table("migrated").producer("p")) {
+            later.send(before.newBatch().addRow(2L, null, "too", 8).build());
+        }
+        assertThat(cluster.sql(0, "FROM migrated ORDER BY id").get("rows"))
+                .hasToString("[[1,\"kept\",7],[2,\"too\",8]]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            widened   | ALTER COLUMN wh TYPE DOUBLE
+            dropped   | DROP COLUMN wh
+            set_aside | RENAME COLUMN wh TO old; ADD COLUMN wh REAL
+            """)
+    void aValueThatWouldNotLandUnchangedUnderItsNameIsRefused(String name, String changes) {
+        cluster.createTable(0, name + " (id BIGINT, wh REAL) WITH (partitions = 1)");
+        Producer producer = client.table(name).producer("p");
+        alter(name, changes);
+
+        assertIsRefused(producer.add(1L, 123456789.25));
+        assertThatThrownBy(producer::close).hasMessageContaining("column wh");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            shifted | id BIGINT, volts REAL, wh REAL
+            wider   | id BIGINT, wh DOUBLE
+            """)
+    void aBatchOfAnEarlierTableOfTheSameNameIsRefused(String name, String columns) {
+        cluster.createTable(0, name + " (id BIGINT, wh REAL) WITH (partitions = 1)");
+        ColumnBatch batch =
+                client.table(name).newBatch().addRow(1L, 123456789.25).build();
+        cluster.sql(0, "DROP TABLE " + name);
+        cluster.createTable(0, name + " (" + columns + ") WITH (partitions = 1)");
+        Producer producer = client.table(name).producer("p");
+
+        assertIsRefused(producer.send(batch));
+        assertThatThrownBy(producer::close).hasMessageContaining("Look the table up again");
     }
 
     @Test
