@@ -100,9 +100,9 @@ public final class TableFiles implements ParquetFiles {
         TableDefinition table = columns.table();
         // A backfill gets row groups of its own, which queries of recent time can then skip.
         List<Slice> slices = hot.cut(TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() - RECENT_MILLIS));
-        try (OutputFiles file = new OutputFiles(columns, newPath, OutputFiles.ONE_FILE, null)) {
+        try (OutputFiles file = new OutputFiles(columns, newPath, OutputFiles.ONE_FILE, paced)) {
             Plan plan = new Plan(columns, Floors.NONE, partitioner, sliceBytes);
-            return write(plan, slices, file, pool::forSeal, sealSpaces, null);
+            return write(plan, slices, file, pool::forSeal, sealSpaces, paced);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot seal rows of table %s: %s".formatted(table.name(), e), e);
         }
