@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Reading at the durable watermark, and waiting for a stage, on the PostgreSQL port. */
@@ -56,5 +57,17 @@ class PostgresStagesTest extends PostgresFixture {
         assertThat(failure(() -> run("SELECT tidewater.wait('%s', 'safe')".formatted(token)))
                         .getMessage())
                 .contains("safe");
+    }
+
+    @Test
+    void noRowsAreRemovedAtDurable() throws SQLException {
+        run("CREATE TABLE inbox (id INTEGER); INSERT INTO inbox VALUES (1)");
+        run("SET tidewater.at = durable");
+
+        for (String verb : List.of("DELETE", "ERASE")) {
+            assertThat(failure(() -> run(verb + " FROM inbox WHERE id = 1")).getMessage())
+                    .contains("takes no 'at'");
+        }
+        assertThat(run(other, "FROM inbox")).containsExactly("1");
     }
 }

@@ -224,7 +224,7 @@ final class Backend {
                     "%s cannot be rolled back, so it cannot run at this point of a transaction; commit first, and send it before any INSERT"
                             .formatted(change.keyword().toUpperCase(Locale.ROOT)));
         }
-        List<Token> at = inserts
+        List<Token> at = inserts || deletes
                 ? cutThatIsSet(flat.sql(), deadline)
                 : session.variables().at();
         if ((inserts || deletes) && at.isEmpty()) {
