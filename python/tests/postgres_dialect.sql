@@ -170,3 +170,11 @@ SELECT unnest('{2.675,1}'::{{numeric(12,2)|double precision}}[])::text AS x
 REFUSED SELECT unnest({{ARRAY[2::float8]|ARRAY[1, 1.50]|ARRAY[1 / 2.0]|ARRAY[interval '1 month']}}::text[]) AS x
 REFUSED SELECT unnest(ARRAY['abc']::char[]) AS x
 REFUSED SELECT {{array_to_string(a, ',')|a[1]::text|unnest(a)::text|unnest(a::text[])}} AS x FROM (SELECT {{ARRAY[1 / 2.0]|array_agg(1 / 2.0)}} AS a) q
+
+-- Stored values
+CREATE TABLE spelled (s TEXT, b BYTEA)
+INSERT INTO spelled (s) {{VALUES|SELECT}} ({{'\x41'::bytea|interval '-1 month 2 days'|1e15::float8|true|0.5::numeric(1,1)}})
+INSERT INTO spelled (b) {{VALUES|SELECT}} ({{'\x41 42'|'\x 41 42 '::bytea|E'\\x41\n42'}})
+SELECT * FROM spelled ORDER BY 1, 2
+REFUSED INSERT INTO spelled (s) {{VALUES|SELECT}} ({{ARRAY[1,2]|ROW(1,2)}})
+SELECT s FROM spelled WHERE s LIKE '%, %'

@@ -11,10 +11,11 @@ import subprocess
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from datetime import datetime
+from datetime import UTC, datetime, time, timedelta
 from decimal import Decimal
 from pathlib import Path
 from typing import Any, NamedTuple
+from uuid import UUID
 
 import asyncpg
 import psycopg
@@ -410,6 +411,22 @@ def test_untyped_parameters(real: psycopg.Connection, port: psycopg.Connection) 
     for text in early, "2020-01-01 24:00:00", "2020-01-01T23:59:59.9999999":
         with pytest.raises(psycopg.Error, match="the day in UTC"):
             port.execute("SELECT date(%s)", [text])
+
+
+@pytest.mark.parametrize("mark", ["t", "b"])
+def test_inserted_parameters(real: psycopg.Connection, port: psycopg.Connection, mark: str) -> None:
+    moment = datetime(2027, 1, 5, 10, 0, 0, 500_000)
+    times = [moment, moment.replace(tzinfo=UTC), moment.date(), time(10), timedelta(days=-1, hours=2)]
+    numbers = [1e16, 1.0, 0.1 + 0.2, 7, Decimal("0.50"), Decimal("1E+3")]
+    found = []
+    for each in real, port:
+        each.execute(f"CREATE TABLE inserted_{mark} (id INTEGER, s TEXT, d NUMERIC(38,18))")
+        for column, values in ("s", [*times, *numbers, math.nan, True, b"A\xff", UUID(int=255)]), ("d", numbers):
+            for number, value in enumerate(values):
+                for source in "VALUES ({}, %{})", "VALUES (100 + {}, %{})", "SELECT 200 + {}, %{}":
+                    each.execute(f"INSERT INTO inserted_{mark} (id, {column}) {source.format(number, mark)}", [value])
+        found.append(ask(each, f"SELECT * FROM inserted_{mark} ORDER BY 1, 2").rows)
+    assert [pair for pair in zip(*found, strict=True) if pair[0] != pair[1]] == []
 
 
 def statements(file: str) -> Iterator[str]:

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.util.PSQLException;
 
@@ -418,5 +419,47 @@ class PostgresBlocksTest extends PostgresFixture {
                     .isEqualTo("2D000");
         }
         assertThat(run("SELECT n FROM kept ORDER BY n")).containsExactly("1", "2");
+    }
+
+    @Test
+    void rowsThatWereReadBeforeAnAlterGoToNoOtherColumns() throws SQLException {
+        run("CREATE TABLE shifted (meter INT, feeder INT, wh INT); INSERT INTO shifted VALUES (1, 17, 420)");
+        run("CREATE TABLE staged (meter INT, feeder INT, wh INT); INSERT INTO staged FROM shifted");
+        String cut = run("SHOW tidewater.cut").getFirst();
+        try (Connection second = open(2, "")) {
+            run("BEGIN; FROM shifted");
+            run(second, "BEGIN; FROM staged");
+            run(other, "ALTER TABLE shifted DROP COLUMN feeder; ALTER TABLE shifted ADD COLUMN volts INT");
+
+            assertThat(stateOf(() -> run("INSERT INTO shifted SELECT * FROM shifted")))
+                    .isEqualTo("40001");
+            assertThat(stateOf(() -> run(second, "INSERT INTO shifted SELECT * FROM staged")))
+                    .isEqualTo("40001");
+        }
+        run("ROLLBACK");
+        run("SET tidewater.at = '%s'".formatted(cut));
+        assertThat(failure(() -> run("INSERT INTO shifted SELECT * FROM shifted"))
+                        .getMessage())
+                .contains("name the columns");
+        run("INSERT INTO shifted (meter, wh) SELECT meter, wh FROM shifted");
+        assertThat(run(other, "FROM shifted")).containsExactly("1|420|null", "1|420|null");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"simple", "extended"})
+    void aRequestThatIsSetReadOnlyChangesNothing(String mode) throws SQLException {
+        String table = "guarded_" + mode;
+        run("CREATE TABLE %s (id INT); INSERT INTO %<s VALUES (1)".formatted(table));
+        try (Connection client = open(2, "preferQueryMode=" + mode)) {
+            for (String set : List.of("SET TRANSACTION READ ONLY; ", "SET transaction_read_only = on; ")) {
+                for (String change : List.of("INSERT INTO %s VALUES (2)", "DELETE FROM %s", "DROP TABLE %s")) {
+                    assertThat(stateOf(() -> run(client, set + change.formatted(table))))
+                            .isEqualTo("25006");
+                }
+                run(client, set + "SELECT 1");
+            }
+            run(client, "INSERT INTO %s VALUES (3)".formatted(table));
+        }
+        assertThat(run("FROM %s ORDER BY id".formatted(table))).containsExactly("1", "3");
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -146,5 +147,27 @@ class ShowAndReplaceTest extends PostgresFixture {
         for (String sql : List.of(rollup, rollup.replace("plain", "keyed"), "EXPLAIN SELECT * FROM counts")) {
             assertThat(run(sql).toString()).contains("leaves out dead rows").doesNotContain("directly", "partial rows");
         }
+    }
+
+    @Test
+    void theCommentThatNamesADialectCountsHoweverItIsLaidOut() throws SQLException {
+        run("CREATE TABLE halved (n INT); INSERT INTO halved VALUES (7); SET tidewater.dialect = duckdb");
+        int count = 0;
+        for (String layout : List.of(" %s", "\r\n    %s\r\n    ;\n", "; %s")) {
+            for (String kind : List.of("VIEW", "MATERIALIZED VIEW")) {
+                String create = "CREATE " + kind + " half_%d AS SELECT max(n) / 2 AS n FROM halved"
+                        + layout.formatted("/* dialect: postgres */");
+                cluster.post(0, "/v1/sql", Map.of("sql", create.formatted(++count)))
+                        .ok();
+                assertThat(run("FROM half_" + count)).as(create).containsExactly("3");
+                if (!layout.startsWith(";")) {
+                    run(create.formatted(++count));
+                    assertThat(run("FROM half_" + count)).as(create).containsExactly("3");
+                }
+            }
+        }
+        cluster.post(0, "/v1/sql", Map.of("sql", "CREATE VIEW noted AS FROM halved -- all"))
+                .ok();
+        assertThat(run("SHOW CREATE VIEW noted").getFirst()).endsWith("-- all\n");
     }
 }

@@ -18,13 +18,20 @@ public enum SqlDialect {
         return sql.endsWith(POSTGRES.mark) ? POSTGRES : DUCKDB;
     }
 
-    /** The statement without any semicolon or white space that a script has after the comment that names its dialect. */
+    /** The statement with a last comment that names its dialect laid out as {@link #of} expects, whatever a script has around it. */
     public static String trimmed(String sql) {
-        int end = sql.length();
+        String comment = POSTGRES.mark.strip();
+        int start = endOfText(sql, sql.length()) - comment.length();
+        return sql.startsWith(comment, start) ? sql.substring(0, endOfText(sql, start)) + POSTGRES.mark : sql;
+    }
+
+    /** Goes back over semicolons and white space. */
+    private static int endOfText(String sql, int from) {
+        int end = from;
         while (end > 0 && (sql.charAt(end - 1) == ';' || Character.isWhitespace(sql.charAt(end - 1)))) {
             end--;
         }
-        return sql.startsWith(POSTGRES.mark, end - POSTGRES.mark.length()) ? sql.substring(0, end) : sql;
+        return end;
     }
 
     /** The statement without the comment that names its dialect. */

@@ -88,18 +88,19 @@ final class Conversions {
                 : terms.fill("list_transform($1, lambda element: left(element, %s))".formatted(length), texts);
     }
 
-    /** The value from which DuckDB's own cast makes what PostgreSQL stores in a column of this type. Only floats and computed digits differ. */
+    /** The value from which DuckDB's own cast makes what PostgreSQL stores in a column of this type. */
     Term beforeStoring(Term value, String type) {
+        if (TypeKind.of(type) == TypeKind.TEXT) {
+            return toText(value);
+        }
         boolean isFloating = value.kind() == TypeKind.FLOAT4
                 || value.kind() == TypeKind.FLOAT8
                 || value.isPadded()
-                || value.hasMixedScales()
-                || (value.kind() == TypeKind.NUMERIC && TypeKind.of(type) == TypeKind.TEXT);
+                || value.hasMixedScales();
         return switch (isFloating ? TypeKind.of(type) : TypeKind.OTHER) {
             case INT4, INT8 -> whole(value);
             case FLOAT4, FLOAT8 -> value.orDigits();
             case NUMERIC -> digits(value, type);
-            case TEXT -> toText(value);
             default -> value;
         };
     }

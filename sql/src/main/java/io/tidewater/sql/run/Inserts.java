@@ -16,6 +16,7 @@ import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.node.RequestMemory;
@@ -44,9 +45,12 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs INSERT as one batch. A value that DuckDB computes is read twice: converted to its column's type or else NULL,
@@ -109,7 +113,7 @@ final class Inserts {
         Query typed = mapValues(
                         source,
                         columns,
-                        row -> pairs(row::get, columns).stream()
+                        row -> pairs(row::get, columns, InsertCasts::plain).stream()
                                 .filter(Expr.Cast.class::isInstance)
                                 .toList())
                 .orElseGet(() -> withTypedItems(source, columns));
@@ -121,12 +125,22 @@ final class Inserts {
         return sourceOf(
                 parser.parse(sql, insert.start(), deadline),
                 SqlDialect.of(sql),
-                columns(insert, target(insert, access, deadline)));
+                columns(insert, target(insert, access, deadline)),
+                List.of());
     }
 
     /** A bare VALUES converts its values itself, and so has no types. */
-    private static Selects.Typed sourceOf(Query source, SqlDialect dialect, List<Column> columns) {
-        Optional<Query> values = mapValues(source, columns, row -> pairs(row::get, columns));
+    private static Selects.Typed sourceOf(
+            Query source, SqlDialect dialect, List<Column> columns, List<@Nullable Object> parameters) {
+        // PostgreSQL's dialect has its own rules for floats.
+        Optional<Query> values = mapValues(
+                source,
+                columns,
+                row -> pairs(
+                        index -> InsertCasts.typed(
+                                row.get(index), columns.get(index).type(), parameters),
+                        columns,
+                        dialect == SqlDialect.POSTGRES ? InsertCasts::plain : InsertCasts::byDigits));
         return new Selects.Typed(
                 new ParsedSelect(values.orElse(source), dialect),
                 values.isPresent()
@@ -143,13 +157,15 @@ final class Inserts {
             RunningQuery query,
             RequestMemory memory) {
         memory.shrinkTo(0);
+        Query written = parser.parse(query.sql(), insert.start(), query.deadline());
         Selects.Typed source = sourceOf(
-                parser.parse(query.sql(), insert.start(), query.deadline()), SqlDialect.of(query.sql()), columns);
+                written, SqlDialect.of(query.sql()), columns, query.request().params());
         boolean isValues = source.types().isEmpty();
         Selects.Planned planned =
                 selects.planSource(source.statement(), new Selects.Target(table, source.types()), query);
         if (!isValues) {
             requireWidth(planned.plan().columns().size(), columns);
+            requireSameLayout(insert, written, table, planned.snapshot().token(), query.deadline());
         }
         BatchStream pairs = planned.startWithin(sql -> isValues ? sql : converting(sql, columns));
         return new Rows(
@@ -157,6 +173,31 @@ final class Inserts {
                 collect(pairs, columns, memory),
                 planned.snapshot().token(),
                 planned.snapshot().behind());
+    }
+
+    /** A star over the target has the columns of the cut that was read, and without a list of names they fill today's in order. */
+    private void requireSameLayout(
+            ParsedCommand.Insert insert, Query source, TableDefinition table, Token read, Deadline deadline) {
+        if (!insert.columns().isEmpty() || source.allNodes().noneMatch(Expr.Star.class::isInstance)) {
+            return;
+        }
+        List<Column> now = table.schema().columns();
+        boolean haveMoved = read.cuts().stream()
+                .filter(cut -> cut.tableId() == table.id())
+                .map(cut -> names.withSchema(table, cut.schemaVersion(), deadline)
+                        .schema(cut.schemaVersion())
+                        .columns())
+                .anyMatch(then -> IntStream.range(0, Math.min(then.size(), now.size()))
+                        .anyMatch(index ->
+                                then.get(index).fieldId() != now.get(index).fieldId()
+                                        && !then.get(index)
+                                                .name()
+                                                .equalsIgnoreCase(now.get(index).name())));
+        if (haveMoved) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_TOKEN,
+                    "%s had other columns at the cut that this INSERT reads; name the columns".formatted(table.name()));
+        }
     }
 
     private WriteAck write(TableDefinition table, ColumnBatch batch, RunningQuery query) {
@@ -224,17 +265,18 @@ final class Inserts {
     }
 
     private static String converting(String sql, List<Column> columns) {
-        return pairs(index -> new Expr.Positional(index + 1), columns).stream()
+        return pairs(index -> new Expr.Positional(index + 1), columns, InsertCasts::byDigits).stream()
                 .map(SqlPrinter::print)
                 .collect(Collectors.joining(", ", "SELECT ", " FROM (" + sql + ")"));
     }
 
-    private static List<Expr> pairs(IntFunction<Expr> values, List<Column> columns) {
+    private static List<Expr> pairs(
+            IntFunction<Expr> values, List<Column> columns, BiFunction<Expr, ColumnType, Expr> cast) {
         List<Expr> pairs = new ArrayList<>();
         for (int index = 0; index < columns.size(); index++) {
-            String type = columns.get(index).type().toString();
-            pairs.add(new Expr.Cast(values.apply(index), type, true));
-            pairs.add(isNull(values.apply(index), type));
+            ColumnType type = columns.get(index).type();
+            pairs.add(cast.apply(values.apply(index), type));
+            pairs.add(isNull(values.apply(index), type.toString()));
         }
         return pairs;
     }

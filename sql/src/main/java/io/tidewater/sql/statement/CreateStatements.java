@@ -43,7 +43,9 @@ public final class CreateStatements {
     }
 
     public static String view(ParsedCommand.ObjectKind kind, String name, String select) {
-        return "CREATE %s %s AS %s".formatted(kind.words(), name(name), select);
+        // A comment on the last line would swallow a script's semicolon.
+        String end = select.lastIndexOf("--") > select.lastIndexOf('\n') ? "\n" : "";
+        return "CREATE %s %s AS %s%s".formatted(kind.words(), name(name), select, end);
     }
 
     public static String index(TableDefinition table, IndexDefinition index) {

@@ -121,14 +121,11 @@ public final class PlainValues {
             return add(column, new BigDecimal(digits).setScale(type.scale(), RoundingMode.HALF_UP));
         }
         if ((value instanceof Double || value instanceof Float) && type.kind() == ColumnType.Kind.DECIMAL) {
-            double number = ((Number) value).doubleValue();
-            // PostgreSQL first keeps the digits that the float's type is sure of.
-            return add(
-                    column,
-                    dialect == SqlDialect.POSTGRES
-                            ? new BigDecimal(number, new MathContext(value instanceof Float ? 6 : 15))
-                                    .setScale(type.scale(), RoundingMode.HALF_UP)
-                            : castToDecimal(number, type.scale()));
+            // PostgreSQL first keeps the digits that the float's type is sure of. A write takes those that print it.
+            BigDecimal digits = dialect == SqlDialect.POSTGRES
+                    ? new BigDecimal(((Number) value).doubleValue(), new MathContext(value instanceof Float ? 6 : 15))
+                    : new BigDecimal(value.toString());
+            return add(column, digits.setScale(type.scale(), RoundingMode.HALF_UP));
         }
         if ((value instanceof Double || value instanceof Float) && !castsByItsDigits((Number) value, type)) {
             // A whole number is cast exactly, and the column refuses any other.
@@ -152,13 +149,6 @@ public final class PlainValues {
             }
         });
         return parsed.isPresent();
-    }
-
-    /** As DuckDB does it: the product is a double, which is then rounded. */
-    private static BigDecimal castToDecimal(double value, int scale) {
-        return new BigDecimal(value * Double.parseDouble("1e" + scale))
-                .setScale(0, RoundingMode.HALF_UP)
-                .movePointLeft(scale);
     }
 
     /** A column takes a floating-point number by its printed digits, and CAST by its bits. They agree while the digits are few. */

@@ -5,8 +5,10 @@ import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Lexer;
 import io.tidewater.server.postgres.types.BindParameters;
 import io.tidewater.server.postgres.types.LiteralParser;
+import io.tidewater.server.postgres.types.TextFormat;
 import io.tidewater.server.postgres.wire.SqlState;
 import java.math.BigDecimal;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -231,7 +233,7 @@ final class Casts {
 
     private static Optional<String> bytes(String text, Cast cast) {
         return cast.type().equals("bytea") && BindParameters.isHex(text)
-                ? Optional.of("from_hex('%s')".formatted(text.substring(2)))
+                ? Optional.of("from_hex('%s')".formatted(HexFormat.of().formatHex(TextFormat.parseBytes(text))))
                 : Optional.empty();
     }
 

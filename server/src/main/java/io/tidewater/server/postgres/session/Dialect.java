@@ -5,6 +5,7 @@ import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Lexer;
 import io.tidewater.server.postgres.types.BindParameters;
 import io.tidewater.server.postgres.types.PostgresType;
+import io.tidewater.server.postgres.types.UsualSpellings;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.sql.SqlDialect;
@@ -18,7 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * Hands a statement to the SQL service with its dialect, its parameters' types, and the constants whose text only this port can read.
@@ -28,6 +28,7 @@ final class Dialect implements CatalogRewriter.Context {
     private static final Pattern MAY_CHANGE = Pattern.compile("(?i)::|\\$|\\\\|float|\\[]|'\\{"
             + "|:\\d\\d?(?:\\.\\d++)?(?:[-+][\\d:]++)?\\s*+[a-y]|\\.\\d{7}|[-/:.]\\d++\\s++[a-z]");
     private static final Pattern HAS_EXPRESSIONS = Pattern.compile("(?i)insert|delete|erase|view|\\bas\\b");
+    private static final Pattern DEFINITION = Pattern.compile("(?i)create|alter");
     private static final Pattern NUMERIC_OR_ARRAY = Pattern.compile("(?i)numeric|decimal|\\[]");
     private static final int MAX_PRECISION = 38;
 
@@ -48,7 +49,8 @@ final class Dialect implements CatalogRewriter.Context {
         return marked(CatalogRewriter.rewrite(respelled, this));
     }
 
-    private String marked(String sql) {
+    private String marked(String written) {
+        String sql = SqlDialect.trimmed(written);
         SqlDialect dialect = session.variables().dialect();
         return dialect.mark(dialect == SqlDialect.POSTGRES ? QuotedNames.setApart(sql) : sql);
     }
@@ -65,7 +67,7 @@ final class Dialect implements CatalogRewriter.Context {
     /** An INSERT's parameters have their declared types as a query's do. There are no values if it is only described. */
     String change(UnrolledStatement statement) {
         String sql = statement.sql();
-        if (mayChange(sql)) {
+        if (mayChange(sql) || DEFINITION.matcher(sql).lookingAt()) {
             List<Lexeme> lexemes = Lexer.all(sql);
             sql = respell(statement, lexemes, storedAsTheyAre(lexemes, statement));
         }
@@ -104,20 +106,19 @@ final class Dialect implements CatalogRewriter.Context {
                     at,
                     rows.columnOf(at) >= 0
                             && lexeme.kind() == Lexeme.Kind.PARAMETER
-                            && !mayHaveOffset(statement, lexeme.parameterNumber() - 1));
+                            && !needsItsType(statement, lexeme.parameterNumber() - 1));
         }
         return places;
     }
 
-    /** Only its type says that the offset in the text of a {@code timestamptz} counts. */
-    private static boolean mayHaveOffset(UnrolledStatement statement, int index) {
+    /** Only its type says that an offset counts, or that a text column takes another spelling than the one that was sent. */
+    private static boolean needsItsType(UnrolledStatement statement, int index) {
         return index >= 0
                 && index < statement.values().size()
-                && statement.declaredOids().get(index) == PostgresType.TIMESTAMPTZ.oid()
                 && statement.values().get(index) instanceof String text
-                && !text.endsWith("+00")
-                && !text.endsWith("+00:00")
-                && !text.endsWith("Z");
+                && PostgresType.withOid(statement.declaredOids().get(index))
+                        .filter(type -> !UsualSpellings.isUsual(type, text))
+                        .isPresent();
     }
 
     private String respell(UnrolledStatement statement, List<Lexeme> lexemes, BitSet uncast) {
@@ -160,7 +161,7 @@ final class Dialect implements CatalogRewriter.Context {
                 case STRING ->
                     Casts.typedTime(lexemes, index)
                             .or(() -> Casts.withCodePoints(sql.substring(lexeme.start(), lexeme.end())));
-                default -> isFloatColumn(lexemes, index) ? Optional.of("DOUBLE") : Optional.empty();
+                default -> DeclaredColumns.respell(lexemes, index);
             };
             if (replacement.isPresent()) {
                 result.append(sql, copied, lexeme.start()).append(' ').append(replacement.get());
@@ -227,24 +228,6 @@ final class Dialect implements CatalogRewriter.Context {
             oids.set(index, oids.get(index) == BindParameters.UNSPECIFIED ? oid : oids.get(index));
         });
         return oids;
-    }
-
-    /** A bare {@code float} has 64 bits in PostgreSQL, and 32 in DuckDB. This is the type of a new column, which is in no expression. */
-    private static boolean isFloatColumn(List<Lexeme> lexemes, int at) {
-        if (!is(lexemes, at, "float")
-                || is(lexemes, at + 1, "(")
-                || !is(lexemes, 0, "create", "alter")
-                || !is(lexemes, 1, "table")
-                || lexemes.stream().limit(at).anyMatch(lexeme -> lexeme.is("as"))) {
-            return false;
-        }
-        boolean followsName = is(lexemes, at - 2, "(", ",", "column", "exists") || is(lexemes, at - 1, "type");
-        boolean isAdded = is(lexemes, at - 2, "add") && !is(lexemes, at - 1, "column");
-        return lexemes.get(at - 1).isName() && (followsName || isAdded) && !is(lexemes, at - 1, "to");
-    }
-
-    private static boolean is(List<Lexeme> lexemes, int index, String... texts) {
-        return index >= 0 && index < lexemes.size() && Stream.of(texts).anyMatch(lexemes.get(index)::is);
     }
 
     /** The cast changes no value. It tells that {@code 7 / $1} has a fraction, even if the value is whole. */

@@ -237,12 +237,13 @@ public final class PostgresSession implements AutoCloseable {
                 yield textOf(backend.lastWrite());
             }
             case SessionVariables.CUT -> textOf(backend.lastCut());
-            default -> (name.startsWith("transaction_") ? inForce() : variables).get(name);
+            default -> (SessionVariables.isMode(name) ? inForce() : variables).get(name);
         };
     }
 
     /** Null resets. A local value lasts until the block ends, or else the request. */
-    void assign(String name, @Nullable String value, boolean local) {
+    void assign(String name, @Nullable String value, boolean isSetLocal) {
+        boolean local = isSetLocal || SessionVariables.isMode(name);
         UnaryOperator<SessionVariables> change =
                 old -> name.equals(Statement.ALL) ? old.reset() : old.with(name, value);
         SessionVariables changed = change.apply(variables);

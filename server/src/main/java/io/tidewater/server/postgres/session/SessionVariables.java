@@ -233,9 +233,15 @@ final class SessionVariables {
         return get(ISOLATION).equals("serializable");
     }
 
-    /** The modes of a block that begins now, and of any statement outside one. */
+    /** Whether the setting is a mode of one transaction, and so ends with it. */
+    static boolean isMode(String name) {
+        return name.equals(READ_ONLY) || name.equals(ISOLATION);
+    }
+
+    /** The modes of a block that begins now, and of any statement outside one: the defaults, unless this request has set others. */
     SessionVariables withDefaultModes() {
-        return with(READ_ONLY, get(DEFAULT + READ_ONLY)).with(ISOLATION, get(DEFAULT + ISOLATION));
+        return with(READ_ONLY, changed.getOrDefault(READ_ONLY, get(DEFAULT + READ_ONLY)))
+                .with(ISOLATION, changed.getOrDefault(ISOLATION, get(DEFAULT + ISOLATION)));
     }
 
     int timeoutMillis() {

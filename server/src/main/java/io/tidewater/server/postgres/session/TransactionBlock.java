@@ -10,6 +10,7 @@ import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,7 +118,7 @@ final class TransactionBlock {
     static RuntimeException outsideCut(TidewaterException cause) {
         return SqlState.SERIALIZATION_FAILURE
                 .error(
-                        "A table was created after this block's first read, or could not be reached then; start a new block")
+                        "A table was created or altered after this block's first read, or could not be reached then; start a new block")
                 .withDetail(String.valueOf(cause.getMessage()));
     }
 
@@ -156,8 +157,23 @@ final class TransactionBlock {
         hasQueried = true;
         requireSerial(modes, hasRead);
         pinnedNames.require(table.name(), table.id());
+        requireColumnsOfCut(table);
         held = held == null ? new HeldRows(table, memory.another()) : held;
         held.add(table, batch);
+    }
+
+    /** The rows may be laid out as the block has read the table. Columns that were only added move no other. */
+    private void requireColumnsOfCut(TableDefinition table) {
+        Cut cut = cuts.get(table.id());
+        if (cut != null
+                && !hasTodaysColumns(List.of(table))
+                && Collections.indexOfSubList(
+                                table.schema().columns(),
+                                table.schema(cut.schemaVersion()).columns())
+                        != 0) {
+            throw SqlState.SERIALIZATION_FAILURE.error(
+                    "%s was altered after this block's first read; start a new block".formatted(table.name()));
+        }
     }
 
     /** As in PostgreSQL. Else a block could do under one mode what the other forbids. */

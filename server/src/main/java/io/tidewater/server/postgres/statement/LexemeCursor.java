@@ -97,8 +97,8 @@ final class LexemeCursor {
     Statement.Sql restWithDialect() {
         int start = peek().start();
         Statement.Sql bare = rest();
-        String whole = SqlDialect.trimmed(source.substring(start, peek().start()));
-        return SqlDialect.of(whole) == SqlDialect.POSTGRES
+        String whole = source.substring(start, peek().start());
+        return SqlDialect.of(SqlDialect.trimmed(whole)) == SqlDialect.POSTGRES
                 ? new Statement.Sql(source, start, start + whole.length())
                 : bare;
     }

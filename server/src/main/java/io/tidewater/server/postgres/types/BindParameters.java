@@ -122,7 +122,8 @@ public final class BindParameters {
 
     private static Object read(PostgresType type, String text) {
         try {
-            return parse(type, text);
+            Object value = parse(type, text);
+            return value instanceof String spelled ? UsualSpellings.of(type, spelled) : value;
         } catch (IllegalArgumentException _) {
             throw SqlState.INVALID_TEXT.error("A parameter is not a valid " + type.displayName());
         }

@@ -24,7 +24,7 @@ public enum LiteralParser {
     INTERVAL("(?=.)([-+]?[\\d.]{1,20}+ ?[a-z]{1,12}+\\s*+){0,9}+([-+]?\\d++:[\\d:.]++\\s*+)?(ago)?", ""),
     TRUTH("t|true|y|yes|on|f|false|n|no|off", ""),
     UUID("\\p{XDigit}{8}(-?\\p{XDigit}{4}){3}-?\\p{XDigit}{12}", ""),
-    BYTES("(?-i)\\\\x(\\p{XDigit}{2})*+", ""),
+    BYTES("(?-i)\\\\x(\\p{XDigit}{2}|[ \\t\\r\\n])*+", ""),
     OTHER("(?s).*+", "");
 
     private static final class Parts {

@@ -13,10 +13,12 @@ import java.lang.foreign.ValueLayout;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 
 /** Values as PostgreSQL spells them with {@code DateStyle = ISO} in UTC. */
 public final class TextFormat {
     private static final long MICROS_PER_DAY = 86_400_000_000L;
+    private static final Pattern SPACES = Pattern.compile("[ \\t\\r\\n]");
     private static final int MAX_LONG_CHARS = 20;
 
     private TextFormat() {}
@@ -56,7 +58,7 @@ public final class TextFormat {
      */
     public static byte[] parseBytes(String text) {
         if (text.startsWith("\\x")) {
-            return HexFormat.of().parseHex(text, 2, text.length());
+            return HexFormat.of().parseHex(SPACES.matcher(text.substring(2)).replaceAll(""));
         }
         byte[] source = text.getBytes(UTF_8);
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();

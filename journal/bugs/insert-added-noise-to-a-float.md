@@ -1,0 +1,13 @@
+# An INSERT added noise to a float in a DECIMAL column
+
+**Found by** an independent tester (a model), on the clients and the PostgreSQL protocol.
+
+**How it showed.** 1e16 was stored as 10000000000000000.4764729344, where a write stores it exactly.
+
+**Cause.** DuckDB multiplies the float by a power of ten, and the quick path for plain values copied that.
+
+**Fix.** Both paths take the digits that print the float, and round those to the scale. A `CAST` that the user writes stays DuckDB's.
+
+**Cost.** `INSERT ... SELECT` passes such floats through text.
+
+**Test.** `TypedParametersTest.anInsertStoresTheDigitsOfAFloatAsAWriteDoes`.

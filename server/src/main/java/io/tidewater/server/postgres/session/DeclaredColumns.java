@@ -1,0 +1,53 @@
+package io.tidewater.server.postgres.session;
+
+import io.tidewater.server.postgres.statement.Lexeme;
+import io.tidewater.server.postgres.wire.SqlState;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The types in CREATE TABLE and ALTER TABLE whose columns would hold other values than they do in PostgreSQL. */
+final class DeclaredColumns {
+    private DeclaredColumns() {}
+
+    /** What stands for the lexeme at this index, if it names such a type. One for which nothing can stand is refused. */
+    static Optional<String> respell(List<Lexeme> lexemes, int at) {
+        if (!isType(lexemes, at)) {
+            return Optional.empty();
+        }
+        String size = is(lexemes, at + 1, "(") && at + 2 < lexemes.size()
+                ? lexemes.get(at + 2).value()
+                : "";
+        if (size.isEmpty() && is(lexemes, at, "numeric", "decimal", "dec")) {
+            throw refusal("numeric without a scale", "give it one, as in numeric(18,6)");
+        }
+        if (is(lexemes, at, "timestamp", "timestamptz") && size.matches("[0-5]")) {
+            throw refusal("times that are rounded", "leave out the precision");
+        }
+        if (is(lexemes, at, "char", "character", "bpchar") && !size.matches("1?")) {
+            throw refusal("text that is padded", "use text or varchar");
+        }
+        // It has 64 bits in PostgreSQL, and 32 in DuckDB.
+        return size.isEmpty() && is(lexemes, at, "float") ? Optional.of("DOUBLE") : Optional.empty();
+    }
+
+    private static RuntimeException refusal(String what, String advice) {
+        return SqlState.NOT_SUPPORTED.error("A column of %s is not supported; %s".formatted(what, advice));
+    }
+
+    private static boolean isType(List<Lexeme> lexemes, int at) {
+        if (!is(lexemes, 1, "table") || !is(lexemes, 0, "create", "alter")) {
+            return false;
+        }
+        boolean followsName = is(lexemes, at - 2, "(", ",", "column", "exists") || is(lexemes, at - 1, "type");
+        boolean isAdded = is(lexemes, at - 2, "add") && !is(lexemes, at - 1, "column");
+        return (followsName || isAdded)
+                && lexemes.get(at - 1).isName()
+                && !is(lexemes, at - 1, "to")
+                && lexemes.stream().takeWhile(lexeme -> !lexeme.is("(")).noneMatch(lexeme -> lexeme.is("as"));
+    }
+
+    private static boolean is(List<Lexeme> lexemes, int index, String... texts) {
+        return index >= 0 && index < lexemes.size() && Stream.of(texts).anyMatch(lexemes.get(index)::is);
+    }
+}

@@ -1,0 +1,44 @@
+package io.tidewater.sql.run;
+
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Operator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The casts that bring an INSERT's values to their columns' types, where DuckDB's own would change them. */
+final class InsertCasts {
+    private InsertCasts() {}
+
+    /** NULL if the value has none of this type. */
+    static Expr plain(Expr value, ColumnType type) {
+        return new Expr.Cast(value, type.toString(), true);
+    }
+
+    /** A DECIMAL takes the digits that print a float, as in a write. DuckDB would multiply the float, and so add noise to it. */
+    static Expr byDigits(Expr value, ColumnType type) {
+        if (type.kind() != ColumnType.Kind.DECIMAL
+                || value instanceof Expr.Parameter
+                || (value instanceof Expr.Literal literal && !literal.text().matches("[-\\d._]+[eE].*"))) {
+            return plain(value, type);
+        }
+        return Operator.CASE.of(
+                Operator.IN.of(Expr.Call.of("typeof", value), Expr.Literal.of("DOUBLE"), Expr.Literal.of("FLOAT")),
+                plain(Expr.Cast.of(value, "TEXT"), type),
+                plain(value, type));
+    }
+
+    /** A parameter that is a whole value names its type, if that decides how it is spelled or rounded. */
+    static Expr typed(Expr value, ColumnType target, List<@Nullable Object> parameters) {
+        if (!(value instanceof Expr.Parameter(int number)) || number < 1 || number > parameters.size()) {
+            return value;
+        }
+        ColumnType own = switch (parameters.get(number - 1)) {
+            case Double _ -> ColumnType.DOUBLE;
+            case Float _ -> ColumnType.REAL;
+            case byte[] _ -> ColumnType.BLOB;
+            case null, default -> target;
+        };
+        return own.equals(target) ? value : Expr.Cast.of(value, own.toString());
+    }
+}
