@@ -7,6 +7,7 @@ import java.io.StringReader;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.time.OffsetDateTime;
@@ -48,19 +49,30 @@ class PostgresValuesTest extends PostgresFixture {
         "REAL, DOUBLE, 123456789.125",
         "DOUBLE, BIGINT, 9007199254740993",
         "BLOB, TEXT, abcd",
+        "'DECIMAL(9,2)', 'DECIMAL(9,4)', 0.1249",
+        "INTEGER, TEXT, 007",
+        "BOOLEAN, INTEGER, 1",
+        "BIGINT, REAL, 123456792",
+        "TIMESTAMP, TEXT, 2027-01-05T10:00:00+02:00",
     })
     void aPreparedSelectNeverRoundsAColumnWhoseTypeHasChanged(String before, String after, String value)
             throws SQLException {
-        String table = "retyped_" + before;
+        String table = "retyped_" + before.replaceAll("\\W", "");
         run("CREATE TABLE %s (x %s)".formatted(table, before));
         try (Connection prepared = open(2, "prepareThreshold=-1");
-                PreparedStatement select = prepared.prepareStatement("SELECT x FROM " + table)) {
+                PreparedStatement select = prepared.prepareStatement("SELECT x FROM " + table);
+                PreparedStatement filtered = prepared.prepareStatement("SELECT x FROM " + table + " WHERE 1 = ?")) {
+            filtered.setInt(1, 1);
             assertThat(rows(select.executeQuery())).isEmpty();
+            assertThat(rows(filtered.executeQuery())).isEmpty();
             run("DROP TABLE " + table);
             run("CREATE TABLE %s (x %s)".formatted(table, after));
             run("INSERT INTO %s VALUES ('%s')".formatted(table, value));
-            // The driver prepares it again by itself.
-            assertThat(rows(select.executeQuery())).isEqualTo(run(prepared, "SELECT x AS again FROM " + table));
+
+            // The driver prepares them again by itself.
+            try (PreparedStatement fresh = prepared.prepareStatement("SELECT x AS again FROM " + table)) {
+                assertThat(List.of(firstValue(select), firstValue(filtered))).containsOnly(firstValue(fresh));
+            }
         }
     }
 
@@ -208,5 +220,33 @@ class PostgresValuesTest extends PostgresFixture {
     void anArraysElementsKeepTheirUnicodeSpaces() throws SQLException {
         assertThat(run("SELECT length(unnest('{ \u2003a\u3000 , b }'::text[]))"))
                 .containsExactly("3", "1");
+    }
+
+    @Test
+    void aPreparedSelectIsNotRoundedToAnEarlierRunsScale() throws SQLException {
+        try (Connection prepared = open(2, "prepareThreshold=1");
+                PreparedStatement select = prepared.prepareStatement("SELECT round(12.345, ?)")) {
+            for (int places : List.of(0, 0, 2)) {
+                select.setInt(1, places);
+                assertThat(firstValue(select)).hasToString(places == 0 ? "12" : "12.35");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"numeric", "DECIMAL", "timestamp(0)", "timestamptz(3)", "char(3)", "character(3)"})
+    void aColumnThatWouldHoldOtherValuesThanInPostgresIsRefused(String type) throws SQLException {
+        run("CREATE TABLE IF NOT EXISTS declared (a numeric(9), b timestamp(6), c character varying(3), numeric int)");
+
+        for (String sql : List.of("CREATE TABLE undeclared (id int, x %s)", "ALTER TABLE declared ADD x %s")) {
+            assertThat(stateOf(() -> run(sql.formatted(type)))).isEqualTo("0A000");
+        }
+    }
+
+    private static Object firstValue(PreparedStatement select) throws SQLException {
+        try (ResultSet result = select.executeQuery()) {
+            assertThat(result.next()).isTrue();
+            return result.getObject(1);
+        }
     }
 }

@@ -139,6 +139,36 @@ class TypedParametersTest {
         assertThat(post("SELECT " + items, params)).contains(answer);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            typeof($1), 1500 // $1, 3000000 * $1 ; DECIMAL  ; 1000      ; 1000::DECIMAL(4,0)
+            typeof(1::TINYINT + $1)              ; INTEGER  ; 1         ; 1::INTEGER
+            2 NOT IN $1, 1 IN $1                 ; BIGINT[] ; [1, null] ; [1::BIGINT, NULL]
+            typeof($1), NULL::BIGINT NOT IN $1   ; BIGINT[] ; []        ; [1::BIGINT][1:0]
+            [x + 1 FOR x IN $1]                  ; BIGINT[] ; []        ; [1::BIGINT][1:0]
+            [x + i FOR x, i IN $1]               ; BIGINT[] ; [1, 2]    ; [1::BIGINT, 2]
+            7 IN $1 || [7]                       ; BIGINT[] ; [1]       ; [1::BIGINT]
+            typeof($1), 7 IN $1                  ; BIGINT[] ; null      ; CAST(NULL AS BIGINT[])
+            """)
+    void aTypedValueActsAsItsLiteral(String items, String type, String value, String literal) {
+        assertThat(post("SELECT " + items, "{'type': '%s', 'value': %s}".formatted(type, value)))
+                .startsWith("[[")
+                .isEqualTo(post("SELECT " + items.replace("$1", literal), ""));
+    }
+
+    @Test
+    void anInsertStoresTheDigitsOfAFloatAsAWriteDoes() {
+        rows("CREATE TABLE digits (d DECIMAL(38,10))");
+        for (String source : List.of("VALUES ($1)", "VALUES ($1), (abs($1))", "SELECT $1")) {
+            for (double value : List.of(1e16, 1.234567891e22, 1.23456789e-7)) {
+                rows("INSERT INTO digits " + source, value);
+                rows("INSERT INTO digits " + source.replace("$1", Double.toString(value)));
+            }
+        }
+        assertThat(rows("SELECT d::TEXT FROM digits GROUP BY d ORDER BY d"))
+                .isEqualTo("[[0.0000001235], [10000000000000000.0000000000], [12345678910000000000000.0000000000]]");
+    }
+
     @Test
     void typedValuesAreAnsweredByMirrorsAndTrips() {
         UUID id = new UUID(1, 2);

@@ -11,6 +11,7 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.StoredTypes;
 import io.tidewater.server.http.RequestArguments;
 import io.tidewater.server.parameters.ClientParameters.Cast;
+import io.tidewater.server.parameters.ClientParameters.EmptyList;
 import java.math.BigDecimal;
 import java.time.LocalTime;
 import java.time.format.DateTimeParseException;
@@ -54,7 +55,10 @@ final class JsonParameters {
         if (!list.isArray() && !list.isNull()) {
             throw new IllegalArgumentException("a value of type %s must be an array".formatted(name));
         }
-        return list.isNull() ? new Cast(null, type.ofNull() + "[]") : elements(list, type::read);
+        if (list.isNull()) {
+            return new Cast(null, type.ofNull() + "[]");
+        }
+        return list.isEmpty() ? new EmptyList(type.ofNull()) : elements(list, type::read);
     }
 
     private static List<@Nullable Object> elements(JsonNode array, Function<JsonNode, @Nullable Object> reader) {
@@ -113,7 +117,7 @@ final class JsonParameters {
             TextParser.parseInto(row.column(0), text.toCharArray(), 0, text.length());
             Object parsed = Objects.requireNonNull(row.build().column(0).valueAt(0));
             return switch (stored.kind()) {
-                case TEXT, BIGINT, DECIMAL -> new Cast(parsed, sql);
+                case TEXT, INTEGER, BIGINT, DECIMAL -> new Cast(parsed, sql);
                 default -> parsed;
             };
         }

@@ -22,14 +22,24 @@ public final class ClientParameters {
     /** A value whose class does not say its type, such as a NULL, or a string that must stay TEXT. */
     public record Cast(@Nullable Object value, String sqlType) {}
 
+    /** A list that has no element to tell its type. */
+    public record EmptyList(String elementType) {}
+
     private ClientParameters() {}
 
     public static QueryRequest bind(QueryRequest given) {
         QueryRequest request = given.mapParams(ClientParameters::marked);
         try {
             if (!UnrolledStatement.isFlat(List.of(), request.params())) {
-                UnrolledStatement flat = UnrolledStatement.ofArraysOnly(request.sql(), request.params());
-                request = request.withStatement(flat.sql(), flat.values());
+                UnrolledStatement flat =
+                        UnrolledStatement.ofArraysOnly(request.sql(), request.params(), ClientParameters::isNull);
+                List<@Nullable Object> values = new ArrayList<>(flat.values());
+                for (int index = 0; index < given.params().size(); index++) {
+                    if (given.params().get(index) instanceof EmptyList(String elementType)) {
+                        values.set(index, new Cast(null, elementType));
+                    }
+                }
+                request = request.withStatement(flat.sql(), values);
             }
             for (Object value : request.params()) {
                 if (value instanceof Cast) {
@@ -42,7 +52,14 @@ public final class ClientParameters {
         }
     }
 
+    private static boolean isNull(@Nullable Object value) {
+        return (value instanceof Cast cast ? cast.value() : value) == null;
+    }
+
     private static @Nullable Object marked(@Nullable Object value) {
+        if (value instanceof EmptyList) {
+            return List.of();
+        }
         if (value instanceof List<?> list) {
             List<@Nullable Object> elements = new ArrayList<>(list);
             elements.replaceAll(ClientParameters::marked);
@@ -62,7 +79,9 @@ public final class ClientParameters {
         for (Lexeme lexeme : Lexer.all(sql)) {
             int index = lexeme.kind() == Lexeme.Kind.PARAMETER ? lexeme.parameterNumber() - 1 : -1;
             if (index >= 0 && index < values.size() && values.get(index) instanceof Cast cast) {
-                text.append(sql, copied, lexeme.start()).append(" (" + lexeme.value() + "::" + cast.sqlType() + ")");
+                // After IN, parentheses would make a list of the list.
+                String form = cast.sqlType().endsWith("[]") ? " CAST(%s AS %s)" : " (%s::%s)";
+                text.append(sql, copied, lexeme.start()).append(form.formatted(lexeme.value(), cast.sqlType()));
                 copied = lexeme.end();
                 UnrolledStatement.requireRoom(text.length());
             }

@@ -82,6 +82,12 @@ public final class Arguments {
             case Boolean flag -> Literal.of(flag);
             case Integer _, Long _, Short _, Byte _, BigInteger _ ->
                 new Literal(Literal.Kind.INTEGER, value.toString());
+            // Digits without a point would be an integer.
+            case BigDecimal whole
+            when whole.scale() <= 0 && (long) whole.precision() - whole.scale() <= MAX_DECIMAL_DIGITS ->
+                Cast.of(
+                        new Literal(Literal.Kind.INTEGER, whole.toPlainString()),
+                        "DECIMAL(" + (whole.precision() - whole.scale()) + ",0)");
             case BigDecimal number
             when Math.abs(number.scale()) <= MAX_DECIMAL_DIGITS ->
                 new Literal(Literal.Kind.NUMERIC, number.toPlainString());

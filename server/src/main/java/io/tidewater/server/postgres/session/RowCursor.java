@@ -84,7 +84,7 @@ final class RowCursor {
 
     /**
      * Gives values the types that the client was promised. They can differ, since a parameter's value may decide a
-     * column's type, and since a table can change. A value that does not fit exactly fails.
+     * column's type. A value that does not fit exactly fails.
      */
     void showAs(List<ResultColumn> promised) {
         if (!promised.equals(columns) && !namesOf(promised).equals(namesOf(columns))) {
@@ -189,8 +189,13 @@ final class RowCursor {
         if (actual instanceof byte[] || shown instanceof byte[]) {
             return false;
         }
-        if (!(shown instanceof Float || shown instanceof Double)) {
+        if (shown instanceof String || !(actual instanceof Number || shown instanceof Number)) {
             return true;
+        }
+        if (!(shown instanceof Float || shown instanceof Double)) {
+            return actual instanceof Number && shown instanceof Number
+                    ? new BigDecimal(actual.toString()).compareTo(new BigDecimal(shown.toString())) == 0
+                    : String.valueOf(actual).equals(String.valueOf(shown));
         }
         double number = ((Number) shown).doubleValue();
         return switch (actual) {

@@ -186,6 +186,7 @@ public final class SessionExecutor {
     private void send(Portal portal, RowCursor rows, long maxRows) {
         Statement statement = portal.prepared.statement;
         if (portal.prepared.promised != null && statement instanceof Statement.Read && portal.rowsSent == 0) {
+            requireAsPromised(portal, rows.columns(), portal.prepared.promised);
             rows.showAs(portal.prepared.promised);
         }
         RowEncoder encoder = encoderOf(portal, rows);
@@ -207,6 +208,19 @@ public final class SessionExecutor {
                     case Statement.Fetch _ -> "FETCH " + sent;
                     default -> "SELECT " + sent;
                 });
+    }
+
+    /** A result may have other types than were promised because of its parameters' values, but not because a table has changed. */
+    private void requireAsPromised(Portal portal, List<ResultColumn> actual, List<ResultColumn> promised) {
+        if (actual.equals(promised)
+                || RowEncoder.areDescribedAlike(promised, actual, portal.prepared.hasFixedColumns())) {
+            return;
+        }
+        PreparedQuery fresh = new PreparedQuery(portal.prepared.statement, portal.prepared.declaredOids);
+        if (portal.prepared.hasFixedColumns()
+                || !RowEncoder.areDescribedAlike(promised, analyze(fresh).columns(), false)) {
+            throw PostgresException.resultTypeChanged();
+        }
     }
 
     /** Returns the command tag. */

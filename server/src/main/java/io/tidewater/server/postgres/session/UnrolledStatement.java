@@ -18,6 +18,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,16 +40,21 @@ public record UnrolledStatement(
 
     /** With no values, as when a statement is only described, every array has one element. */
     static UnrolledStatement of(String sql, List<Integer> declaredOids, List<@Nullable Object> values) {
-        return of(sql, declaredOids, values, true);
+        return of(sql, declaredOids, values, true, Objects::isNull);
     }
 
     /** For DuckDB's dialect, in which a NULL in place of an array is an empty one. */
-    public static UnrolledStatement ofArraysOnly(String sql, List<@Nullable Object> values) {
-        return of(sql, List.of(), values, false);
+    public static UnrolledStatement ofArraysOnly(
+            String sql, List<@Nullable Object> values, Predicate<@Nullable Object> isNullElement) {
+        return of(sql, List.of(), values, false, isNullElement);
     }
 
     private static UnrolledStatement of(
-            String sql, List<Integer> declaredOids, List<@Nullable Object> values, boolean unrollsNulls) {
+            String sql,
+            List<Integer> declaredOids,
+            List<@Nullable Object> values,
+            boolean unrollsNulls,
+            Predicate<@Nullable Object> isNullElement) {
         requireRoom(sql.length());
         List<Integer> oids = new ArrayList<>(declaredOids);
         oids.replaceAll(
@@ -65,10 +72,12 @@ public record UnrolledStatement(
                 continue;
             }
             List<?> array = index < values.size() && values.get(index) instanceof List<?> list ? list : null;
-            // DuckDB's "IN list" passes over NULLs, as SQL's "IN (...)" does not, so such an array stays a list.
+            // DuckDB's "IN list" differs from SQL's "IN (...)" if it has a NULL or is empty.
             boolean staysList = array != null
                     && is(lexemes, at - 1, "in")
-                    && (is(lexemes, at + 1, "[") || array.stream().anyMatch(Objects::isNull));
+                    && (!isWholeList(lexemes, at)
+                            || array.isEmpty()
+                            || array.stream().anyMatch(isNullElement));
             Membership membership = staysList ? null : membership(lexemes, at, array != null);
             // Each element keeps its own scale, which the cast of a list would not.
             Casts.Cast ofList = membership == null ? Casts.of(lexemes, at) : null;
@@ -118,6 +127,12 @@ public record UnrolledStatement(
             }
         }
         return new UnrolledStatement(result.append(sql, copied, sql.length()).toString(), oids, flat, compared);
+    }
+
+    /** Whether a parameter after IN is all that a value is tested against. It is not in {@code FOR x IN $1} or {@code IN $1 || [7]}. */
+    private static boolean isWholeList(List<Lexeme> lexemes, int at) {
+        boolean isLoop = is(lexemes, at - 3, "for") || (is(lexemes, at - 5, "for") && is(lexemes, at - 3, ","));
+        return !isLoop && Stream.of("[", "|", ".").noneMatch(next -> is(lexemes, at + 1, next));
     }
 
     /** Each decimal has a type of its own. */

@@ -7,6 +7,7 @@ import io.tidewater.server.postgres.wire.MessageWriter;
 import io.tidewater.server.postgres.wire.SqlState;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Writes the bodies of a result's RowDescription and DataRow messages. */
 public final class RowEncoder {
@@ -15,13 +16,24 @@ public final class RowEncoder {
     private final boolean[] binary;
     private final boolean scalesAreFixed;
 
-    /** JDBC rounds to the scale that it was once told, so none is told unless every run has the same. */
+    /** JDBC rounds to the scale that it was once told, so none is told if a parameter could change it. */
     public RowEncoder(List<ResultColumn> columns, List<Boolean> formats, boolean scalesAreFixed) {
         this.scalesAreFixed = scalesAreFixed;
         this.columns = columns;
         types = new PostgresType[columns.size()];
         Arrays.setAll(types, index -> PostgresType.of(columns.get(index)));
         binary = spread(formats, columns.size());
+    }
+
+    /** Whether a client is told the same types for both. */
+    public static boolean areDescribedAlike(List<ResultColumn> some, List<ResultColumn> others, boolean withScales) {
+        return some.size() == others.size()
+                && IntStream.range(0, some.size())
+                        .allMatch(index -> PostgresType.of(some.get(index)) == PostgresType.of(others.get(index))
+                                && (!withScales
+                                        || PostgresType.modifier(some.get(index).carrier())
+                                                == PostgresType.modifier(
+                                                        others.get(index).carrier())));
     }
 
     /** Whether each value is binary, given no format, one for all, or one for each. */
