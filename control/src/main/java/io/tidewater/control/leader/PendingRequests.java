@@ -9,8 +9,6 @@ import io.tidewater.control.state.StateDraft;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -19,11 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that wait at the controller's leader. Each is held only briefly, and is then answered with what it waits
- * for, upon which its sender repeats it. So nothing here has to survive a change of leader: what must is in the
- * {@link ControllerMetadata}, where a repeated request finds it.
+ * for, upon which its sender repeats it. The repeat goes on where the request stands, since a commit may outlast any one
+ * attempt. Nothing here has to survive a change of leader: what must is in the {@link ControllerMetadata}, where a repeated
+ * request finds it.
  */
 final class PendingRequests {
     static final long HOLD_MILLIS = 700;
+
+    /** A request that has not been repeated for this long is forgotten. */
+    private static final long KEEP_MILLIS = 3_000;
 
     private static final int MAX_HELD = 4_096;
     /** How long the first table waits for voters to register, so that it is spread over them too. */
@@ -34,9 +36,10 @@ final class PendingRequests {
 
     private static final class Held {
         final ControlProtocol.Request request;
-        final long arrivedAtMillis;
-        final long turn;
-        final CompletableFuture<VoterResponse> answer = new CompletableFuture<>();
+        /** The answer to the latest attempt. Unless that is open, the sender may have given up. */
+        CompletableFuture<VoterResponse> answer = new CompletableFuture<>();
+
+        long askedAtMillis;
         String waitingFor = "the controller to commit";
         /** Decided in the change in flight. It is given out only if that commits, which proves the state current. */
         @Nullable
@@ -44,10 +47,17 @@ final class PendingRequests {
         /** The version that every running node must have before the request is done, or 0. */
         long versionToSpread;
 
-        Held(ControlProtocol.Request request, long arrivedAtMillis, long turn) {
-            this.turn = turn;
+        /** The final answer, which may have come between two attempts. */
+        @Nullable
+        VoterResponse outcome;
+
+        Held(ControlProtocol.Request request, long askedAtMillis) {
             this.request = request;
-            this.arrivedAtMillis = arrivedAtMillis;
+            this.askedAtMillis = askedAtMillis;
+        }
+
+        boolean tryDeliver() {
+            return outcome != null && answer.complete(outcome);
         }
     }
 
@@ -56,12 +66,10 @@ final class PendingRequests {
     private final List<String> voters;
     private final HeartbeatManager heartbeats;
     private final LeaseManager leases;
-    private final List<Held> held = new ArrayList<>();
 
     /** By request ID, oldest first. A repeated request keeps its place in the queue, or newer ones could starve it. */
-    private final SequencedMap<Long, Long> turns = new LinkedHashMap<>();
+    private final SequencedMap<Long, Held> held = new LinkedHashMap<>();
 
-    private long lastTurn;
     private @Nullable Stored stored;
     private long storeUpAtMillis;
 
@@ -72,17 +80,19 @@ final class PendingRequests {
     }
 
     CompletableFuture<VoterResponse> add(ControlProtocol.Request request, long nowMillis) {
-        if (held.size() >= MAX_HELD) {
+        if (held.size() >= MAX_HELD && !held.containsKey(request.id())) {
             return CompletableFuture.completedFuture(
                     VoterResponse.waiting("the controller to work off other requests"));
         }
-        Held added = new Held(request, nowMillis, turns.computeIfAbsent(request.id(), _ -> ++lastTurn));
-        if (turns.size() > MAX_HELD) {
-            turns.pollFirstEntry();
+        Held one = held.computeIfAbsent(request.id(), _ -> new Held(request, nowMillis));
+        if (one.answer.isDone()) {
+            one.answer = new CompletableFuture<>();
+            one.askedAtMillis = nowMillis;
         }
-        held.add(added);
-        held.sort(Comparator.comparingLong(one -> one.turn));
-        return added.answer;
+        if (one.tryDeliver()) {
+            held.remove(request.id());
+        }
+        return one.answer;
     }
 
     void editStored(long requestId, @Nullable Problem refusal) {
@@ -90,7 +100,7 @@ final class PendingRequests {
     }
 
     boolean isEmpty() {
-        return held.isEmpty();
+        return held.values().stream().allMatch(one -> one.answer.isDone());
     }
 
     /** Returns whether a request waits for the draft to commit, even if it changes nothing. */
@@ -100,8 +110,8 @@ final class PendingRequests {
             storeUpAtMillis = ledForMillis;
         }
         boolean decided = false;
-        for (Held one : held) {
-            if (one.decided == null && one.versionToSpread == 0) {
+        for (Held one : held.values()) {
+            if (!one.answer.isDone() && one.decided == null && one.versionToSpread == 0) {
                 VoterResponse answer = decide(one.request, draft, planner, ledForMillis, storeKnownDown);
                 if (answer != null && answer.waitingFor() != null) {
                     one.waitingFor = answer.waitingFor();
@@ -115,39 +125,40 @@ final class PendingRequests {
     }
 
     void committed(long version) {
-        for (Held one : held) {
+        for (Held one : held.values()) {
             VoterResponse decided = one.decided;
             one.decided = null;
             if (decided == null) {
                 continue;
             }
             if (decided.refusal() != null) {
-                one.answer.complete(decided.withVersion(version));
+                one.outcome = decided.withVersion(version);
             } else if (one.request.command() instanceof Command.Edit) {
                 one.versionToSpread = version;
                 one.waitingFor = "every running node to hear of the change";
             } else {
-                one.answer.complete(VoterResponse.done(version));
+                one.outcome = VoterResponse.done(version);
             }
         }
-        held.removeIf(one -> one.answer.isDone());
+        held.values().removeIf(Held::tryDeliver);
     }
 
     /** Answers the edits that every running node now knows, and the requests that have been held long enough. */
     void release(long nowMillis) {
-        long knownToAll = held.stream().anyMatch(one -> one.versionToSpread != 0) ? heartbeats.versionKnownToAll() : 0;
-        for (Held one : held) {
+        long knownToAll =
+                held.values().stream().anyMatch(one -> one.versionToSpread != 0) ? heartbeats.versionKnownToAll() : 0;
+        for (Held one : held.values()) {
             if (one.versionToSpread != 0 && one.versionToSpread <= knownToAll) {
-                one.answer.complete(VoterResponse.done(one.versionToSpread));
-            } else if (nowMillis - one.arrivedAtMillis >= HOLD_MILLIS) {
+                one.outcome = VoterResponse.done(one.versionToSpread);
+            } else if (nowMillis - one.askedAtMillis >= HOLD_MILLIS) {
                 one.answer.complete(VoterResponse.waiting(one.waitingFor));
             }
         }
-        held.removeIf(one -> one.answer.isDone());
+        held.values().removeIf(one -> one.tryDeliver() || nowMillis - one.askedAtMillis >= KEEP_MILLIS);
     }
 
     void abandon() {
-        held.forEach(one -> one.answer.complete(VoterResponse.waiting("the controller to elect a leader")));
+        held.values().forEach(one -> one.answer.complete(VoterResponse.waiting("the controller to elect a leader")));
         held.clear();
     }
 

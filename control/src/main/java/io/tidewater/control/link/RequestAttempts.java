@@ -9,12 +9,14 @@ import java.util.Objects;
 
 /**
  * Tracks the attempts at one request to the controller, to give its caller the right outcome. A refusal proves only
- * that one attempt had no effect. An earlier one that got no answer may still have had.
+ * that one attempt had no effect. An earlier one that got no answer may still have had. So may one at another leader, if the
+ * sender lost touch with the leader that then gives it a refusal from before.
  */
 final class RequestAttempts {
     private final long firstVersion;
 
     private volatile boolean repeated;
+    private volatile boolean held;
     private volatile boolean unanswered;
 
     /** No attempt is made before the controller's state has had this version. */
@@ -26,8 +28,13 @@ final class RequestAttempts {
         repeated = true;
     }
 
+    /** A leader has taken the request, and keeps its answer for a repeat. */
+    void noteHeld() {
+        held = true;
+    }
+
     void noteFailure(Throwable failure) {
-        unanswered |= !ControlProtocol.isRefusal(failure);
+        unanswered |= held || !ControlProtocol.isRefusal(failure);
     }
 
     /** The refusal, with the outcome of the whole request. */

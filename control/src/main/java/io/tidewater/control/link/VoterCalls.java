@@ -97,6 +97,9 @@ final class VoterCalls {
                 return answer.version();
             }
             attempts.noteRepeat();
+            if (answer.verdict() != VoterResponse.Verdict.ASK_ANOTHER) {
+                attempts.noteHeld();
+            }
             // The last attempt is cut short by the deadline, which says less than the answers before it.
             if (!deadline.hasPassed()) {
                 reason.note(answer, Deadline.nowMillis());

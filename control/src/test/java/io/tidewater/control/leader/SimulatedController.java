@@ -50,6 +50,9 @@ public final class SimulatedController {
     /** It counts from the next election. */
     int logNodes = Integer.MAX_VALUE;
 
+    /** What a slow disk adds to each commit. */
+    long syncMillis;
+
     public SimulatedController(RandomGenerator random, ControllerTimeouts timeouts, Dependencies world) {
         this.random = random;
         this.timeouts = timeouts;
@@ -142,7 +145,7 @@ public final class SimulatedController {
 
         @Override
         public void propose(byte[] encoded) {
-            world.after(random.nextLong(2, 8), () -> {
+            world.after(syncMillis + random.nextLong(2, 8), () -> {
                 if (owner != controller
                         && (controller != null
                                 || random.nextBoolean()

@@ -221,6 +221,16 @@ final class Simulation {
         controller.handle(leader -> Stream.of(requests).forEach(leader::request));
     }
 
+    CompletableFuture<VoterResponse> ask(ControlProtocol.Request request) {
+        CompletableFuture<VoterResponse> answer = new CompletableFuture<>();
+        controller.handle(leader -> leader.request(request).thenAccept(answer::complete));
+        return answer;
+    }
+
+    void slowCommitsBy(long millis) {
+        controller.syncMillis = millis;
+    }
+
     void run(long millis) {
         events.run(millis);
     }

@@ -41,4 +41,13 @@ class RequestAttemptsTest {
         attempts.noteRepeat();
         assertThat(attempts.conclude(muchLater).outcome()).isEqualTo(Outcome.UNKNOWN);
     }
+
+    @Test
+    void aRefusalMayBeStaleOnceTheSenderHasLostTouchWithALeaderThatHeldIt() {
+        attempts.noteHeld();
+        assertThat(attempts.conclude(REFUSED).outcome()).isEqualTo(Outcome.NOT_WRITTEN);
+
+        attempts.noteFailure(UNAVAILABLE.withOutcome(Outcome.NOT_WRITTEN).toException());
+        assertThat(attempts.conclude(REFUSED).outcome()).isEqualTo(Outcome.UNKNOWN);
+    }
 }

@@ -19,11 +19,16 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Looks up tables, views and indexes. A name that this node knows needs no controller. */
 final class NameResolver {
     private static final long REFRESH_MILLIS = 2_000;
+
+    /** A controller that is in touch may need two commits, and gives way only when one takes 3 s. */
+    private static final long SLOW_REFRESH_MILLIS = 8_000;
 
     /** A name in the catalog, and the table that it is or hangs on. */
     record Entry(ObjectKind kind, String name, TableDefinition table) {
@@ -123,9 +128,11 @@ final class NameResolver {
 
     /** Fails if the controller cannot be reached: this node may be the one cut off, while DDL goes on without it. */
     ClusterState refresh(Deadline deadline) {
-        Deadline soon = deadline.atMostMillis(REFRESH_MILLIS);
+        Deadline limit = deadline.atMostMillis(SLOW_REFRESH_MILLIS);
         try {
-            return soon.await(cluster.refresh(soon));
+            CompletableFuture<ClusterState> fresh = cluster.refresh(limit);
+            limit.await(fresh.thenApply(_ -> true).completeOnTimeout(false, REFRESH_MILLIS, TimeUnit.MILLISECONDS));
+            return (cluster.hearsController() ? limit : Deadline.afterMillis(0)).await(fresh);
         } catch (TidewaterException e) {
             if (!e.code().isTransient()) {
                 throw e;
