@@ -7,14 +7,18 @@ import io.tidewater.cli.api.Http;
 import io.tidewater.cli.api.UnreachableException;
 import io.tidewater.cli.local.LaunchException;
 import io.tidewater.cli.output.StrictOutput;
+import io.tidewater.cli.output.TextTable;
 import io.tidewater.core.Build;
 import io.tidewater.core.TidewaterException;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -63,6 +67,7 @@ public final class Tidewater {
     private Tidewater() {}
 
     public static void main(String[] arguments) {
+        Locale.setDefault(Locale.ROOT);
         if (arguments.length > 0 && List.of("node", "store", "check").contains(arguments[0])) {
             SpareCarriers.start();
         }
@@ -86,6 +91,12 @@ public final class Tidewater {
                 command.usage(err);
                 return ExitCode.USAGE;
             }
+            // The JVM puts this character for each byte that it cannot decode.
+            if (Stream.of(arguments).anyMatch(argument -> argument.contains("\uFFFD"))) {
+                err.println(
+                        "Error: An argument has U+FFFD, or is not in the locale's encoding. SQL can also come on standard input");
+                return ExitCode.USAGE;
+            }
             int exitCode = command.execute(arguments);
             out.flush();
             return exitCode;
@@ -103,17 +114,22 @@ public final class Tidewater {
 
     /** Prints a foreseen failure as one message and a bug with its stack, and returns the exit code. */
     static int report(Exception failure, PrintWriter err) {
+        StringWriter text = new StringWriter();
         switch (failure) {
             case StrictOutput.Failure _,
                     ApiException _,
                     LaunchException _,
                     UnreachableException _,
-                    IllegalArgumentException _ -> err.println("Error: " + failure.getMessage());
-            case TidewaterException known -> err.println("Error: " + known.code() + ": " + known.getMessage());
+                    IllegalArgumentException _ -> text.write("Error: " + failure.getMessage());
+            case TidewaterException known -> text.write("Error: " + known.code() + ": " + known.getMessage());
             case IOException _, UncheckedIOException _ ->
-                err.println("Error: " + (failure.getClass() == IOException.class ? failure.getMessage() : failure));
-            default -> failure.printStackTrace(err);
+                text.write("Error: " + (failure.getClass() == IOException.class ? failure.getMessage() : failure));
+            default -> failure.printStackTrace(new PrintWriter(text));
         }
+        text.toString()
+                .lines()
+                .map(line -> TextTable.harmless(line.replace("\t", "    ")))
+                .forEach(err::println);
         return switch (failure) {
             case IllegalArgumentException _ -> ExitCode.USAGE;
             case UnreachableException _ -> UNREACHABLE;

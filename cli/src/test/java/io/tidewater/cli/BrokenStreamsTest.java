@@ -7,6 +7,8 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.File;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -109,6 +111,23 @@ class BrokenStreamsTest {
 
         assertThat(result.out()).isEqualTo("n\n1\n");
         assertThat(result.err()).contains("read at an older position: 2");
+    }
+
+    @Test
+    void anErrorCannotSendCommandsToTheTerminal() {
+        StringWriter err = new StringWriter();
+
+        Tidewater.report(new IllegalArgumentException("Bad text '\u001B[31m'\nLINE 1"), new PrintWriter(err));
+
+        assertThat(err.toString().lines()).containsExactly("Error: Bad text '\\x1B[31m'", "LINE 1");
+    }
+
+    @Test
+    void anArgumentWhoseLettersWereLostIsRefused() {
+        TestCluster.Result result = TestCluster.run("sql", "ERASE FROM t WHERE town <> 'K\uFFFDln'", url());
+
+        assertThat(result.exitCode()).isEqualTo(2);
+        assertThat(result.err()).contains("encoding");
     }
 
     private ProcessBuilder inSmallJvm(String arguments) {

@@ -67,17 +67,19 @@ public final class TextTable {
         out.write(line.toString().stripTrailing() + System.lineSeparator());
     }
 
-    /** Stored text must not be able to send commands to the terminal. */
     private static List<String> harmless(List<String> cells) {
-        return cells.stream()
-                .map(cell -> isPlain(cell)
-                        ? cell
-                        : CONTROL.matcher(cell).replaceAll(found -> switch (found.group()) {
-                            case "\n" -> "\\\\n";
-                            case "\t" -> "\\\\t";
-                            default -> "\\\\x%02X".formatted((int) found.group().charAt(0));
-                        }))
-                .toList();
+        return cells.stream().map(TextTable::harmless).toList();
+    }
+
+    /** Stored text must not be able to send commands to the terminal. */
+    public static String harmless(String text) {
+        return isPlain(text)
+                ? text
+                : CONTROL.matcher(text).replaceAll(found -> switch (found.group()) {
+                    case "\n" -> "\\\\n";
+                    case "\t" -> "\\\\t";
+                    default -> "\\\\x%02X".formatted((int) found.group().charAt(0));
+                });
     }
 
     private static boolean isPlain(String text) {

@@ -76,7 +76,11 @@ public final class SqlShell {
                 case "\\table" -> runner.setFormat(StatementRunner.Format.TABLE);
                 case "\\csv" -> runner.setFormat(StatementRunner.Format.CSV);
                 case "\\json" -> runner.setFormat(StatementRunner.Format.JSON);
-                case "\\cut" -> out.println(runner.lastCut());
+                case "\\cut" ->
+                    runner.lastCut()
+                            .ifPresentOrElse(
+                                    out::println,
+                                    () -> err.println("The last statement left no cut. A query does, after \\table."));
                 default -> runText(line);
             }
         } catch (EndOfFileException _) {

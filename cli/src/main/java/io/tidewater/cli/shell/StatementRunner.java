@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.net.http.HttpResponse;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /** Sends statements and prints their answers. CSV and JSON are the node's own, passed through. */
@@ -26,7 +27,7 @@ public final class StatementRunner {
     private final PrintWriter out;
     private final PrintWriter err;
     private Format format;
-    private String lastCut = "";
+    private Optional<String> lastCut = Optional.empty();
 
     /** {@code options} are the request's fields other than its SQL. */
     public StatementRunner(Api api, ObjectNode options, Format format, PrintWriter out, PrintWriter err) {
@@ -41,12 +42,13 @@ public final class StatementRunner {
         format = value;
     }
 
-    /** Of the last query that was shown as a table. */
-    String lastCut() {
+    /** Empty unless the last statement was a query, and was shown whole as a table. */
+    Optional<String> lastCut() {
         return lastCut;
     }
 
     public void run(String sql) throws IOException {
+        lastCut = Optional.empty();
         long startNanos = System.nanoTime();
         ObjectNode request = options.deepCopy().put("sql", sql);
         if (format == Format.CSV) {
@@ -86,7 +88,7 @@ public final class StatementRunner {
                             time,
                             answer.path("token").asText()));
         } else {
-            lastCut = answer.path("cut").asText();
+            lastCut = Optional.ofNullable(answer.path("cut").textValue());
             err.println((answer.path("columns").isEmpty() ? "Done" : count) + time);
         }
         for (JsonNode laggard : answer.path("behind")) {
