@@ -48,7 +48,7 @@ public final class TableFiles implements ParquetFiles {
     private final MemoryPool pool;
     private final long sliceBytes;
 
-    /** For large merges. Without one, nothing is paced or synced. */
+    /** For large seals and merges. Without one, nothing is paced or synced. */
     private final @Nullable BulkPacer pacer;
 
     /**
@@ -102,7 +102,7 @@ public final class TableFiles implements ParquetFiles {
         List<Slice> slices = hot.cut(TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() - RECENT_MILLIS));
         try (OutputFiles file = new OutputFiles(columns, newPath, OutputFiles.ONE_FILE, paced)) {
             Plan plan = new Plan(columns, Floors.NONE, partitioner, sliceBytes);
-            return write(plan, slices, file, pool::forSeal, sealSpaces, paced);
+            return write(plan, slices, file, pool::forSeal, sealSpaces, null);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot seal rows of table %s: %s".formatted(table.name(), e), e);
         }
