@@ -62,8 +62,12 @@ class OutageReadsTest {
 
     @Test
     void withNoCopyLeftRecentRowsStayReadableAndOlderOnesFailNamingTheStore() throws Exception {
-        for (Path copy : loseTheStoreAndTheWriter()) {
-            Files.delete(copy);
+        loseTheStoreAndTheWriter();
+        // The inputs of merges count too, since a scan falls back on an earlier version's files.
+        for (String node : NODES) {
+            for (Path copy : copiesOn(node, "tables/*/data/*.parquet")) {
+                Files.deleteIfExists(copy);
+            }
         }
 
         assertThat(first("SELECT sum(n)::BIGINT FROM t WHERE ts >= " + RECENT)).isEqualTo(7);
@@ -80,8 +84,8 @@ class OutageReadsTest {
         assertThat(first(ALL_ROWS)).isEqualTo(24_000_070);
     }
 
-    /** Returns the copies of the table's one file that the other nodes have. No query has opened them. */
-    private List<Path> loseTheStoreAndTheWriter() throws IOException, InterruptedException {
+    /** Another node then has a copy of the table's one file, which no query has opened. */
+    private void loseTheStoreAndTheWriter() throws IOException, InterruptedException {
         client.query(
                 "CREATE TABLE t (ts TIMESTAMP NOT NULL, n BIGINT, note TEXT, filler TEXT) WITH (partitions = 6, time = 'ts')");
         client.query(
@@ -108,12 +112,6 @@ class OutageReadsTest {
         cluster.setStoreFaults("{\"down\": true}");
         insert(RECENT, 10);
         cluster.processes().kill(List.of(writer));
-
-        List<Path> copies = new ArrayList<>();
-        for (String node : others) {
-            copies.addAll(copiesOn(node, key));
-        }
-        return copies;
     }
 
     private Token insert(String time, int fillerBytes) {
