@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 
 /** Watermarks, their stream of changes, and waits. */
 public final class StageEndpoints {
@@ -120,15 +121,21 @@ public final class StageEndpoints {
         try {
             exchange.setHeader("cache-control", "no-store");
             Exchange.Answer answer = exchange.stream("text/event-stream");
-            Watermarks sent = null;
+            WatermarkJson.Reading sent = null;
             do {
                 TableProgress progress = services.stages()
                         .progress(tableId, Deadline.afterMillis(HEARTBEAT_MILLIS))
                         .join();
                 Watermarks now =
                         services.stages().forClient(progress, exchange.access()).join();
-                WatermarkJson.sendEvent(answer, now, sent);
-                sent = now;
+                var reading = new WatermarkJson.Reading(
+                        progress.stages().stream()
+                                .map(TableProgress.OfStage::stage)
+                                .collect(Collectors.toSet()),
+                        now);
+                WatermarkJson.writeEvent(answer, reading, sent);
+                answer.push();
+                sent = reading;
                 if (isAbandonedWithin(exchange, Math.min(intervalMillis, end.remainingMillis()))) {
                     break;
                 }

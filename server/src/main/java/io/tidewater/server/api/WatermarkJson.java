@@ -5,22 +5,28 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidewater.core.protocol.Watermarks;
+import io.tidewater.cuts.Stage;
 import io.tidewater.server.format.JsonResult;
-import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Json;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Writes watermarks as JSON: whole, or as what has changed since an earlier reading. */
 final class WatermarkJson {
     private WatermarkJson() {}
 
-    static void sendEvent(Exchange.Answer answer, Watermarks now, @Nullable Watermarks sent) throws IOException {
-        boolean whole =
-                sent == null || !sent.stages().keySet().equals(now.stages().keySet());
+    /** One reading of a stream. A view that was made again under its name is another stage. */
+    record Reading(Set<Stage> stages, Watermarks watermarks) {}
+
+    static void writeEvent(OutputStream answer, Reading reading, @Nullable Reading last) throws IOException {
+        Watermarks now = reading.watermarks();
+        Watermarks sent = last != null && last.stages().equals(reading.stages()) ? last.watermarks() : null;
+        boolean whole = sent == null;
         if (whole
                 || now.stages().entrySet().stream()
                         .anyMatch(stage -> hasChanged(
@@ -28,16 +34,16 @@ final class WatermarkJson {
             answer.write("event: %s\ndata: "
                     .formatted(whole ? "watermarks" : "changes")
                     .getBytes(UTF_8));
-            write(answer, now, whole ? null : sent);
+            write(answer, now, sent);
         } else {
             answer.write(":\n".getBytes(UTF_8));
         }
         answer.write('\n');
-        answer.push();
     }
 
     private static boolean hasChanged(Watermarks.Stage now, Watermarks.@Nullable Stage before) {
         return before == null
+                || !Objects.equals(now.token(), before.token())
                 || !Arrays.equals(now.positions(), before.positions())
                 || !now.behind().equals(before.behind());
     }
