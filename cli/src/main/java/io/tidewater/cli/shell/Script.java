@@ -20,8 +20,8 @@ public record Script(List<String> statements, String rest) {
                     "[eE]'(?:[^'\\\\]++|\\\\.|'')*+'?",
                     "'[^']*'?",
                     "\"[^\"]*\"?",
-                    "(?<tag>\\$(?:[A-Za-z_]\\w*)?\\$).*?(?:\\k<tag>|\\z)",
-                    "\\w[\\w$]*",
+                    "(?<tag>\\$(?:[A-Za-z_[^\\p{ASCII}\\p{Z}]][\\w[^\\p{ASCII}\\p{Z}]]*)?\\$).*?(?:\\k<tag>|\\z)",
+                    "[\\w[^\\p{ASCII}\\p{Z}]][\\w[^\\p{ASCII}\\p{Z}]$]*",
                     "."),
             Pattern.DOTALL);
 

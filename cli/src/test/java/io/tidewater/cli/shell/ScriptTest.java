@@ -15,6 +15,7 @@ class ScriptTest {
                 "SELECT E'\\';'",
                 "SELECT date'\\'",
                 "SELECT $$;$$, $x$ $$; $x$, $1",
+                "SELECT $é$a;b$é$ AS é$$",
                 "SELECT 1 -- isn't; the end\n",
                 "SELECT 1 -- isn't; the end\r",
                 "SELECT /* ; /* ; */ ; */ 1"
