@@ -193,7 +193,7 @@ final class RowCursor {
             return true;
         }
         if (!(shown instanceof Float || shown instanceof Double)) {
-            return actual instanceof Number && shown instanceof Number
+            return (actual instanceof Number && shown instanceof Number)
                     ? new BigDecimal(actual.toString()).compareTo(new BigDecimal(shown.toString())) == 0
                     : String.valueOf(actual).equals(String.valueOf(shown));
         }
