@@ -60,7 +60,11 @@ final class Sequencer {
             call.refuse(invalid(request.sequence(), request.generation()));
         } else if (request.sequence() == producer.nextSequence() && request.generation() >= producer.generation()) {
             if (incarnation(request.incarnation()).isOver()) {
-                refuse(leadership, writer, restored(request, producer), call);
+                refuse(
+                        leadership,
+                        writer,
+                        restored(request.producer(), request.sequence(), request.incarnation(), producer),
+                        call);
             } else {
                 Origin origin = new Origin(
                         request.producer(), request.sequence(), request.generation(), checksum, request.bookmark());
@@ -71,8 +75,13 @@ final class Sequencer {
             duplicates.increment();
             acknowledge(leadership, request, producer.positionCovering(request.sequence()), true, call);
         } else {
-            Problem conflict =
-                    conflict(leadership, request.producer(), request.sequence(), request.generation(), producer);
+            Problem conflict = conflict(
+                    leadership,
+                    request.producer(),
+                    request.sequence(),
+                    request.generation(),
+                    request.incarnation(),
+                    producer);
             refuse(leadership, writer, conflict, call);
         }
         leadership.forgetIfIdle(request.producer(), writer);
@@ -109,7 +118,8 @@ final class Sequencer {
             hold(leadership, writer.lastRecord, call, producer.original(sequence), null, false);
         } else if (sequence < producer.nextSequence()) {
             int generation = Objects.requireNonNullElse(request.generation(), producer.generation());
-            Problem tooOld = conflict(leadership, request.producer(), sequence, generation, producer);
+            Problem tooOld =
+                    conflict(leadership, request.producer(), sequence, generation, request.incarnation(), producer);
             refuse(leadership, writer, tooOld, call);
         } else if (hasLease(leadership)) {
             call.answer().complete(OriginalBatch.NONE);
@@ -181,19 +191,19 @@ final class Sequencer {
             int generation,
             PendingCall<WriteStatus> call) {
         Tenure tenure = new TenureArchive(leadership, request.producer(), writer.producer).tenureOf(request.sequence());
-        boolean isCallers = request.holder() != 0 && tenure.holder() == request.holder();
         NamedIncarnation named = incarnation(request.incarnation());
+        // No later incarnation takes the caller's attempts, whatever its generations and holders are.
+        boolean followsRestore = named.isReplacedBy(tenure.incarnation());
+        boolean isCallers = request.holder() != 0 && tenure.holder() == request.holder() && !followsRestore;
         // A restore can lose the caller's fence, and its generation may then be given out again.
         boolean mayBeReissued = named.isOver()
                 && !named.is(tenure.incarnation())
                 && request.holder() != 0
                 && generation > 0
                 && !isCallers;
-        // No later incarnation takes the caller's attempts, whatever its generations are.
-        boolean followsRestore = named.isReplacedBy(tenure.incarnation());
         if (request.generation() == null) {
             reportWritten(leadership, writer, request, call);
-        } else if (followsRestore && !isCallers && !tenure.mixed()) {
+        } else if (followsRestore && !tenure.mixed()) {
             reportFenced(leadership, writer, request, call);
         } else if (tenure.generation() <= generation && !mayBeReissued) {
             reportWritten(leadership, writer, request, call);
@@ -397,7 +407,12 @@ final class Sequencer {
 
     /** Why a write is neither the next nor a duplicate. An old generation comes first: its rows may never have landed. */
     private Problem conflict(
-            Leadership leadership, String name, long sequence, int generation, ProducerStateEntry producer) {
+            Leadership leadership,
+            String name,
+            long sequence,
+            int generation,
+            long incarnation,
+            ProducerStateEntry producer) {
         String write = "Sequence %d of producer '%s' ".formatted(sequence, ProducerNames.idOf(name));
         long next = producer.nextSequence();
         if (generation < producer.generation()) {
@@ -412,6 +427,13 @@ final class Sequencer {
             return refusal(
                     ErrorCode.SEQUENCE_REUSED, write + "was written with other rows; the next is " + next, producer);
         }
+        NamedIncarnation named = incarnation(incarnation);
+        if (named.isOver()
+                && !named.is(new TenureArchive(leadership, name, producer)
+                        .tenureOf(sequence)
+                        .incarnation())) {
+            return restored(name, sequence, incarnation, producer);
+        }
         long covering = producer.positionCovering(sequence);
         return refusal(
                         ErrorCode.ALREADY_WRITTEN,
@@ -421,10 +443,10 @@ final class Sequencer {
     }
 
     /** Its generation is not above the write's, which tells it from a fence. */
-    private static Problem restored(WriteRequest request, ProducerStateEntry producer) {
+    private static Problem restored(String name, long sequence, long incarnation, ProducerStateEntry producer) {
         String message =
                 "Sequence %d of producer '%s' names incarnation %d, but the cluster has been restored since; ask for its status"
-                        .formatted(request.sequence(), ProducerNames.idOf(request.producer()), request.incarnation());
+                        .formatted(sequence, ProducerNames.idOf(name), incarnation);
         return refusal(ErrorCode.FENCED, message, producer).withGeneration(producer.generation());
     }
 

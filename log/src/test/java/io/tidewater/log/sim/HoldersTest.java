@@ -120,6 +120,27 @@ class HoldersTest {
     }
 
     @Test
+    void aHolderThatOpensItsIdAgainAfterARestoreIsToldOfNoLostBatchThatItIsWritten() {
+        Scene scene = new Scene(1);
+        write(scene, scene.world.promises.newWrite(0, ID, 0, 1), 0, 0);
+        awaitDurable(scene);
+        scene.lake.seals = _ -> false;
+        WriteStatus lost = status(scene, opening(7)).value();
+        restart(scene, () -> scene.controller.restore(5_000));
+        WriteStatus again = status(scene, opening(7)).value();
+        for (int sequence = 1; sequence < 40; sequence++) {
+            write(scene, scene.world.promises.newWrite(0, ID, sequence, 1), again.generation(), again.incarnation());
+        }
+
+        var asked = new StatusRequest(TABLE, ID, 1, lost.generation(), 7, lost.incarnation(), null, 700);
+        var retry = write(scene, scene.world.promises.newWrite(0, ID, 1, 1), lost.generation(), lost.incarnation());
+
+        assertThat(List.of(status(scene, asked).value().written(), retry.is(ErrorCode.FENCED)))
+                .as("written, and fenced")
+                .containsExactly(false, true);
+    }
+
+    @Test
     void aSecondClusterFromOneCopyOfTheStoreTakesNoAttemptOfTheFirstAndCallsNoneWritten() {
         Scene scene = new Scene(1);
         write(scene, scene.world.promises.newWrite(0, ID, 0, 1), 0, 0);

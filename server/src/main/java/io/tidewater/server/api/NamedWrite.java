@@ -156,6 +156,9 @@ final class NamedWrite {
                 terms.producer(),
                 terms.sequence(),
                 terms.generation(),
+                0,
+                terms.incarnation(),
+                null,
                 terms.deadline().remainingMillis());
         return services.writes().recall(table, request, terms.access()).join();
     }
