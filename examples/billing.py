@@ -38,7 +38,8 @@ def main(url: str = "http://127.0.0.1:7401") -> None:
         tariff = {"valid_from": "2027-01-01", "valid_until": "2027-02-01", "cents_per_kwh": 30}
         pricing = client.producer("tariffs", "pricing")
         if pricing.next_sequence == 0:  # A second copy of the tariff would double every bill.
-            pricing.write([tariff], "durable")
+            pricing.write([tariff])
+        pricing.flush("durable")
         producer = client.producer("billed_readings", "head-end-1")
 
         # A durable acknowledgment means that the rows are in Iceberg, so the head-end may drop its own copy.

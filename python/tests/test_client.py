@@ -1,9 +1,12 @@
 import decimal
 import signal
+import subprocess
+import sys
 
 import pandas
 import pyarrow
 import pytest
+from conftest import ROOT
 from samples import COLUMNS, EMPTY, FULL
 
 from tidewater import Client, TidewaterError
@@ -167,3 +170,40 @@ def test_a_follower_resumes_with_each_row_once(client, table):
     second = next(client.follow(f"SELECT id FROM {table}", since=first.cut))
 
     assert [first.to_dicts(), second.to_dicts()] == [[{"id": 1}], [{"id": 2}]]
+
+
+def test_a_forked_process_has_its_own_connections(cluster):
+    script = f"""
+import os, socket, tidewater
+client = tidewater.Client({cluster.urls[0]!r}, timeout=120)
+client.query("SELECT 1")
+opened, connect = [], socket.socket.connect
+socket.socket.connect = lambda *arguments: opened.append(connect(*arguments))
+if child := os.fork():
+    os.waitpid(child, 0)
+client.query("SELECT 1")
+print(bool(opened))
+"""
+    assert subprocess.check_output([sys.executable, "-c", script], cwd=ROOT / "python/src").split()[0] == b"True"
+
+
+def test_a_generator_may_use_one_dict_for_all_its_rows(client, table):
+    def rows():
+        row = {}
+        for row["id"] in range(3):
+            yield row
+
+    client.query(f"CREATE TABLE {table} (id BIGINT)")
+    client.producer(table).write(rows())
+
+    assert client.query(f"SELECT id FROM {table} ORDER BY id").arrow["id"].to_pylist() == [0, 1, 2]
+
+
+def test_a_restarted_job_can_wait_until_the_writes_that_it_skips_are_durable(cluster, client, table):
+    client.query(f"CREATE TABLE {table} (id BIGINT) WITH (partitions = 1)")
+    client.producer(table, "job").write([{"id": 1}])
+
+    client.producer(table, "job").flush("durable")
+
+    durable = client.watermarks(table)["durable"]["token"]
+    assert client.query(f"SELECT id FROM {table}", at=durable).to_dicts() == [{"id": 1}]

@@ -203,7 +203,8 @@ def to_sequence(rows: Rows, is_column: Callable[[str], bool]) -> Sliceable:
     if isinstance(rows, pyarrow.Table | pyarrow.RecordBatch):
         _refuse_lost_index(rows.schema, is_column)
         return rows
-    return [rows] if isinstance(rows, Mapping) else list(rows)
+    # A generator may fill one dict again and again, and a caller may do so before it settles a write.
+    return [dict(row) if isinstance(row, Mapping) else row for row in ([rows] if isinstance(rows, Mapping) else rows)]
 
 
 def _blob_columns(rows: list[Mapping[str, Any]]) -> list[str]:

@@ -161,8 +161,17 @@ class Producer:
         self.flush()
         return None
 
-    def flush(self) -> None:
-        """Returns once every accepted batch is replicated."""
+    def flush(self, level: Level = "replicated") -> None:
+        """Returns once every batch of this ID is replicated, or durable, those of earlier processes too."""
+        self._replicate_held()
+        if level == "durable" and self._batches and self._status(self._batches - 1, level)["state"] != "written":
+            raise TidewaterError("POSITION_LOST", f"A restore has lost batches of the producer {self._id}")
+
+    @property
+    def _batches(self) -> int:
+        return self.next_sequence + self._bookmark.extra_batches
+
+    def _replicate_held(self) -> None:
         if not self._held:
             return
         try:
@@ -196,8 +205,7 @@ class Producer:
                 return False
             if table.get("last_removal") == self._bookmark.last_removal:
                 return True
-            batches = self.next_sequence + self._bookmark.extra_batches
-            return self._earlier.are_live(table, range(self._bookmark.first_batch, batches))
+            return self._earlier.are_live(table, range(self._bookmark.first_batch, self._batches))
         except TidewaterError as error:
             error.outcome = "not_written"
             raise
@@ -280,7 +288,7 @@ class Producer:
     def _next_batch(self, write: _Write) -> _Batch:
         rows, before = write.parts[-1], self._bookmark
         body, content_type, arguments = _encode(rows)
-        sequence = self.next_sequence + before.extra_batches
+        sequence = self._batches
         if len(write.parts) > 1:
             after = before.after_part(rows, write.extends, self.next_sequence + self._open_calls - 1)
             if not before.pieces:

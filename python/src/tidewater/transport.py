@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future, wait
-from os import PathLike, fspath
+from os import PathLike, fspath, getpid
 from typing import Any, TypeVar
 from urllib.parse import urlencode
 
@@ -95,7 +95,15 @@ class Transport:
         self._urls = [url.rstrip("/") for url in urls]
         self._current = 0
         self._headers = {"Authorization": f"Bearer {key}"} if key else {}
-        self._pool = urllib3.PoolManager(maxsize=8, retries=False, ca_certs=ca_file and fspath(ca_file))
+        self._ca_file = ca_file and fspath(ca_file)
+        self._pools: dict[int, urllib3.PoolManager] = {}
+
+    @property
+    def _pool(self) -> urllib3.PoolManager:
+        """That of this process. On a connection that a fork has inherited, either could read the other's answer."""
+        if getpid() not in self._pools:
+            self._pools = {getpid(): urllib3.PoolManager(maxsize=8, retries=False, ca_certs=self._ca_file)}
+        return self._pools[getpid()]
 
     def close(self) -> None:
         self._pool.clear()

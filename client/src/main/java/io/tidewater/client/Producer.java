@@ -6,9 +6,11 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
@@ -125,15 +127,14 @@ public final class Producer implements AutoCloseable {
     }
 
     /**
-     * Sends what is lingering, and completes when all rows so far are replicated, or durable if that is the level.
+     * Sends what is lingering, and completes when all rows so far are replicated, or durable if that is the level. That includes
+     * the batches which the ID had when it was opened.
      *
      * @return a token that covers them all and, unlike an accepted one, cannot be lost with a leader
      */
     public synchronized CompletableFuture<Token> flush() {
         sendOpenBatch();
-        return lastSafe == null
-                ? CompletableFuture.completedFuture(Token.of(List.of()))
-                : lastSafe.thenApply(WriteAck::token);
+        return lastSafe == null ? coverInherited() : lastSafe.thenApply(WriteAck::token);
     }
 
     /** Settles for good a batch that this producer left unknown when it stopped, whoever has used the ID since. */
@@ -165,7 +166,11 @@ public final class Producer implements AutoCloseable {
     /** Takes no more rows, and sends what is lingering. */
     synchronized CompletableFuture<?> beginClosing() {
         if (closing == null) {
-            closing = flush().whenComplete((_, _) -> sender.close());
+            sendOpenBatch();
+            // What it inherited is replicated already.
+            boolean isDone = lastSafe == null && options.level() != Level.DURABLE;
+            closing =
+                    (isDone ? CompletableFuture.completedFuture(null) : flush()).whenComplete((_, _) -> sender.close());
         }
         return closing;
     }
@@ -175,6 +180,24 @@ public final class Producer implements AutoCloseable {
         if (!beginClosing().isDone()) {
             sender.abandon(Problem.of(ErrorCode.UNAVAILABLE, "The client was closed before this batch was replicated"));
         }
+    }
+
+    /** A resumed job skips the batches of earlier holders, which may have stopped short of the level. */
+    private CompletableFuture<Token> coverInherited() {
+        long batches = nextSequence;
+        if (batches == 0) {
+            return CompletableFuture.completedFuture(Token.of(List.of()));
+        }
+        return table.status(id(), StatusRequest.LATEST_SEQUENCE).thenCompose(latest -> {
+            Token token = latest.token();
+            if (token == null || latest.nextSequence() < batches) {
+                throw new TidewaterException(
+                        ErrorCode.POSITION_LOST, "A restore has lost earlier batches of producer " + id());
+            }
+            return options.level() == Level.DURABLE && latest.level() != Level.DURABLE
+                    ? sender.whenDurable(token).thenApply(_ -> token)
+                    : CompletableFuture.completedFuture(token);
+        });
     }
 
     /** A batch from another lookup, or of another table, goes under its own columns, for the node to judge. */

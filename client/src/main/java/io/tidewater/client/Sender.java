@@ -8,6 +8,7 @@ import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
 import io.tidewater.core.protocol.ClientProtocol;
 import io.tidewater.core.protocol.WaitRequest;
 import io.tidewater.core.protocol.WriteAck;
@@ -293,19 +294,26 @@ final class Sender implements Router.Follower {
             batch.succeed(ack);
             return;
         }
-        CompletableFuture<Void> durable =
-                session.nodes().whenReached(Level.DURABLE.label(), List.of(ack.token()), options.deliveryTimeout());
-        durable.whenComplete((_, failure) -> {
+        whenDurable(ack.token()).whenComplete((_, failure) -> {
             session.memory().release(batch.sizeBytes());
             if (failure == null) {
                 batch.succeed(ack.withLevel(Level.DURABLE));
-                return;
+            } else {
+                batch.fail(TidewaterException.from(failure).problem());
             }
-            Problem problem = TidewaterException.from(failure).problem();
-            batch.fail(
-                    problem.code() == ErrorCode.POSITION_LOST
-                            ? problem.withOutcome(Outcome.NOT_WRITTEN)
-                            : problem.withWritten(Level.REPLICATED, ack.token()));
         });
+    }
+
+    /** For replicated rows. Its failure has their outcome. Any thread may call. */
+    CompletableFuture<Void> whenDurable(Token token) {
+        return session.nodes()
+                .whenReached(Level.DURABLE.label(), List.of(token), options.deliveryTimeout())
+                .exceptionally(failure -> {
+                    Problem problem = TidewaterException.from(failure).problem();
+                    throw (problem.code() == ErrorCode.POSITION_LOST
+                                    ? problem.withOutcome(Outcome.NOT_WRITTEN)
+                                    : problem.withWritten(Level.REPLICATED, token))
+                            .toException();
+                });
     }
 }

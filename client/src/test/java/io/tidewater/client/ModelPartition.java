@@ -69,8 +69,10 @@ final class ModelPartition {
 
     synchronized WriteStatus status(StatusRequest request) {
         replicated = log.size();
-        long sequence = request.sequence();
-        boolean written = sequence < log.size() && log.get((int) sequence).generation() <= request.generation();
+        boolean isLatest = request.sequence() == StatusRequest.LATEST_SEQUENCE;
+        long sequence = isLatest ? log.size() - 1 : request.sequence();
+        boolean written =
+                isLatest || (sequence < log.size() && log.get((int) sequence).generation() <= request.generation());
         if (!written && request.generation() >= generation) {
             generation = request.generation() + 1;
             holder = request.holder();

@@ -158,6 +158,22 @@ class ProducerTest {
     }
 
     @Test
+    void aResumedProducerThatSendsNothingVouchesForTheBatchesThatItSkipped() {
+        try (TidewaterClient client = cluster.client().build()) {
+            Table table = client.table("t");
+            WriteAck earlier = table.producer(OPTIONS).send(batchOf(0)).join();
+
+            assertThat(table.producer(OPTIONS).flush().join().marks())
+                    .isEqualTo(earlier.token().marks());
+            assertThat(problemOf(table.producer(IMPATIENT.level(Level.DURABLE))::close)
+                            .outcome())
+                    .isEqualTo(Outcome.WRITTEN);
+            cluster.durable.complete(Empty.VALUE);
+            table.producer(OPTIONS.level(Level.DURABLE)).close();
+        }
+    }
+
+    @Test
     void aFullBufferHoldsTheCallerBackUntilTheClusterDrainsIt() throws InterruptedException {
         cluster.overloaded = true;
         try (TidewaterClient client = cluster.client().bufferBytes(10_000).build()) {
