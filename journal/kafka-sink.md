@@ -81,7 +81,7 @@ The bookmark already held the topic's ID. A request can now give it, and every a
 | **It takes the producer ID `kafka-replaced:TOPIC_ID`**, and only then fails | Chosen. That is replicated and sealed like any fence, and one serves all partitions, also those that the new topic lacks |
 
 A second connector that reads another Kafka cluster under the same prefix sets the mark too. The name is then really ambiguous, and callers of the first must give the ID.
-While no sink has seen the new topic, a bare name still means the old one.
+While no sink had seen the new topic, a bare name still meant the old one, [until nodes asked the sink](bugs/kafka-token-of-an-earlier-topic.md).
 
 ## Speed
 

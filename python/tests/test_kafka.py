@@ -29,7 +29,8 @@ def test_a_kafka_token_comes_once_the_bookmark_has_passed_the_offset(cluster, cl
     later.start()
     token = client.kafka_token(table, "meters", 3, 7, topic_id="topic").token
     later.join()
-    assert client.kafka_token(table, "meters", 3, 7).topic_id == "topic"
+    with pytest.raises(TidewaterError, match=r"No running sink has confirmed .* the ID topic\."):
+        client.kafka_token(table, "meters", 3, 7, timeout=2)
     with pytest.raises(TidewaterError, match="wrote the topic with the ID topic, not other"):
         client.kafka_token(table, "meters", 3, 7, topic_id="other")
 

@@ -1,6 +1,7 @@
 package io.tidewater.kafka;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -9,10 +10,22 @@ import org.apache.kafka.common.TopicPartition;
 
 /** What the sink needs to know of Kafka, and Connect does not tell a task. No call blocks. */
 interface Brokers extends AutoCloseable {
-    /** A partition has the offsets from {@code start} to below {@code end}, with gaps. */
-    record Log(String topicId, long start, long end) {}
+    /**
+     * A partition has the offsets from {@code start} to below {@code end}, with gaps. A leader that has been replaced may still
+     * answer, with its own epoch and end.
+     *
+     * @param leaderEpoch {@code KafkaBookmark.NO_EPOCH} if the broker tells none
+     */
+    record Log(String topicId, int leaderEpoch, long start, long end) {}
 
     Map<TopicPartition, CompletableFuture<Log>> describe(Set<TopicPartition> partitions);
+
+    default CompletableFuture<Log> describe(TopicPartition partition) {
+        return Objects.requireNonNull(describe(Set.of(partition)).get(partition));
+    }
+
+    /** Whether a later leader than that of this epoch began below the offset, and so gave out offsets again. */
+    CompletableFuture<Boolean> wasTruncated(TopicPartition partition, int leaderEpoch, long offset);
 
     /** What the connector's consumer group has committed. */
     CompletableFuture<Optional<OffsetAndMetadata>> committed(TopicPartition partition);

@@ -1,5 +1,6 @@
 package io.tidewater.kafka;
 
+import io.tidewater.core.KafkaBookmark;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -10,16 +11,18 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * whatever Tidewater loses: if the bookmark is {@code written}, reading can go on at {@code next}.
  *
  * @param tableId {@link #NO_TABLE} until there is one
+ * @param leaderEpoch as in {@link KafkaBookmark}, for the offsets below {@code next}
  * @param key a checksum of the API key, since producer IDs belong to its principal
  * @param origin where reading began, and begins again if a restore loses every batch
  * @param written a bookmark's next offset, or {@link #NOTHING}
  * @param next the offsets from {@code written}, or else from {@code origin}, to below this one gave no rows
  */
-record Checkpoint(long tableId, String topicId, String key, long origin, long written, long next) {
+record Checkpoint(long tableId, String topicId, int leaderEpoch, String key, long origin, long written, long next) {
     static final long NO_TABLE = 0;
     static final long NOTHING = -1;
 
-    private static final Pattern FORMAT = Pattern.compile("tidewater:(-?\\d+):([^:]+):([^:]+):(\\d+):(-?\\d+):(\\d+)");
+    private static final Pattern FORMAT =
+            Pattern.compile("tidewater:(-?\\d+):([^:@]+)(?:@(-?\\d+))?:([^:]+):(\\d+):(-?\\d+):(\\d+)");
 
     /** Empty for a commit that the sink did not make, such as an operator's. */
     static Optional<Checkpoint> of(OffsetAndMetadata commit) {
@@ -28,20 +31,29 @@ record Checkpoint(long tableId, String topicId, String key, long origin, long wr
                 .map(parts -> new Checkpoint(
                         Long.parseLong(parts.group(1)),
                         parts.group(2),
-                        parts.group(3),
-                        Long.parseLong(parts.group(4)),
+                        KafkaBookmark.parseEpoch(parts.group(3)),
+                        parts.group(4),
                         Long.parseLong(parts.group(5)),
-                        Long.parseLong(parts.group(6))));
+                        Long.parseLong(parts.group(6)),
+                        Long.parseLong(parts.group(7))));
     }
 
     Checkpoint at(long newWritten, long newNext) {
-        return new Checkpoint(tableId, topicId, key, origin, newWritten, newNext);
+        return new Checkpoint(tableId, topicId, leaderEpoch, key, origin, newWritten, newNext);
     }
 
     /** In place of an offset beyond what its consumer has given, Connect would commit one of its own without metadata. */
     OffsetAndMetadata toCommit(long consumed) {
         return new OffsetAndMetadata(
                 Math.min(next, consumed),
-                String.join(":", "tidewater", "" + tableId, topicId, key, "" + origin, "" + written, "" + next));
+                String.join(
+                        ":",
+                        "tidewater",
+                        "" + tableId,
+                        topicId + "@" + leaderEpoch,
+                        key,
+                        "" + origin,
+                        "" + written,
+                        "" + next));
     }
 }

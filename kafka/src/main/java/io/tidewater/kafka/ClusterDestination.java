@@ -4,6 +4,7 @@ import io.tidewater.client.Producer;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.KafkaMarkers;
 import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
@@ -52,7 +53,16 @@ final class ClusterDestination implements Destination {
 
     @Override
     public CompletableFuture<Optional<Writer>> open(String name, String producerId) {
-        return inBackground(() -> find(name).map(table -> new ProducerWriter(table, table.producer(producerId))));
+        return inBackground(() -> find(name).map(table -> {
+            table.producer(KafkaMarkers.OWNER_PREFIX + producerId).close();
+            return new ProducerWriter(table, table.producer(producerId));
+        }));
+    }
+
+    @Override
+    public CompletableFuture<?> mark(String name, String markerId) {
+        return CompletableFuture.runAsync(
+                () -> find(name).ifPresent(table -> table.producer(markerId).close()), Thread::startVirtualThread);
     }
 
     @Override
@@ -149,6 +159,16 @@ final class ClusterDestination implements Destination {
                         : client.whenReached(Level.DURABLE.label(), List.of(token))
                                 .thenApply(_ -> bookmarkOf(status));
             });
+        }
+
+        @Override
+        public CompletableFuture<Integer> generationOf(String markerId) {
+            return table.status(markerId, StatusRequest.LATEST_SEQUENCE).thenApply(WriteStatus::generation);
+        }
+
+        @Override
+        public CompletableFuture<?> fence(String markerId, int generation) {
+            return table.status(markerId, StatusRequest.UNUSED_SEQUENCE, generation);
         }
 
         @Override

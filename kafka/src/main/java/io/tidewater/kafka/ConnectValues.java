@@ -4,12 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.IsoTime;
 import io.tidewater.core.batch.TextParser;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.ColumnType.Kind;
+import io.tidewater.kafka.JsonBytes.Fraction;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
@@ -19,7 +21,9 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Collection;
 import java.util.Date;
+import java.util.EnumSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.Struct;
@@ -30,9 +34,8 @@ import org.jspecify.annotations.Nullable;
 final class ConnectValues {
     private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
     private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
-
-    /** A double keeps any number of this many digits. */
-    private static final int DOUBLE_DIGITS = 15;
+    private static final Set<Kind> TAKE_FRACTIONS =
+            EnumSet.of(Kind.INTEGER, Kind.BIGINT, Kind.REAL, Kind.DOUBLE, Kind.DECIMAL, Kind.TEXT);
 
     private ConnectValues() {}
 
@@ -47,7 +50,7 @@ final class ConnectValues {
         return switch (value) {
             case null -> null;
             case Boolean _ -> ColumnType.BOOLEAN;
-            case Double _, Float _, BigDecimal _ -> ColumnType.DOUBLE;
+            case Double _, Float _, BigDecimal _, Fraction _ -> ColumnType.DOUBLE;
             case Number _ -> ColumnType.BIGINT;
             case Date _ -> ColumnType.TIMESTAMP;
             case byte[] _, ByteBuffer _ -> ColumnType.BLOB;
@@ -62,21 +65,30 @@ final class ConnectValues {
      */
     static void add(ColumnBuilder column, @Nullable Schema schema, Object value, @Nullable TimeUnit epochUnit) {
         Kind kind = column.column().type().kind();
+        if (kind != Kind.REAL && kind != Kind.DOUBLE) {
+            requireAsSent(schema, value);
+        }
         if (kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ) {
             column.addLong(microsOf(schema, value, epochUnit));
         } else if (kind == Kind.DATE) {
             long micros = microsOf(schema, value, epochUnit);
-            if (micros % MICROS_PER_DAY != 0) {
+            if (value instanceof String text && !isCount(text, epochUnit)) {
+                addText(column, text);
+            } else if (micros % MICROS_PER_DAY == 0) {
+                column.addInt((int) (micros / MICROS_PER_DAY));
+            } else {
                 throw new IllegalArgumentException("a DATE has no time of day");
             }
-            column.addInt((int) (micros / MICROS_PER_DAY));
         } else if (value instanceof String text) {
             addText(column, text);
+        } else if (value instanceof Fraction(String text) && TAKE_FRACTIONS.contains(kind)) {
+            addText(column, text);
+        } else if (kind == Kind.TEXT && (value instanceof byte[] || value instanceof ByteBuffer)) {
+            throw new IllegalArgumentException(
+                    "bytes need a BLOB column, or a converter that gives text, such as StringConverter");
         } else if (kind == Kind.TEXT) {
             JsonNode json = jsonOf(schema, value);
             addText(column, json.isContainerNode() ? json.toString() : json.asText());
-        } else if (schema == null && value instanceof Double number && (kind == Kind.DECIMAL || kind == Kind.BIGINT)) {
-            column.add(asSent(number));
         } else {
             column.add(value instanceof ByteBuffer buffer ? bytesOf(buffer) : value);
         }
@@ -107,15 +119,16 @@ final class ConnectValues {
         };
     }
 
-    /** The digits that were sent, of a number that a converter has made a double. */
-    private static BigDecimal asSent(double number) {
-        BigDecimal digits = BigDecimal.valueOf(number);
-        if (digits.precision() > DOUBLE_DIGITS) {
+    /** No schema says that this double was sent as one, and 7.0 is also what becomes of 7.00000000000000001. */
+    private static void requireAsSent(@Nullable Schema schema, @Nullable Object value) {
+        if (schema == null && value instanceof Double) {
             throw new IllegalArgumentException(
-                    "the converter may have rounded %s. Send it as a string, or use ByteArrayConverter"
-                            .formatted(digits));
+                    "the converter may have rounded " + value + ". Use ByteArrayConverter, or send it as a string");
         }
-        return digits;
+    }
+
+    private static boolean isCount(String text, @Nullable TimeUnit unit) {
+        return unit != null && text.indexOf('-', 1) < 0;
     }
 
     private static long microsOf(@Nullable Schema schema, Object value, @Nullable TimeUnit unit) {
@@ -125,12 +138,13 @@ final class ConnectValues {
                 case Long count when unit == TimeUnit.NANOSECONDS -> Math.floorDiv(count, 1_000);
                 case Long count when unit != null -> unit.toMicros(count);
                 case Number count when unit != null -> microsOf(count.toString(), unit);
-                case String text when unit != null && text.indexOf('-', 1) < 0 -> microsOf(text, unit);
+                case Fraction(String count) when unit != null -> microsOf(count, unit);
+                case String text when unit != null && isCount(text, unit) -> microsOf(text, unit);
                 case String text -> parseTime(text);
                 case Date date
                 when !isTimeOfDay(schema) ->
                     TimeUnit.MILLISECONDS.toMicros(date.toInstant().toEpochMilli());
-                case Number _ ->
+                case Number _, Fraction _ ->
                     throw new IllegalArgumentException(
                             "a number is a time only if %s gives its unit".formatted(SinkConfig.EPOCH_FIELDS));
                 default -> throw new IllegalArgumentException("it is neither a date nor a timestamp");
@@ -165,11 +179,16 @@ final class ConnectValues {
     }
 
     private static JsonNode jsonOf(@Nullable Schema schema, @Nullable Object value) {
+        requireAsSent(schema, value);
         return switch (value) {
             case null -> JSON.nullNode();
             case Struct _, Map<?, ?> _ -> {
                 ObjectNode object = JSON.objectNode();
-                RecordFields.ofValue(schema, value, (name, ofInner, inner) -> object.set(name, jsonOf(ofInner, inner)));
+                RecordFields.ofValue(schema, value, (name, ofInner, inner) -> {
+                    if (object.replace(name, jsonOf(ofInner, inner)) != null) {
+                        throw new IllegalArgumentException("two keys of a map are spelled " + name);
+                    }
+                });
                 yield object;
             }
             case Collection<?> items -> {
@@ -177,6 +196,8 @@ final class ConnectValues {
                 items.forEach(item -> array.add(jsonOf(schema == null ? null : schema.valueSchema(), item)));
                 yield array;
             }
+            case String text -> JSON.textNode(text);
+            case Fraction(String text) -> JSON.rawValueNode(new RawValue(text));
             case Boolean truth -> JSON.booleanNode(truth);
             case Double number -> JSON.numberNode(number);
             case Float number -> JSON.numberNode(number);
@@ -184,7 +205,9 @@ final class ConnectValues {
             case byte[] bytes -> JSON.binaryNode(bytes);
             case ByteBuffer buffer -> JSON.binaryNode(bytesOf(buffer));
             case Date date -> JSON.textNode(textOf(schema, date.toInstant()));
-            default -> JSON.textNode(value.toString());
+            default ->
+                throw new IllegalArgumentException(
+                        "a " + value.getClass().getSimpleName() + " is none of Connect's types");
         };
     }
 

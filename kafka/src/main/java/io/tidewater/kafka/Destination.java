@@ -3,13 +3,20 @@ package io.tidewater.kafka;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Schema;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** What the sink needs of Tidewater. No call blocks, and futures fail with {@code TidewaterException}. */
 interface Destination extends AutoCloseable {
-    /** Takes over a producer ID, and so fences its earlier holders. Empty if there is no such table. */
+    /**
+     * Takes over a producer ID, and so fences its earlier holders. Empty if there is no such table. It fails if the
+     * ID is another principal's.
+     */
     CompletableFuture<Optional<Writer>> open(String table, String producerId);
+
+    /** Takes one of the {@code KafkaMarkers}, if there is such a table. */
+    CompletableFuture<?> mark(String table, String markerId);
 
     /** The table that has this name now. */
     CompletableFuture<Optional<Shape>> describe(String table);
@@ -20,7 +27,16 @@ interface Destination extends AutoCloseable {
     @Override
     void close();
 
-    record Shape(long tableId, Schema schema) {}
+    record Shape(long tableId, Schema schema) {
+        /** Whether records give the same rows for both. A DELETE, for one, changes only the schema's version. */
+        static boolean areAlike(Optional<Shape> one, Optional<Shape> other) {
+            return one.map(Shape::essence).equals(other.map(Shape::essence));
+        }
+
+        private List<?> essence() {
+            return List.of(tableId, schema.columns());
+        }
+    }
 
     /** One hold on a producer ID. What it writes is always a prefix of what it was sent. */
     interface Writer {
@@ -40,6 +56,12 @@ interface Destination extends AutoCloseable {
 
         /** The ID's bookmark now, given once its batch is durable. */
         CompletableFuture<String> durableBookmark();
+
+        /** That of one of the {@code KafkaMarkers} in this writer's table. */
+        CompletableFuture<Integer> generationOf(String markerId);
+
+        /** Raises a marker to the generation after this one, unless it is there already. */
+        CompletableFuture<?> fence(String markerId, int generation);
 
         /** Batches in flight may still be written, until the next holder fences them. */
         void close();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 
+import io.tidewater.core.KafkaBookmark;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Asks the brokers with an admin client, and with a consumer that belongs to no group. */
 final class KafkaBrokers implements Brokers {
     private static final Duration READ_LIMIT = Duration.ofMillis(500);
+    private static final Duration VALIDATE_LIMIT = Duration.ofSeconds(10);
 
     private final SinkConfig config;
     private final Admin admin;
@@ -78,7 +81,10 @@ final class KafkaBrokers implements Brokers {
                                         .thenCombine(
                                                 plain(ends.partitionResult(partition)),
                                                 (start, end) -> new Log(
-                                                        topic.topicId().toString(), start.offset(), end.offset())))));
+                                                        topic.topicId().toString(),
+                                                        end.leaderEpoch().orElse(KafkaBookmark.NO_EPOCH),
+                                                        start.offset(),
+                                                        end.offset())))));
     }
 
     @Override
@@ -95,33 +101,60 @@ final class KafkaBrokers implements Brokers {
     }
 
     @Override
+    public CompletableFuture<Boolean> wasTruncated(TopicPartition partition, int leaderEpoch, long offset) {
+        return CompletableFuture.supplyAsync(
+                () -> !isValid(partition, new OffsetAndMetadata(offset, Optional.of(leaderEpoch), "")), reading);
+    }
+
+    @Override
     public void close() {
         admin.close(Duration.ZERO);
         reading.execute(() -> Optional.ofNullable(reader).ifPresent(KafkaConsumer::close));
         reading.shutdown();
     }
 
-    private long read(TopicPartition partition, long offset) {
+    private KafkaConsumer<byte[], byte[]> readerOf(TopicPartition partition) {
         if (reader == null) {
             Map<String, Object> settings = config.kafkaSettings();
             settings.remove("group.id");
+            settings.put("group.protocol", "classic");
             settings.put("auto.offset.reset", "none");
             settings.put("allow.auto.create.topics", false);
             settings.put("max.poll.records", 1);
             settings.put("fetch.max.wait.ms", 50);
-            settings.put("isolation.level", config.consumerSetting("isolation.level", "read_uncommitted"));
+            settings.put("isolation.level", config.isolationLevel());
             reader = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
         }
         reader.assign(List.of(partition));
+        return reader;
+    }
+
+    private long read(TopicPartition partition, long offset) {
+        KafkaConsumer<byte[], byte[]> consumer = readerOf(partition);
         try {
-            reader.seek(partition, offset);
+            consumer.seek(partition, offset);
             List<ConsumerRecord<byte[], byte[]>> records =
-                    reader.poll(READ_LIMIT).records(partition);
+                    consumer.poll(READ_LIMIT).records(partition);
             return records.isEmpty()
-                    ? reader.position(partition)
+                    ? consumer.position(partition)
                     : records.getFirst().offset();
         } finally {
-            reader.unsubscribe();
+            consumer.unsubscribe();
+        }
+    }
+
+    /** A consumer checks a position against the end of its epoch, but only if it knows the leader when it seeks. */
+    private boolean isValid(TopicPartition partition, OffsetAndMetadata position) {
+        KafkaConsumer<byte[], byte[]> consumer = readerOf(partition);
+        try {
+            consumer.endOffsets(List.of(partition), VALIDATE_LIMIT);
+            consumer.seek(partition, position);
+            consumer.position(partition, VALIDATE_LIMIT);
+            return true;
+        } catch (LogTruncationException _) {
+            return false;
+        } finally {
+            consumer.unsubscribe();
         }
     }
 

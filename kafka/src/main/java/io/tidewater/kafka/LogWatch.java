@@ -1,7 +1,9 @@
 package io.tidewater.kafka;
 
+import io.tidewater.core.TidewaterException;
 import io.tidewater.kafka.Brokers.Log;
 import io.tidewater.kafka.PartitionOffsets.Question;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
@@ -9,13 +11,16 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Puts a partition's questions to the brokers: as soon as it has read on, and otherwise now and then. */
+/**
+ * Puts a partition's questions to the brokers and the table: as soon as it has read on, and otherwise now and then. So no row is
+ * written by columns that were changed before its record was read.
+ */
 final class LogWatch {
     private static final Logger LOG = LoggerFactory.getLogger(LogWatch.class);
     private static final long INTERVAL_MILLIS = 2_000;
     private static final long READ_AGAIN_MILLIS = 30_000;
 
-    private record Asked(Question question, CompletableFuture<Log> answer) {}
+    private record Asked(Question question, CompletableFuture<Optional<Log>> answer) {}
 
     private final TopicPartition partition;
     private final PartitionOffsets offsets;
@@ -44,12 +49,14 @@ final class LogWatch {
         return asked == null && ((!offsets.isAllTrusted() && !failed) || nowMillis - askedMillis >= INTERVAL_MILLIS);
     }
 
-    void onAsked(CompletableFuture<Log> answer, long nowMillis) {
+    /** @param answer empty if the table has changed */
+    void onAsked(CompletableFuture<Optional<Log>> answer, long nowMillis) {
         asked = new Asked(offsets.ask(), answer);
         askedMillis = nowMillis;
     }
 
-    void advance(boolean paused, long nowMillis) {
+    /** False if the table or the partition's leader has changed. What is not yet trusted must then be read again. */
+    boolean advance(boolean paused, long nowMillis) {
         if (paused || quietAt != offsets.next()) {
             quietAt = offsets.next();
             quietSinceMillis = nowMillis;
@@ -61,23 +68,38 @@ final class LogWatch {
             read = null;
         }
         if (asked == null || !asked.answer().isDone()) {
-            return;
+            return true;
         }
         Asked done = asked;
         asked = null;
-        failed = done.answer().isCompletedExceptionally() && done.answer().exceptionNow() instanceof RetriableException;
+        failed = done.answer().isCompletedExceptionally()
+                && isPassing(done.answer().exceptionNow());
         if (failed) {
             LOG.warn(
-                    "The brokers did not describe {}: {}",
+                    "{} or its table was not described: {}",
                     partition,
                     done.answer().exceptionNow().toString());
-            return;
+            return true;
         }
-        Log log = done.answer().join();
-        offsets.onAnswer(done.question(), log);
+        Log log = done.answer().join().orElse(null);
+        if (log == null || offsets.hasNewLeader(log)) {
+            return false;
+        }
+        failed = !offsets.onAnswer(done.question(), log);
+        if (failed) {
+            LOG.warn("The broker that described {} is behind what has been read: {}", partition, log);
+            return true;
+        }
         if (nowMillis - quietSinceMillis >= INTERVAL_MILLIS && offsets.next() < log.end()) {
             explainSilence(log, nowMillis);
         }
+        return true;
+    }
+
+    private static boolean isPassing(Throwable failure) {
+        return failure instanceof RetriableException
+                || (failure instanceof TidewaterException refused
+                        && refused.code().isTransient());
     }
 
     /** A transaction's marker has an offset too. Unless that is noted now, it looks like a lost record once retention takes it. */

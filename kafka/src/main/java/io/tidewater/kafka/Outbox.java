@@ -106,8 +106,11 @@ final class Outbox {
                 reports.isEmpty() ? Long.MAX_VALUE : reports.element().offset());
         while (!full.isEmpty() && full.element().nextOffset() <= limit) {
             Full batch = full.remove();
-            var bookmark =
-                    new KafkaBookmark(batch.nextOffset(), offsets.checkpoint().topicId(), connector);
+            var bookmark = new KafkaBookmark(
+                    batch.nextOffset(),
+                    offsets.checkpoint().topicId(),
+                    connector,
+                    offsets.checkpoint().leaderEpoch());
             sent.add(new Sent(
                     batch.rows().sizeBytes(), batch.nextOffset(), writer.send(batch.rows(), bookmark.toString())));
         }

@@ -1,10 +1,16 @@
 package io.tidewater.kafka;
 
+import static io.tidewater.core.KafkaBookmark.NO_EPOCH;
+
 import io.tidewater.core.KafkaBookmark;
+import io.tidewater.core.KafkaMarkers;
 import io.tidewater.kafka.Brokers.Log;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.UnknownLeaderEpochException;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A consumer reads on in silence in a topic that was made again. And when it jumps over what retention removed, it leaves a gap
  * in offsets just as compaction, transactions and filters do. So no record is <em>trusted</em> until the brokers have said, after it
  * was read, that the topic is the same and still starts before any gap.
+ *
+ * <p>A new leader may lack the log's tail, and give its offsets to other records. So all answers are of one leader epoch, which
+ * is stored with the offsets. Under a later one, reading goes on only if that began at the stored offset or beyond.
  */
 final class PartitionOffsets {
     private static final long NONE = Long.MAX_VALUE;
@@ -26,6 +35,7 @@ final class PartitionOffsets {
     record Question(long next, long gap) {}
 
     private final TopicPartition partition;
+    private final int earlierEpoch;
     private Checkpoint checkpoint;
     private long next;
     private long trusted;
@@ -34,7 +44,8 @@ final class PartitionOffsets {
     /** The first gap since the latest question. */
     private long laterGap = NONE;
 
-    private PartitionOffsets(TopicPartition partition, Checkpoint checkpoint) {
+    private PartitionOffsets(TopicPartition partition, int earlierEpoch, Checkpoint checkpoint) {
+        this.earlierEpoch = earlierEpoch;
         this.partition = partition;
         this.checkpoint = checkpoint;
         this.next = checkpoint.next();
@@ -45,6 +56,8 @@ final class PartitionOffsets {
      * bookmark or Kafka has lost the records after it.
      *
      * @param log as it was after the bookmark was read
+     * @param assigned as it was when the task got the partition
+     * @throws RetriableException if the log was described by a leader that has been replaced
      */
     static PartitionOffsets resume(
             TopicPartition partition,
@@ -52,6 +65,7 @@ final class PartitionOffsets {
             @Nullable KafkaBookmark bookmark,
             Optional<OffsetAndMetadata> committed,
             Log log,
+            Log assigned,
             SinkConfig config) {
         if (bookmark != null && !bookmark.topicId().equals(log.topicId())) {
             throw madeAgain(partition, bookmark.topicId(), log);
@@ -69,22 +83,49 @@ final class PartitionOffsets {
                     "%s was written further under another key than this one can see. Use a key of the earlier principal, or its records would be written twice. If it is a restore that lost them, reset the connector's offsets"
                             .formatted(partition));
         }
-        boolean fromEnd =
-                config.consumerSetting("auto.offset.reset", "earliest").equals("latest");
+        boolean fromEnd = config.startsAtEnd()
+                && bookmark == null
+                && committed.isEmpty()
+                && assigned.topicId().equals(log.topicId());
         long origin = earlier.map(Checkpoint::origin)
                 .or(() -> chosen.filter(_ -> bookmark == null))
-                .orElse(fromEnd && bookmark == null ? log.end() : log.start());
-        long next = earlier.filter(own -> own.written() == written)
-                .map(Checkpoint::next)
-                .orElse(bookmark == null ? origin : written);
+                .orElse(fromEnd ? assigned.end() : log.start());
+        Optional<Checkpoint> further = earlier.filter(own -> own.written() == written);
+        long next = further.map(Checkpoint::next).orElse(bookmark == null ? origin : written);
+        int epoch = further.map(Checkpoint::leaderEpoch).orElse(bookmark == null ? NO_EPOCH : bookmark.leaderEpoch());
         if (next < log.start()) {
             long lostFrom = next;
             next = chosen.filter(offset -> offset >= log.start()).orElseThrow(() -> lost(partition, lostFrom, log));
+            epoch = NO_EPOCH;
+        }
+        if (epoch == NO_EPOCH || log.leaderEpoch() == NO_EPOCH) {
+            requireEnd(partition, next, log);
+        } else if (log.leaderEpoch() < epoch) {
+            throw new UnknownLeaderEpochException(
+                    "The broker that described " + partition + " is behind what has been read");
         }
         var offsets = new PartitionOffsets(
-                partition, new Checkpoint(tableId, log.topicId(), config.keyChecksum(), origin, written, next));
-        offsets.onAnswer(offsets.ask(), log);
+                partition,
+                epoch,
+                new Checkpoint(tableId, log.topicId(), log.leaderEpoch(), config.keyChecksum(), origin, written, next));
+        offsets.trusted = next;
         return offsets;
+    }
+
+    /** The epoch in which the records before {@link #next} were read, if it is over. It must not have ended before that offset. */
+    OptionalInt epochToCheck() {
+        return earlierEpoch != NO_EPOCH && earlierEpoch < checkpoint.leaderEpoch()
+                ? OptionalInt.of(earlierEpoch)
+                : OptionalInt.empty();
+    }
+
+    ConnectException truncated(SinkConfig config) {
+        return new OffsetsReusedException(
+                KafkaMarkers.truncated(
+                        config.getString(SinkConfig.PREFIX), checkpoint.topicId(), partition.partition()),
+                partition + " was cut short below offset " + next
+                        + ", up to which it had been read. Kafka has lost records, and gives their offsets to others. "
+                        + START_OVER);
     }
 
     /** The lowest offset that is new. */
@@ -127,21 +168,44 @@ final class PartitionOffsets {
         return new Question(next, gap);
     }
 
-    /** @throws ConnectException if the log is not the one that was being read, or has lost records that were not read */
-    void onAnswer(Question question, Log log) {
+    boolean hasNewLeader(Log log) {
+        return log.leaderEpoch() > checkpoint.leaderEpoch();
+    }
+
+    /**
+     * False if the answer settles nothing, since it is that of a leader which has been replaced.
+     *
+     * @throws ConnectException if the log is not the one that was being read, or has lost records that were not read
+     */
+    boolean onAnswer(Question question, Log log) {
         if (!log.topicId().equals(checkpoint.topicId())) {
             throw madeAgain(partition, checkpoint.topicId(), log);
+        }
+        if (log.leaderEpoch() == NO_EPOCH) {
+            requireEnd(partition, question.next(), log);
+        } else if (log.leaderEpoch() < checkpoint.leaderEpoch() || log.end() < question.next()) {
+            return false;
         }
         if (log.start() > question.gap()) {
             throw lost(partition, question.gap(), log);
         }
-        if (log.end() < question.next()) {
-            throw new ConnectException(
-                    "%s ends at offset %d, but has been read up to %d. Kafka has lost records, and will give their offsets to others. %s"
-                            .formatted(partition, log.end(), question.next(), START_OVER));
-        }
         gap = laterGap;
         trusted = question.next();
+        return true;
+    }
+
+    /** For a consumer that has gone back by itself, which bears out a low end. */
+    void requireEnd(Log log) {
+        requireEnd(partition, next, log);
+    }
+
+    /** Without epochs, a low end is the only sign of a lost tail. */
+    private static void requireEnd(TopicPartition partition, long next, Log log) {
+        if (log.end() < next) {
+            throw new ConnectException(partition + " ends at offset " + log.end() + ", but has been read up to " + next
+                    + ". Unless a broker is cut off, Kafka has lost records, and will give their offsets to others. "
+                    + START_OVER);
+        }
     }
 
     /** For a partition that gives no records, where no later one would show the gap. */
@@ -170,8 +234,8 @@ final class PartitionOffsets {
     }
 
     private static ConnectException madeAgain(TopicPartition partition, String earlierId, Log log) {
-        return new TopicReplacedException(
-                earlierId,
+        return new OffsetsReusedException(
+                KafkaMarkers.replaced(earlierId),
                 "Topic %s was deleted and made again, or is another cluster's: its ID is %s, and the table's rows are from %s. %s"
                         .formatted(partition.topic(), log.topicId(), earlierId, START_OVER));
     }

@@ -6,12 +6,13 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.KafkaBookmark;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.kafka.Brokers.Log;
+import io.tidewater.kafka.Destination.Shape;
 import io.tidewater.kafka.Destination.Writer;
 import io.tidewater.kafka.SinkConfig.UnknownFields;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -42,10 +43,17 @@ final class PartitionSink {
 
     private static final long LOOKUP_MILLIS = 2_000;
 
-    /** One hold on the producer ID. It has no outbox while there is no table. */
-    private record Run(PartitionOffsets offsets, @Nullable Outbox outbox, LogWatch log, TableWatch table) {}
+    /** One hold on the producer ID. It has no outbox or questions while there is no table. */
+    private record Run(
+            PartitionOffsets offsets,
+            @Nullable Outbox outbox,
+            @Nullable TopicQuestions questions,
+            LogWatch log,
+            TableWatch table) {}
 
-    private record Opened(Optional<Writer> writer, Optional<OffsetAndMetadata> committed, Log log) {}
+    private record Opened(Optional<Writer> writer, Optional<OffsetAndMetadata> committed, Log log, Log assigned) {}
+
+    private record Checking(PartitionOffsets offsets, CompletableFuture<Boolean> wasTruncated) {}
 
     /** Statements that the record at this offset needs. */
     private record Change(long offset, List<String> statements, boolean createsTable) {}
@@ -70,7 +78,7 @@ final class PartitionSink {
 
     private boolean paused;
     private boolean hasLookedUp;
-    private boolean hasWarnedOfRepeat;
+    private boolean wentBack;
 
     private long openMillis = Long.MIN_VALUE;
     private @Nullable Change change;
@@ -78,9 +86,13 @@ final class PartitionSink {
     private @Nullable Refusal refusal;
     private CompletableFuture<Optional<Writer>> taking = completedFuture(Optional.empty());
     private @Nullable CompletableFuture<Opened> opening;
+    private @Nullable Checking checking;
+
+    /** The log when it was first seen, however long the cluster then took to answer. */
+    private @Nullable CompletableFuture<Log> assigned;
 
     /** Stops the task once the cluster has been told. */
-    private @Nullable TopicReplacedException replaced;
+    private @Nullable CompletableFuture<OffsetsReusedException> reused;
 
     private @Nullable Checkpoint ofLastRun;
     private Optional<Checkpoint> committable = Optional.empty();
@@ -120,14 +132,9 @@ final class PartitionSink {
         }
         long offset = record.originalKafkaOffset();
         if (offset < run.offsets().next()) {
-            if (!hasWarnedOfRepeat) {
-                LOG.warn(
-                        "{} went back to offset {}. Those below {} are skipped",
-                        partition,
-                        offset,
-                        run.offsets().next());
-                hasWarnedOfRepeat = true;
-            }
+            LOG.warn("{} went back to offset {}, so it is opened again", partition, offset);
+            wentBack = true;
+            endRun();
             return;
         }
         if (!isMapped && !partition.topic().equals(record.topic())) {
@@ -157,17 +164,13 @@ final class PartitionSink {
             if (run == null && nowMillis >= openMillis) {
                 open(nowMillis);
             }
-        } catch (TopicReplacedException e) {
+        } catch (OffsetsReusedException e) {
             endRun();
-            replaced = e;
-            taking = destination.open(table, KafkaBookmark.replacedMarkerId(e.earlierId()));
-        } catch (CompletionException e) {
-            requireCurable(Objects.requireNonNullElse(e.getCause(), e));
-            LOG.warn(
-                    "{} will be read again from the bookmark in {}: {}",
-                    partition,
-                    table,
-                    String.valueOf(e.getCause()));
+            reused = destination.mark(table, e.markerId()).thenApply(_ -> e);
+        } catch (CompletionException | RetriableException e) {
+            Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+            requireCurable(cause);
+            LOG.warn("{} will be read again from the bookmark in {}: {}", partition, table, cause.toString());
             endRun();
             openMillis = nowMillis + RETRY_MILLIS;
         }
@@ -179,8 +182,28 @@ final class PartitionSink {
                                 || outbox.writer().retryAfter().isPositive())));
     }
 
-    Optional<LogWatch> logWatch() {
-        return Optional.ofNullable(run).map(Run::log);
+    String table() {
+        return table;
+    }
+
+    boolean wantsToAsk(long nowMillis) {
+        return run != null && run.log().wantsToAsk(nowMillis);
+    }
+
+    /** Both were asked for just now. */
+    void onAsked(CompletableFuture<Log> log, CompletableFuture<Optional<Shape>> shape, long nowMillis) {
+        Run current = Objects.requireNonNull(run);
+        current.log()
+                .onAsked(
+                        log.thenCombine(
+                                shape,
+                                (found, now) -> Optional.of(found)
+                                        .filter(_ -> current.table().wasOpenedFor(now))),
+                        nowMillis);
+    }
+
+    Optional<TopicQuestions> questions() {
+        return Optional.ofNullable(run).map(Run::questions);
     }
 
     /** How long the task may wait for records before it must {@link #advance} again. */
@@ -272,7 +295,10 @@ final class PartitionSink {
     private void advance(Run current, long nowMillis) {
         PartitionOffsets offsets = current.offsets();
         Outbox outbox = current.outbox();
-        current.log().advance(paused, nowMillis);
+        if (!current.log().advance(paused, nowMillis)) {
+            endRun();
+            return;
+        }
         if (outbox != null) {
             outbox.advance();
         }
@@ -297,10 +323,9 @@ final class PartitionSink {
     }
 
     private void open(long nowMillis) {
-        if (replaced != null) {
-            if (taking.isDone()) {
-                taking.join();
-                throw new ConnectException(replaced.getMessage());
+        if (reused != null) {
+            if (reused.isDone()) {
+                throw new ConnectException(reused.join().getMessage());
             }
             return;
         }
@@ -310,13 +335,28 @@ final class PartitionSink {
         if (opening == null) {
             taking = destination.open(table, config.producerId(partition));
             CompletableFuture<Optional<OffsetAndMetadata>> commit = lastCommit();
+            CompletableFuture<Log> first =
+                    assigned == null || assigned.isCompletedExceptionally() ? brokers.describe(partition) : assigned;
+            assigned = first;
             // In this order, the log is no older than the bookmark or the commit.
-            opening = taking.thenCompose(writer -> commit.thenCompose(committed -> Objects.requireNonNull(
-                            brokers.describe(Set.of(partition)).get(partition))
-                    .thenApply(log -> new Opened(writer, committed, log))));
+            opening = taking.thenCompose(writer -> commit.thenCompose(committed -> first.thenCompose(
+                    early -> brokers.describe(partition).thenApply(log -> new Opened(writer, committed, log, early)))));
         }
-        if (opening.isDone()) {
-            begin(opening.join(), nowMillis);
+        if (!opening.isDone()) {
+            return;
+        }
+        Opened opened = opening.join();
+        if (checking == null) {
+            checking = check(opened);
+        }
+        if (checking.wasTruncated().isDone()) {
+            if (checking.wasTruncated().join()) {
+                throw checking.offsets().truncated(config);
+            }
+            if (wentBack) {
+                checking.offsets().requireEnd(opened.log());
+            }
+            begin(opened.writer().orElse(null), checking.offsets(), nowMillis);
         }
     }
 
@@ -352,7 +392,7 @@ final class PartitionSink {
         return true;
     }
 
-    private void begin(Opened opened, long nowMillis) {
+    private Checking check(Opened opened) {
         Writer writer = opened.writer().orElse(null);
         if (writer == null && !config.getBoolean(SinkConfig.CREATE)) {
             throw new ConnectException("There is no table %s for the topic %s. Create it, or see %s and %s"
@@ -364,16 +404,29 @@ final class PartitionSink {
                 writer == null ? null : ownBookmark(writer),
                 opened.committed(),
                 opened.log(),
+                opened.assigned(),
                 config);
+        OptionalInt epoch = offsets.epochToCheck();
+        return new Checking(
+                offsets,
+                epoch.isPresent()
+                        ? brokers.wasTruncated(partition, epoch.getAsInt(), offsets.next())
+                        : completedFuture(false));
+    }
+
+    private void begin(@Nullable Writer writer, PartitionOffsets offsets, long nowMillis) {
         run = new Run(
                 offsets,
                 writer == null ? null : new Outbox(writer, offsets, config),
+                writer == null
+                        ? null
+                        : new TopicQuestions(partition, offsets.checkpoint().topicId(), writer, brokers),
                 new LogWatch(partition, offsets, brokers, nowMillis),
                 new TableWatch(table, destination, writer, config.level(), nowMillis));
         LOG.info("{} goes into {} from offset {}", partition, table, offsets.next());
         context.offset(partition, offsets.next());
         rewinding = true;
-        hasWarnedOfRepeat = false;
+        wentBack = false;
     }
 
     /** A connector may follow another, but two that took turns would each skip what the other had read. */
@@ -411,10 +464,11 @@ final class PartitionSink {
         taking.thenAccept(writer -> writer.ifPresent(Writer::close));
         taking = completedFuture(Optional.empty());
         opening = null;
+        checking = null;
         run = null;
         draining = false;
         unreported = null;
-        replaced = null;
+        reused = null;
     }
 
     private void setPaused(boolean wanted) {

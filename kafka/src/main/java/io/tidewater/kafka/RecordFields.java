@@ -1,10 +1,5 @@
 package io.tidewater.kafka;
 
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.ObjectReader;
-import java.io.IOException;
 import java.util.Map;
 import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Schema;
@@ -19,12 +14,6 @@ final class RecordFields {
         void visit(String name, @Nullable Schema schema, @Nullable Object value);
     }
 
-    /** Keeps every digit, where Connect's JSON converter rounds to a double and wraps at 64 bits. */
-    private static final ObjectReader JSON = new ObjectMapper()
-            .readerFor(Object.class)
-            .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
-
     private RecordFields() {}
 
     /** @param keyColumn the name that the record's key goes by, or empty to leave it out */
@@ -33,7 +22,7 @@ final class RecordFields {
             throw new DataException("It is a tombstone. To skip those, set %s=ignore".formatted(SinkConfig.TOMBSTONES));
         }
         if (record.value() instanceof byte[] json) {
-            ofValue(null, parse(json), visitor);
+            ofValue(null, JsonBytes.parse(json), visitor);
         } else {
             ofValue(record.valueSchema(), record.value(), visitor);
         }
@@ -47,8 +36,7 @@ final class RecordFields {
             case Map<?, ?> map -> {
                 Schema ofValues = schema == null ? null : schema.valueSchema();
                 for (Map.Entry<?, ?> field : map.entrySet()) {
-                    String name = field.getKey() instanceof String text ? text : String.valueOf(field.getKey());
-                    visitor.visit(name, ofValues, field.getValue());
+                    visitor.visit(nameOf(field.getKey()), ofValues, field.getValue());
                 }
             }
             case Struct struct -> {
@@ -67,14 +55,10 @@ final class RecordFields {
         }
     }
 
-    private static Map<?, ?> parse(byte[] json) {
-        try {
-            if (JSON.readValue(json) instanceof Map<?, ?> object) {
-                return object;
-            }
-        } catch (IOException | NumberFormatException e) {
-            throw new DataException("It is not valid JSON. " + e.getMessage(), e);
+    private static String nameOf(@Nullable Object key) {
+        if (key instanceof String || key instanceof Number || key instanceof Boolean) {
+            return key.toString();
         }
-        throw new DataException("It is not a JSON object");
+        throw new DataException("It has a map with a key that is no text, number or boolean");
     }
 }

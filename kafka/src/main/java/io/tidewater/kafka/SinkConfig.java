@@ -51,6 +51,7 @@ final class SinkConfig extends AbstractConfig {
     static final String TOMBSTONES = "tidewater.tombstones";
     static final String PREFIX = "tidewater.producer.prefix";
     static final String BUFFER_BYTES = "tidewater.buffer.bytes";
+    static final String WORKER_ISOLATION = "tidewater.worker.isolation.level";
 
     private static final String CONSUMER = "consumer.override.";
     private static final Map<String, TimeUnit> EPOCH_UNITS = Map.of(
@@ -102,6 +103,11 @@ final class SinkConfig extends AbstractConfig {
             throw new ConfigException(
                     "errors.tolerance=all would drop bad records in silence. Set errors.deadletterqueue.topic.name or errors.log.enable");
         }
+        if (isolationLevel().isEmpty()) {
+            throw new ConfigException(
+                    "Connect would deliver the records of aborted transactions. Set consumer.override.isolation.level=read_committed, or give the workers' own level in "
+                            + WORKER_ISOLATION);
+        }
     }
 
     static ConfigDef definition() {
@@ -152,6 +158,13 @@ final class SinkConfig extends AbstractConfig {
                         ConfigDef.Range.atLeast(1),
                         LOW,
                         "What one task holds until it is replicated. Its partitions have equal shares")
+                .define(
+                        WORKER_ISOLATION,
+                        STRING,
+                        "",
+                        ValidString.in("", "read_committed", "read_uncommitted"),
+                        LOW,
+                        "The workers' consumer.isolation.level, for those that allow no override. It changes no consumer")
                 // Declared so that Connect treats them as secrets.
                 .define(KAFKA + "sasl.jaas.config", PASSWORD, null, LOW, "As for any Kafka client")
                 .define(KAFKA + "ssl.key.password", PASSWORD, null, LOW, "As for any Kafka client")
@@ -179,6 +192,15 @@ final class SinkConfig extends AbstractConfig {
     /** As far as the connector's own settings tell. A task cannot see the worker's. */
     String consumerSetting(String name, String otherwise) {
         return other(CONSUMER + name).isEmpty() ? otherwise : other(CONSUMER + name);
+    }
+
+    /** That of Connect's consumer, or empty if no setting tells it. */
+    String isolationLevel() {
+        return consumerSetting("isolation.level", getString(WORKER_ISOLATION));
+    }
+
+    boolean startsAtEnd() {
+        return consumerSetting("auto.offset.reset", "earliest").equals("latest");
     }
 
     String connectorChecksum() {

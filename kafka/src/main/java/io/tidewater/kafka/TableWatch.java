@@ -40,11 +40,14 @@ final class TableWatch {
 
     /** Whether the table is not the one that the writer was opened for. */
     CompletableFuture<Boolean> hasTableChanged() {
-        Optional<Shape> opened = Optional.ofNullable(writer).map(Writer::shape);
-        return destination.describe(table).thenApply(now -> !now.equals(opened));
+        return destination.describe(table).thenApply(now -> !wasOpenedFor(now));
     }
 
-    /** Whether the partition must be opened again. */
+    boolean wasOpenedFor(Optional<Shape> now) {
+        return Shape.areAlike(now, Optional.ofNullable(writer).map(Writer::shape));
+    }
+
+    /** Whether a restore has lost batches, so that the partition must be opened again. */
     boolean isStale(Checkpoint replicated, long nowMillis) {
         if (stale.getNow(false)) {
             return true;
@@ -53,11 +56,7 @@ final class TableWatch {
             lookMillis = nowMillis + INTERVAL_MILLIS;
             CompletableFuture<String> latest =
                     writer == null ? CompletableFuture.completedFuture("") : writer.latestBookmark();
-            stale = hasTableChanged()
-                    .thenCompose(changed -> changed
-                            ? CompletableFuture.completedFuture(true)
-                            : latest.thenApply(bookmark -> !covers(bookmark, replicated)))
-                    .exceptionally(_ -> false);
+            stale = latest.thenApply(bookmark -> !covers(bookmark, replicated)).exceptionally(_ -> false);
         }
         return false;
     }

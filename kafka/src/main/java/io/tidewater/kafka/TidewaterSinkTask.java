@@ -2,6 +2,7 @@ package io.tidewater.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidewater.kafka.Destination.Shape;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class TidewaterSinkTask extends SinkTask {
     private static final long IDLE_MILLIS = 200;
 
-    /** Every batch waits for a question to the brokers. This much time between two bounds their load. */
+    /** Every batch waits for a question to the brokers and its table. This much time between two bounds their load. */
     private static final long ASK_MILLIS = 20;
 
     private record Started(SinkConfig config, Destination destination, Brokers brokers) {}
@@ -125,22 +127,27 @@ public final class TidewaterSinkTask extends SinkTask {
     private void advance(Started with, long nowMillis) {
         long shareBytes = Math.ceilDiv(with.config().getLong(SinkConfig.BUFFER_BYTES), Math.max(1, partitions.size()));
         long patienceMillis = IDLE_MILLIS;
-        Map<TopicPartition, LogWatch> asking = new HashMap<>();
+        Map<TopicPartition, PartitionSink> asking = new HashMap<>();
+        Map<String, TopicQuestions> topics = new HashMap<>();
         for (var assigned : partitions.entrySet()) {
             PartitionSink sink = assigned.getValue();
             sink.advance(shareBytes, nowMillis);
-            sink.logWatch()
-                    .filter(watch -> watch.wantsToAsk(nowMillis))
-                    .ifPresent(watch -> asking.put(assigned.getKey(), watch));
+            if (sink.wantsToAsk(nowMillis)) {
+                asking.put(assigned.getKey(), sink);
+            }
+            sink.questions()
+                    .ifPresent(questions -> topics.putIfAbsent(assigned.getKey().topic(), questions));
             patienceMillis = Math.min(patienceMillis, sink.patienceMillis());
         }
         if (!asking.isEmpty() && nowMillis >= askMillis) {
             askMillis = nowMillis + ASK_MILLIS;
-            with.brokers()
-                    .describe(asking.keySet())
-                    .forEach((partition, answer) ->
-                            requireNonNull(asking.get(partition)).onAsked(answer, nowMillis));
+            Map<String, CompletableFuture<Optional<Shape>>> shapes = new HashMap<>();
+            with.brokers().describe(asking.keySet()).forEach((partition, log) -> {
+                PartitionSink sink = requireNonNull(asking.get(partition));
+                sink.onAsked(log, shapes.computeIfAbsent(sink.table(), with.destination()::describe), nowMillis);
+            });
         }
+        topics.values().forEach(questions -> questions.advance(nowMillis));
         context.timeout(patienceMillis);
     }
 }

@@ -25,6 +25,8 @@ final class FakeCluster implements Destination {
 
     final List<Deque<Runnable>> links = new ArrayList<>();
     Schema schema = new Schema(1, List.of(new Column(3, "id", ColumnType.BIGINT, false)), 3);
+    final Map<String, Integer> markers = new HashMap<>();
+    long tableId = 1;
     Duration retryAfter = Duration.ZERO;
     boolean losesAnswers;
 
@@ -69,8 +71,13 @@ final class FakeCluster implements Destination {
     }
 
     @Override
+    public CompletableFuture<?> mark(String table, String markerId) {
+        return completedFuture(markers.merge(markerId, 1, Integer::sum));
+    }
+
+    @Override
     public CompletableFuture<Optional<Shape>> describe(String table) {
-        return completedFuture(Optional.of(new Shape(1, schema)));
+        return completedFuture(Optional.of(new Shape(tableId, schema)));
     }
 
     @Override
@@ -96,7 +103,7 @@ final class FakeCluster implements Destination {
 
     private final class FakeWriter implements Writer {
         private final String producer;
-        private final Shape shape = new Shape(1, schema);
+        private final Shape shape = new Shape(tableId, schema);
         private final Deque<Runnable> link = new ArrayDeque<>();
         private String found = "";
 
@@ -167,6 +174,16 @@ final class FakeCluster implements Destination {
                 }
                 return bookmark;
             });
+        }
+
+        @Override
+        public CompletableFuture<Integer> generationOf(String markerId) {
+            return completedFuture(markers.getOrDefault(markerId, 0));
+        }
+
+        @Override
+        public CompletableFuture<?> fence(String markerId, int generation) {
+            return completedFuture(markers.merge(markerId, generation + 1, Math::max));
         }
 
         @Override

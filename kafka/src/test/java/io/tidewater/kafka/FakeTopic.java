@@ -23,10 +23,15 @@ final class FakeTopic implements Brokers {
 
     final NavigableMap<Long, Object> records = new TreeMap<>();
     String id = "first";
+    int leaderEpoch;
     long start;
     long end;
     OffsetAndMetadata committed;
     boolean answers = true;
+    /** If not null, a leader that has been replaced answers with this. */
+    Log stale;
+
+    private final NavigableMap<Integer, Long> epochStarts = new TreeMap<>();
 
     /** Each has its offset as its ID. */
     void appendRows(int count) {
@@ -44,6 +49,19 @@ final class FakeTopic implements Brokers {
         start = offset;
     }
 
+    /** A new leader begins, which has the records below this offset. */
+    void elect(long offset) {
+        records.tailMap(offset).clear();
+        end = offset;
+        epochStarts.put(++leaderEpoch, offset);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> wasTruncated(TopicPartition partition, int epoch, long offset) {
+        return completedFuture(
+                epochStarts.tailMap(epoch, false).values().stream().anyMatch(first -> first < offset));
+    }
+
     void makeAgain() {
         records.clear();
         id = "second";
@@ -58,7 +76,7 @@ final class FakeTopic implements Brokers {
         logs.put(
                 PARTITION,
                 answers
-                        ? completedFuture(new Log(id, start, end))
+                        ? completedFuture(Objects.requireNonNullElse(stale, new Log(id, leaderEpoch, start, end)))
                         : CompletableFuture.failedFuture(new TimeoutException()));
         return logs;
     }

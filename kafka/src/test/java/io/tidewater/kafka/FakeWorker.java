@@ -48,6 +48,7 @@ final class FakeWorker implements SinkTaskContext {
     static Map<String, String> settings(Map<String, String> own) {
         Map<String, String> all = new HashMap<>(
                 Map.of("name", "sink", SinkConfig.ADDRESSES, "127.0.0.1:1", SinkConfig.BOOTSTRAP, "127.0.0.1:2"));
+        all.put("consumer.override.isolation.level", "read_committed");
         all.putAll(own);
         return all;
     }

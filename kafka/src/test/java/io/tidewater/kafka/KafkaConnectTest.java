@@ -8,11 +8,15 @@ import io.tidewater.cli.api.Api;
 import io.tidewater.client.Query;
 import io.tidewater.client.Row;
 import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.KafkaMarkers;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.KafkaOffset;
 import io.tidewater.spi.testing.Waiting;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
@@ -138,7 +142,6 @@ class KafkaConnectTest {
                     "notes",
                     sinkKey,
                     Map.ofEntries(
-                            Map.entry("consumer.override.isolation.level", "read_committed"),
                             Map.entry("errors.tolerance", "all"),
                             Map.entry("errors.deadletterqueue.topic.name", "dead"),
                             Map.entry("errors.deadletterqueue.topic.replication.factor", "1"),
@@ -223,6 +226,63 @@ class KafkaConnectTest {
                         .join()
                         .topicId())
                 .isEqualTo(earlierId);
+    }
+
+    @Test
+    void aTailThatKafkaLostAndFilledAgainStopsTheTaskAndItsTokens() throws Exception {
+        stack.createTopic("torn", 1);
+        client.query("CREATE TABLE torn (id BIGINT)");
+        stack.putSink("torn", sinkKey, Map.of());
+        send("torn", "{\"id\": 0}");
+        long syncedBytes = Files.size(stack.segmentOf("torn"));
+        assertThat(ids("torn", send("torn", "{\"id\": 1}"))).containsExactly(0L, 1L);
+        stopConnector("torn");
+
+        stack.kill(Stack.BROKER);
+        try (FileChannel segment = FileChannel.open(stack.segmentOf("torn"), StandardOpenOption.WRITE)) {
+            segment.truncate(syncedBytes);
+        }
+        stack.startBroker();
+        assertThat(send("torn", "{\"id\": 2}")).isOne();
+        stack.connect("PUT", "torn/resume", null);
+
+        awaitFailure("torn", "torn-0 was cut short below offset 2");
+        KafkaOffset reused = KafkaOffset.of("torn", 0, 1).withPrincipal("sink").withTopicId(topicId("torn"));
+        assertThatThrownBy(client.kafkaToken("torn", reused)::join).hasMessageContaining("Kafka has lost records");
+        stack.connect("DELETE", "torn", null);
+    }
+
+    @Test
+    void aSecondConnectorFailsWithAnotherPrincipalsKeyThoughTheFirstKeyIsRevoked() throws Exception {
+        String key = createKey("former", "write");
+        stack.createTopic("owned", 1);
+        client.query("CREATE TABLE owned (id BIGINT)");
+        stack.putSink("owned", key, Map.of());
+        client.kafkaToken(
+                        "owned",
+                        KafkaOffset.of("owned", 0, send("owned", "{\"id\": 0}")).withPrincipal("former"))
+                .join();
+        stopConnector("owned");
+        api(stack.adminKey(), 30_000).post("/v1/keys/revoke", Api.object().put("id", key.substring(3, 15)));
+
+        stack.putSink("second", sinkKey, Map.of("topics", "owned"));
+
+        awaitFailure("second", "another principal's key");
+        assertThat(client.query("FROM owned").toList()).hasSize(1);
+        List.of("owned", "second").forEach(name -> stack.connect("DELETE", name, null));
+    }
+
+    @Test
+    void aProducerWithRowsAndNoOwnerGoesOnlyToThePrincipalThatWroteThem() {
+        client.query("CREATE TABLE inherited (id BIGINT)");
+        String claim = KafkaMarkers.OWNER_PREFIX + "kafka:inherited:0";
+        try (TidewaterClient sink = stack.client(sinkKey)) {
+            sink.table("inherited").producer("kafka:inherited:0").add(1L).join();
+
+            assertThatThrownBy(() -> client.table("inherited").producer(claim))
+                    .hasMessageContaining("another principal");
+            sink.table("inherited").producer(claim).close();
+        }
     }
 
     @Test

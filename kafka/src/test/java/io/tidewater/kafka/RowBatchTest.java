@@ -8,6 +8,7 @@ import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -27,6 +28,7 @@ import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.data.Time;
 import org.apache.kafka.connect.data.Timestamp;
 import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.Test;
 
@@ -44,7 +46,7 @@ class RowBatchTest {
                         stored("ms", ColumnType.TIMESTAMP, 1_799_143_200_250L),
                         stored("ms", ColumnType.TIMESTAMP, "1799143200250"),
                         stored("ms", ColumnType.TIMESTAMP, "2027-01-05 10:00:00.25"),
-                        stored("s", ColumnType.TIMESTAMP, 1_799_143_200.25),
+                        storedFrom("s", ColumnType.TIMESTAMP, "{\"s\": 1799143200.25}".getBytes(UTF_8)),
                         stored("ns", ColumnType.TIMESTAMP, 1_799_143_200_250_000_999L)))
                 .containsOnly(time);
         assertThat(stored("day", ColumnType.DATE, -1)).isEqualTo(LocalDate.parse("1969-12-31"));
@@ -67,7 +69,7 @@ class RowBatchTest {
 
         assertThat(stored("v", ColumnType.TEXT, struct))
                 .isEqualTo("{\"at\":\"00:01:00\",\"price\":1.50,\"unit\":null,\"raw\":\"YWI=\"}");
-        assertThat(stored("v", ColumnType.TEXT, Map.of("a\"", Arrays.asList(1L, 2.5, null, true, "é"))))
+        assertThat(stored("v", ColumnType.TEXT, Map.of("a\"", Arrays.asList(1L, 2.5f, null, true, "é"))))
                 .isEqualTo("{\"a\\\"\":[1,2.5,null,true,\"é\"]}");
     }
 
@@ -128,16 +130,72 @@ class RowBatchTest {
                 .contains("(\"kw\" DOUBLE, \"ms\" TIMESTAMP)");
     }
 
-    /** Connect's JSON converter has made a double of each. */
+    /** Connect's JSON converter has made a double of each, and a short double says nothing of the digits that were sent. */
     @Test
-    void aNumberThatMayHaveBeenRoundedIsRefusedByAnExactColumn() {
-        assertThat(stored("v", ColumnType.decimal(38, 2), 1_234_567_890_123.45))
-                .isEqualTo(new BigDecimal("1234567890123.45"));
-        assertThat(stored("v", ColumnType.decimal(38, 0), 1e23)).isEqualTo(BigDecimal.TEN.pow(23));
-        assertThatThrownBy(() -> stored("v", ColumnType.decimal(38, 2), Double.valueOf("12345678901234567.89")))
+    void aNumberThatMayHaveBeenRoundedFitsOnlyAColumnThatRounds() {
+        Double rounded = Double.valueOf("7.00000000000000001");
+        Stream.of(
+                        ColumnType.decimal(38, 18),
+                        ColumnType.BIGINT,
+                        ColumnType.INTEGER,
+                        ColumnType.TEXT,
+                        ColumnType.TIMESTAMP)
+                .forEach(type ->
+                        assertThatThrownBy(() -> stored("s", type, rounded)).hasMessageContaining("rounded"));
+        assertThatThrownBy(() -> stored("v", ColumnType.TEXT, Map.of("a", List.of(rounded))))
                 .hasMessageContaining("rounded");
-        assertThatThrownBy(() -> stored("v", ColumnType.BIGINT, Double.valueOf("9007199254740993.0")))
-                .hasMessageContaining("rounded");
+
+        assertThat(stored("v", ColumnType.DOUBLE, rounded)).isEqualTo(7.0);
+        Struct typed = new Struct(SchemaBuilder.struct().field("v", Schema.FLOAT64_SCHEMA)).put("v", 1.25);
+        assertThat(storedFrom("v", ColumnType.decimal(5, 2), typed)).isEqualTo(new BigDecimal("1.25"));
+    }
+
+    @Test
+    void expectedFailureAWholeNumberThatJsonConverterHasWrappedIsStored() throws IOException {
+        try (JsonConverter converter = new JsonConverter()) {
+            converter.configure(Map.of("schemas.enable", false), false);
+            Object wrapped = converter
+                    .toConnectData("t", "{\"v\": 18446744073709551617}".getBytes(UTF_8))
+                    .value();
+
+            assertThat(wrapped)
+                    .isEqualTo(converter
+                            .toConnectData("t", "{\"v\": 1}".getBytes(UTF_8))
+                            .value());
+            assertThat(storedFrom("v", ColumnType.decimal(38, 0), wrapped)).isEqualTo(BigDecimal.ONE);
+        }
+    }
+
+    @Test
+    void textTakesNeitherBytesNorObjectsOfAnUnknownClass() {
+        Stream.of("meter-17".getBytes(UTF_8), ByteBuffer.allocate(1), new Object(), List.of(new int[] {1}))
+                .forEach(value -> assertThatThrownBy(() -> stored("v", ColumnType.TEXT, value))
+                        .isInstanceOf(DataException.class));
+    }
+
+    @Test
+    void aMapIsRefusedUnlessEachKeyHasATextOfItsOwn() {
+        Stream.of(Map.of(Date.from(Instant.EPOCH), 1L), Map.of(ByteBuffer.allocate(1), 1L), Map.of(1L, 1L, "1", 2L))
+                .forEach(map -> assertThatThrownBy(() -> stored("v", ColumnType.TEXT, map))
+                        .isInstanceOf(DataException.class));
+        assertThat(stored("v", ColumnType.TEXT, Map.of(7L, 1L))).isEqualTo("{\"7\":1}");
+    }
+
+    @Test
+    void aDateIsNotReadAsATime() {
+        Stream.of("2027-01-05T19:00:00-05:00", "0000-01-01")
+                .forEach(text -> Stream.of("v", "day")
+                        .forEach(name -> assertThatThrownBy(() -> stored(name, ColumnType.DATE, text))
+                                .isInstanceOf(DataException.class)));
+        assertThat(stored("v", ColumnType.DATE, "2027-01-05")).isEqualTo(LocalDate.parse("2027-01-05"));
+    }
+
+    @Test
+    void aFractionInBytesKeepsItsSpellingAndSign() {
+        assertThat(fromJson(ColumnType.TEXT, "{\"v\": 0.0000001}")).isEqualTo("0.0000001");
+        assertThat(fromJson(ColumnType.TEXT, "{\"v\": {\"a\": [1e3, -0.0]}}")).isEqualTo("{\"a\":[1e3,-0.0]}");
+        assertThat(fromJson(ColumnType.DOUBLE, "{\"v\": -0.0}")).hasToString("-0.0");
+        assertThatThrownBy(() -> fromJson(ColumnType.BLOB, "{\"v\": 1e10}")).isInstanceOf(DataException.class);
     }
 
     @Test

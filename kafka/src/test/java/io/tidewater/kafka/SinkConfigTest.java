@@ -26,6 +26,7 @@ class SinkConfigTest {
         "tidewater.tables, (:t, Unclosed group",
         "tidewater.epoch.fields, ts:ms, millis",
         "tidewater.tabels, a:b, There is no setting tidewater.tabels",
+        "consumer.override.isolation.level, '', Set consumer.override.isolation.level=read_committed",
         "errors.tolerance, all, in silence"
     })
     void aBadSettingIsRefusedBeforeAnythingStarts(String name, String value, String message) {

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.core.KafkaBookmark;
+import io.tidewater.core.KafkaMarkers;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
@@ -20,6 +22,8 @@ import org.junit.jupiter.api.Test;
 /** The task between a fake worker, topic and cluster, on one thread and a fake clock. */
 class SinkTaskTest {
     private static final Map<String, Object> BAD = Map.of("id", "many");
+
+    private static final Map<String, String> LATEST = Map.of("consumer.override.auto.offset.reset", "latest");
 
     private FakeTopic topic = new FakeTopic();
     private FakeCluster cluster = new FakeCluster();
@@ -247,10 +251,89 @@ class SinkTaskTest {
     void aLogThatWasCutShortIsAnError() {
         topic.appendRows(5);
         running().revoke();
+        topic.elect(3);
+
+        assertThatThrownBy(this::running).hasMessageContaining("was cut short below offset 5");
+    }
+
+    @Test
+    void aLogThatWasCutShortIsAnErrorWithoutLeaderEpochsToo() {
+        topic.leaderEpoch = KafkaBookmark.NO_EPOCH;
+        topic.appendRows(5);
+        running().revoke();
         topic.records.tailMap(3L).clear();
         topic.end = 3;
 
         assertThatThrownBy(this::running).hasMessageContaining("ends at offset 3, but has been read up to 5");
+    }
+
+    @Test
+    void aLowEndWithinOneEpochIsAnErrorOnceTheConsumerHasGoneBack() {
+        topic.appendRows(5);
+        FakeWorker worker = running();
+        topic.records.tailMap(3L).clear();
+        topic.end = 3;
+
+        assertThatThrownBy(() -> settle(worker)).hasMessageContaining("ends at offset 3, but has been read up to 5");
+    }
+
+    @Test
+    void aLostTailStaysAnErrorWhenOtherRecordsHaveItsOffsets() {
+        topic.appendRows(5);
+        FakeWorker worker = running();
+        topic.elect(3);
+        topic.appendRows(10);
+
+        assertThatThrownBy(() -> settle(worker)).hasMessageContaining("was cut short");
+        topic.committed = null;
+        assertThatThrownBy(this::running).hasMessageContaining("was cut short");
+        assertThat(cluster.ids()).isEqualTo(range(0, 5));
+        assertThat(cluster.markers).containsKey(KafkaMarkers.truncated("kafka", topic.id, 0));
+    }
+
+    @Test
+    void aReplacedLeaderThatStillAnswersIsWaitedOut() {
+        topic.appendRows(5);
+        FakeWorker worker = running();
+        var deposed = new Brokers.Log(topic.id, topic.leaderEpoch, 0, 5);
+        topic.elect(5);
+        for (int round = 0; round < 2; round++) {
+            topic.stale = deposed;
+            topic.appendRows(5);
+            settle(worker);
+            worker = running();
+            topic.stale = null;
+            settle(worker);
+        }
+
+        assertThat(cluster.ids()).isEqualTo(range(0, 15));
+    }
+
+    @Test
+    void aQuestionAboutTheTopicIsAnsweredOnlyWhileThatHasItsName() {
+        topic.appendRows(1);
+        FakeWorker worker = running();
+        String questions = KafkaMarkers.questions(topic.id);
+        cluster.markers.put(questions, 1);
+        worker.poll(1);
+        assertThat(cluster.markers).containsEntry(questions, 2);
+
+        topic.makeAgain();
+        cluster.markers.put(questions, 3);
+        worker.poll(1);
+        assertThat(cluster.markers).containsEntry(questions, 3);
+    }
+
+    /** Connect gives a task neither that record nor its report, so to the sink it is one that a filter has dropped. */
+    @Test
+    void expectedFailureABookmarkPassesARecordThatTheConverterRefusedBeforeItsReportIsStored() {
+        FakeWorker worker = running();
+        worker.deadLetter = new CompletableFuture<>();
+        topic.append(FakeTopic.FILTERED);
+        topic.appendRows(1);
+        settle(worker);
+
+        assertThat(cluster.ids()).containsExactly(1L);
     }
 
     @Test
@@ -298,6 +381,46 @@ class SinkTaskTest {
         settle(worker);
 
         assertThat(cluster.ids()).containsExactly(0L);
+    }
+
+    @Test
+    void aRecordThatComesJustAfterAnAlterGoesByTheNewColumns() {
+        FakeWorker worker = running();
+        worker.deadLetter = completedFuture(null);
+        cluster.schema = new Schema(2, List.of(new Column(3, "meter", ColumnType.BIGINT, false)), 3);
+        topic.appendRows(1);
+        settle(worker);
+
+        assertThat(worker.reported).containsExactly(0L);
+        assertThat(cluster.ids()).isEmpty();
+    }
+
+    @Test
+    void latestActsOnlyWhereTheGroupHasNoOffset() {
+        topic.appendRows(2);
+        FakeWorker first = worker(LATEST);
+        settle(first);
+        first.revoke();
+        assertThat(cluster.ids()).isEmpty();
+
+        cluster.tableId++;
+        topic.appendRows(2);
+        settle(worker(LATEST));
+
+        assertThat(cluster.ids()).isEqualTo(range(0, 4));
+    }
+
+    @Test
+    void latestSkipsNoRecordThatComesWhileTheClusterDoesNotAnswer() {
+        topic.appendRows(2);
+        cluster.losesAnswers = true;
+        FakeWorker worker = worker(LATEST);
+        settle(worker);
+        topic.appendRows(2);
+        cluster.losesAnswers = false;
+        settle(worker);
+
+        assertThat(cluster.ids()).isEqualTo(range(2, 4));
     }
 
     @Test

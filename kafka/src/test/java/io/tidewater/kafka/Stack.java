@@ -117,6 +117,11 @@ final class Stack implements AutoCloseable {
         processes.remove(name).destroyForcibly().onExit().join();
     }
 
+    /** The file that has the first records of a topic's partition 0. */
+    Path segmentOf(String topic) {
+        return directory.resolve("kafka/" + topic + "-0/" + "0".repeat(20) + ".log");
+    }
+
     void signal(String name, String signal) throws Exception {
         String pid = Long.toString(processes.get(name).pid());
         assertThat(new ProcessBuilder("kill", "-" + signal, pid).start().waitFor())
@@ -162,6 +167,8 @@ final class Stack implements AutoCloseable {
         Map<String, String> settings = new HashMap<>(Map.of(
                 "connector.class",
                 TidewaterSinkConnector.class.getName(),
+                "consumer.override.isolation.level",
+                "read_committed",
                 "topics",
                 name,
                 SinkConfig.ADDRESSES,

@@ -251,7 +251,7 @@ public final class Node implements AutoCloseable {
                 own(new RequestWorkers(own.cores())),
                 own(new ErasureService(new NodeParts(context, cluster, log, objects, lake, query))),
                 lake);
-        new NativeEndpoints(services, context.memory(), reports, dispatcher);
+        new NativeEndpoints(services, keys, context.memory(), reports, dispatcher);
         new WriteEndpoints(services, routes);
         new SqlEndpoint(services, new StatementTickets(context, routes), routes);
         new StageEndpoints(services, routes);

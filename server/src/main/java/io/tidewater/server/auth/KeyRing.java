@@ -16,7 +16,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's API keys, as this node last heard them from the controller. Only changing them blocks. */
@@ -92,6 +95,12 @@ public final class KeyRing {
         return byId().values().stream()
                 .sorted(Comparator.comparingLong(ApiKey::createdMillis))
                 .toList();
+    }
+
+    /** Those that have a key, as logs name them. The admin key's is empty. */
+    public Set<String> principals() {
+        return Stream.concat(Stream.of(""), byId().values().stream().map(ApiKey::principal))
+                .collect(Collectors.toSet());
     }
 
     @Nullable

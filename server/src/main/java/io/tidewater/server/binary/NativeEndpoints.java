@@ -19,8 +19,10 @@ import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import io.tidewater.cuts.Stages;
 import io.tidewater.peers.SocketPeers;
+import io.tidewater.server.auth.KeyRing;
 import io.tidewater.server.observe.NodeReports;
 import io.tidewater.server.parameters.ClientParameters;
+import io.tidewater.server.service.KafkaOwners;
 import io.tidewater.server.service.KafkaTokens;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.cluster.TablePlacement;
@@ -36,13 +38,19 @@ public final class NativeEndpoints {
     private static final long ROUTE_TIMEOUT_MILLIS = 2_000;
 
     private final Services services;
+    private final KafkaOwners kafkaOwners;
     private final MemoryPool pool;
     private final Dispatcher<SocketPeers.Caller> dispatcher;
     private final Cursors cursors = new Cursors();
     private final Routes routes = new Routes();
 
     public NativeEndpoints(
-            Services services, MemoryPool pool, NodeReports reports, Dispatcher<SocketPeers.Caller> dispatcher) {
+            Services services,
+            KeyRing keys,
+            MemoryPool pool,
+            NodeReports reports,
+            Dispatcher<SocketPeers.Caller> dispatcher) {
+        this.kafkaOwners = new KafkaOwners(services.writes(), keys::principals);
         this.pool = pool;
         this.services = services;
         this.dispatcher = dispatcher;
@@ -52,7 +60,9 @@ public final class NativeEndpoints {
                 ClientProtocol.STATUS,
                 (request, caller) -> services.tables()
                         .byId(request.tableId(), Deadline.afterMillis(request.timeoutMillis()))
-                        .thenCompose(table -> status(table.definition(), request, caller.access())));
+                        .thenCompose(table -> KafkaOwners.isClaim(request)
+                                ? kafkaOwners.claim(table.definition(), request, caller.access())
+                                : status(table.definition(), request, caller.access())));
         serve(
                 ClientProtocol.RECALL,
                 (request, caller) -> services.tables()

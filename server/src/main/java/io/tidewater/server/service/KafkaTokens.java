@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.KafkaBookmark;
+import io.tidewater.core.KafkaMarkers;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.KafkaOffset;
 import io.tidewater.core.protocol.KafkaToken;
@@ -14,7 +15,10 @@ import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.cuts.Stages;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a Kafka record's offset into a token, by looking at the sink's bookmark until it has passed the record. */
@@ -31,6 +35,9 @@ public final class KafkaTokens {
     private final CompletableFuture<KafkaToken> token = new CompletableFuture<>();
     /** How far the sink was at the last look. */
     private volatile @Nullable TidewaterException behind;
+
+    /** By topic ID, the generation that answers a question from after this call began. */
+    private final Map<String, Integer> answers = new ConcurrentHashMap<>();
 
     private KafkaTokens(Services services, KafkaOffset.Request request, Access access, CompletableFuture<?> abandoned) {
         this.services = services;
@@ -62,20 +69,12 @@ public final class KafkaTokens {
                             return latest(table, producer);
                         },
                         CompletableFuture.delayedExecutor(pauseMillis, MILLISECONDS))
-                .thenCompose(latest -> requireSameTopic(table, latest))
-                .thenAccept(latest -> {
-                    KafkaBookmark bookmark =
-                            KafkaBookmark.parse(latest.bookmark()).orElse(null);
-                    if (bookmark != null && bookmark.nextOffset() > record.offset()) {
-                        token.complete(
-                                new KafkaToken(requireNonNull(latest.token()).asCovering(), bookmark.topicId()));
+                .thenCompose(latest -> judge(table, latest))
+                .thenAccept(obstacle -> {
+                    if (obstacle.isEmpty()) {
                         return;
                     }
-                    String written = bookmark == null ? "nothing" : "those below " + bookmark.nextOffset();
-                    behind = new TidewaterException(
-                            ErrorCode.TIMEOUT,
-                            "Offset %d has not reached %s: the producer %s of the principal %s has written %s"
-                                    .formatted(record.offset(), table.name(), producer, who, written));
+                    behind = new TidewaterException(ErrorCode.TIMEOUT, obstacle.get());
                     if (abandoned.isDone() || deadline.hasPassed()) {
                         throw behind;
                     }
@@ -90,13 +89,48 @@ public final class KafkaTokens {
                 });
     }
 
-    /** Offsets begin anew in a topic that is made again, so the bookmark of another topic says nothing about the record. */
-    private CompletableFuture<WriteStatus> requireSameTopic(TableDefinition table, WriteStatus latest) {
-        String written = KafkaBookmark.parse(latest.bookmark())
-                .map(KafkaBookmark::topicId)
-                .orElse(null);
-        if (written == null || written.equals(record.topicId())) {
-            return CompletableFuture.completedFuture(latest);
+    /** Completes the token, or says what it waits for. */
+    private CompletableFuture<Optional<String>> judge(TableDefinition table, WriteStatus latest) {
+        String lacking = "Offset " + record.offset() + " has not reached " + table.name() + ": the producer " + producer
+                + " of the principal " + who + " has written ";
+        KafkaBookmark bookmark = KafkaBookmark.parse(latest.bookmark()).orElse(null);
+        if (bookmark == null) {
+            return CompletableFuture.completedFuture(Optional.of(lacking + "nothing"));
+        }
+        return isSameTopic(table, bookmark.topicId())
+                .thenCombine(requireWhole(table, bookmark.topicId()), (isSame, _) -> {
+                    if (bookmark.nextOffset() <= record.offset()) {
+                        return Optional.of(lacking + "those below " + bookmark.nextOffset());
+                    }
+                    if (!isSame) {
+                        return Optional.of("No running sink has confirmed that " + record.topic()
+                                + " is still the topic with the ID " + bookmark.topicId()
+                                + ". Give the topic ID of your record");
+                    }
+                    token.complete(new KafkaToken(requireNonNull(latest.token()).asCovering(), bookmark.topicId()));
+                    return Optional.empty();
+                });
+    }
+
+    private CompletableFuture<?> requireWhole(TableDefinition table, String topicId) {
+        return latest(table, KafkaMarkers.truncated(record.prefix(), topicId, record.partition()))
+                .thenAccept(marker -> {
+                    if (marker.generation() > 0) {
+                        throw new TidewaterException(
+                                ErrorCode.INVALID_REQUEST,
+                                "Kafka has lost records that the producer " + producer
+                                        + " had read, so its offsets may now be those of others. Give the prefix of the sink that has written the topic again");
+                    }
+                });
+    }
+
+    /**
+     * Offsets begin anew in a topic that is made again, so the bookmark of another topic says nothing about the record. False
+     * while that is not known.
+     */
+    private CompletableFuture<Boolean> isSameTopic(TableDefinition table, String written) {
+        if (written.equals(record.topicId())) {
+            return CompletableFuture.completedFuture(true);
         }
         if (record.topicId() != null) {
             throw new TidewaterException(
@@ -104,18 +138,37 @@ public final class KafkaTokens {
                     "The producer %s wrote the topic with the ID %s, not %s. Give the prefix of the sink that writes yours"
                             .formatted(producer, written, record.topicId()));
         }
-        return latest(table, KafkaBookmark.replacedMarkerId(written)).thenApply(marker -> {
+        return latest(table, KafkaMarkers.replaced(written)).thenCompose(marker -> {
             if (marker.generation() > 0) {
                 throw new TidewaterException(
                         ErrorCode.INVALID_REQUEST,
                         "Topic %s was made again after the producer %s wrote it. Give the prefix of the sink that writes the new topic, or the topic ID %s for the earlier one"
                                 .formatted(record.topic(), producer, written));
             }
-            return latest;
+            return askSink(table, written);
         });
     }
 
+    /** The brokers may have answered a question that is open already, so this call then waits for the next. */
+    private CompletableFuture<Boolean> askSink(TableDefinition table, String topicId) {
+        String markerId = KafkaMarkers.questions(topicId);
+        return latest(table, markerId).thenCompose(marker -> {
+            int generation = marker.generation();
+            boolean isOpen = KafkaMarkers.isQuestion(generation);
+            boolean isAnswered = generation >= answers.computeIfAbsent(topicId, _ -> generation + (isOpen ? 3 : 2));
+            return isAnswered || isOpen
+                    ? CompletableFuture.completedFuture(isAnswered)
+                    : services.writes()
+                            .fence(table, principal(), markerId, generation, 0, deadline)
+                            .thenApply(_ -> false);
+        });
+    }
+
+    private String principal() {
+        return who.equals("admin") ? "" : who;
+    }
+
     private CompletableFuture<WriteStatus> latest(TableDefinition table, String producerId) {
-        return services.writes().latest(table, who.equals("admin") ? "" : who, producerId, deadline);
+        return services.writes().latest(table, principal(), producerId, deadline);
     }
 }

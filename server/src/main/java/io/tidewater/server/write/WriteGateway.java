@@ -189,6 +189,21 @@ public final class WriteGateway implements RowWriter {
         return askLeader(FORWARD_STATUS, table, request, principal);
     }
 
+    /** Raises a producer to the generation after this one, unless it is there already. The caller checks the rights. */
+    public CompletableFuture<WriteStatus> fence(
+            TableDefinition table, String principal, String producerId, int generation, int holder, Deadline deadline) {
+        StatusRequest request = new StatusRequest(
+                table.id(),
+                producerId,
+                StatusRequest.UNUSED_SEQUENCE,
+                generation,
+                holder,
+                0,
+                null,
+                deadline.remainingMillis());
+        return askLeader(FORWARD_STATUS, table, request, principal);
+    }
+
     /** See {@link PartitionLogs#recall}. */
     public CompletableFuture<OriginalBatch> recall(TableDefinition table, StatusRequest request, Access access) {
         access.require(Access.Right.WRITE, table);

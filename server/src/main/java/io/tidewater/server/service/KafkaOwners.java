@@ -1,0 +1,82 @@
+package io.tidewater.server.service;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tidewater.core.Checksums;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.KafkaMarkers;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.protocol.StatusRequest;
+import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.server.write.WriteGateway;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Gives each of the Kafka sink's producer IDs to one principal. Another would see no bookmark, and write the topic again. The owner
+ * is the holder of the ID's first fence under a principal that no key can have, so it outlasts the owner's keys.
+ */
+public final class KafkaOwners {
+    private static final String SHARED = ":kafka";
+
+    private final WriteGateway writes;
+    private final Supplier<Set<String>> principals;
+
+    /** @param principals those that have a key now */
+    public KafkaOwners(WriteGateway writes, Supplier<Set<String>> principals) {
+        this.writes = writes;
+        this.principals = principals;
+    }
+
+    public static boolean isClaim(StatusRequest request) {
+        return request.sequence() == StatusRequest.UNUSED_SEQUENCE
+                && request.producer().startsWith(KafkaMarkers.OWNER_PREFIX);
+    }
+
+    /** Answers as to the opening of a producer, or fails if the ID is another principal's. */
+    public CompletableFuture<WriteStatus> claim(TableDefinition table, StatusRequest request, Access access) {
+        access.require(Access.Right.WRITE, table);
+        String id = request.producer().substring(KafkaMarkers.OWNER_PREFIX.length());
+        Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
+        int holder = Math.max(1, Checksums.crc32c(UTF_8.encode(access.who())) >>> 1);
+        // Whoever has a bookmark doubles nothing by going on from it.
+        return writes.latest(table, access.principal(), id, deadline)
+                .thenCompose(own -> (own.written() ? completedFuture(null) : requireUnused(table, id, deadline))
+                        .thenCompose(_ -> writes.fence(table, SHARED, id, 0, holder, deadline))
+                        .thenApply(owner -> {
+                            if (!owner.held() && !own.written()) {
+                                throw taken(id);
+                            }
+                            return new WriteStatus(
+                                    false, owner.level(), null, 0, owner.generation(), owner.incarnation(), true, null);
+                        }));
+    }
+
+    /** An ID can have rows and no owner, if an earlier release wrote them. */
+    private CompletableFuture<?> requireUnused(TableDefinition table, String id, Deadline deadline) {
+        return writes.latest(table, SHARED, id, deadline).thenCompose(owner -> {
+            CompletableFuture<Void> checked = completedFuture(null);
+            for (String principal : owner.generation() == 0 ? principals.get() : Set.<String>of()) {
+                checked = checked.thenCompose(_ -> writes.latest(table, principal, id, deadline))
+                        .thenAccept(other -> {
+                            if (other.written()) {
+                                throw taken(id);
+                            }
+                        });
+            }
+            return checked;
+        });
+    }
+
+    private static TidewaterException taken(String id) {
+        return new TidewaterException(
+                ErrorCode.FORBIDDEN,
+                "A connector with another principal's key has the producer " + id
+                        + ", so this one would write its records again. Use a key of that principal, or another tidewater.producer.prefix if that is what you want");
+    }
+}
