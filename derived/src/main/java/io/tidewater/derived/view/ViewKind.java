@@ -24,9 +24,11 @@ import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.node.MemoryPool;
+import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.plan.ViewPlan;
+import io.tidewater.sql.postgres.Translator;
 import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.Select;
 import java.io.IOException;
@@ -88,11 +90,12 @@ public final class ViewKind implements PieceKind {
                 view.id(), storageId(view), view.stageName(), new ViewKind(table, view, engine, layouts, memory));
     }
 
-    /** The layout depends on how rows expire, so each has pieces of its own. */
+    /** The layout depends on how rows expire and how the SQL is translated, so each has pieces of its own. */
     public static long storageId(ViewDefinition view) {
         String sql = view.sql().toLowerCase(Locale.ROOT);
         long first = ARG_EXTREMES.stream().anyMatch(sql::contains) ? FIRST_LAYOUT_OF_ARG_EXTREMES : FIRST_LAYOUT;
-        return view.id() ^ ((first + view.layoutChanges()) << 40);
+        long edition = SqlDialect.of(view.sql()) == SqlDialect.POSTGRES ? Translator.EDITION : 0;
+        return view.id() ^ ((first + view.layoutChanges()) << 40) ^ (edition << 32);
     }
 
     ViewLayout layout() {

@@ -8,6 +8,7 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.plan.ViewCompiler;
@@ -23,6 +24,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -103,7 +105,10 @@ public final class ViewLayouts {
             select = select.withGroupBy(Select.GroupBy.of(keys));
         }
         return new ViewDefinition(
-                view.id(), view.name(), SqlPrinter.print(query.withBody(select)), view.schemaVersion());
+                view.id(),
+                view.name(),
+                SqlDialect.of(view.sql()).mark(SqlPrinter.print(query.withBody(select))),
+                view.schemaVersion());
     }
 
     /** Empty unless the keyed plan's partial rows are the view's own with one more column. */
@@ -113,7 +118,10 @@ public final class ViewLayouts {
         for (int hidden = 0; hidden < keyed.keyCount(); hidden++) {
             List<Expr> rest = new ArrayList<>(all);
             rest.remove(hidden);
-            if (rest.equals(own)) {
+            if (rest.equals(own)
+                    && Objects.equals(
+                            partialSelect(plan, deadline).where(),
+                            partialSelect(keyed, deadline).where())) {
                 List<Column> shown = new ArrayList<>(keyed.partialColumns());
                 shown.remove(hidden);
                 return Optional.of(new ViewLayout(keyed, shown, finestTimeKey(table, keyed, deadline)));
@@ -159,7 +167,10 @@ public final class ViewLayouts {
     }
 
     private List<Expr> partialValues(ViewPlan plan, Deadline deadline) {
-        Select select = (Select) parser.parse(plan.partialSql("raw"), deadline).body();
-        return select.items().stream().map(Item::value).toList();
+        return partialSelect(plan, deadline).items().stream().map(Item::value).toList();
+    }
+
+    private Select partialSelect(ViewPlan plan, Deadline deadline) {
+        return (Select) parser.parse(plan.partialSql("raw"), deadline).body();
     }
 }

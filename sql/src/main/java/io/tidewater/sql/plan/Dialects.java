@@ -31,6 +31,7 @@ final class Dialects {
             Predicate<String> signed,
             boolean isDescribed,
             boolean isShown,
+            boolean isStored,
             Consumer<Query> binding)
             implements Translator.Catalog {
         @Override
@@ -78,6 +79,7 @@ final class Dialects {
                 name -> sources.containsKey(name) && sources.get(name).hidden().contains(Column.SIGN),
                 isDescribed,
                 true,
+                false,
                 binding);
         return translator.translate(statement.query(), statement.dialect(), catalog, targets, deadline);
     }
@@ -115,9 +117,11 @@ final class Dialects {
                 binder.describe(query);
             }
         };
+        boolean isStored = table.views().stream().anyMatch(known -> known.id() == view.id());
         return new Translator.Defined(
                 written.withBody(((Select) written.body()).withFrom(rows)),
-                new Catalog(_ -> Optional.of(stored), _ -> Optional.empty(), _ -> false, false, false, binding));
+                new Catalog(
+                        _ -> Optional.of(stored), _ -> Optional.empty(), _ -> false, false, false, isStored, binding));
     }
 
     private static Translator.Stored stored(List<Column> fields) {

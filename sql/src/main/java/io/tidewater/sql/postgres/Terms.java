@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds one statement's terms from their operands. DuckDB's binder tells a term's type from one operation over its operands' types,
@@ -32,6 +33,9 @@ final class Terms {
     private final Function<Query, List<ResultColumn>> binder;
     private final Function<String, Expr> templates;
     private final boolean isDescribed;
+    /** If these are a stored view's terms, those of the statement that reads it. */
+    private @Nullable Terms statement;
+
     private boolean lacksType;
 
     /** The binder gives no columns for a query that is invalid. */
@@ -39,6 +43,24 @@ final class Terms {
         this.isDescribed = isDescribed;
         this.binder = binder;
         this.templates = templates;
+    }
+
+    /** For a view that was accepted once. It must go on working, so where a rule would refuse it, it keeps DuckDB's meaning. */
+    Terms ofStoredView() {
+        Terms stored = new Terms(binder, templates, isDescribed);
+        stored.statement = this;
+        return stored;
+    }
+
+    boolean mayRefuse() {
+        return statement == null;
+    }
+
+    /** Returns only in a stored view. */
+    void refuse(String what, String advice) {
+        if (mayRefuse()) {
+            throw SqlErrors.notAsInPostgres(what, advice);
+        }
     }
 
     /** Whether some rule needed a type and got none, which usually means that the statement is invalid. */
@@ -49,7 +71,7 @@ final class Terms {
     /** For a rule whose choice changes the meaning. */
     TypeKind require(Term term) {
         lacksType |= term.kind() == TypeKind.INVALID;
-        return term.kind();
+        return statement == null ? term.kind() : statement.require(term);
     }
 
     /** If the statement is only described, gives an open parameter the type that PostgreSQL tells its client. A value has its own. */

@@ -22,6 +22,9 @@ import java.util.function.Supplier;
 
 /** Turns a confined query in PostgreSQL's dialect into one that means the same to DuckDB. Any thread may call, and calls block. */
 public final class Translator {
+    /** Names the pieces of materialized views in this dialect. Raise it in any release that changes what a rule computes. */
+    public static final long EDITION = 1;
+
     private static final int CACHED = 4_096;
     private static final int MAX_CACHED_CHARS = 1 << 10;
 
@@ -45,6 +48,9 @@ public final class Translator {
 
         /** False for a materialized view's definition, whose columns other queries read. */
         boolean isShown();
+
+        /** Whether the query defines a materialized view that exists already. */
+        boolean isStored();
 
         /** Throws DuckDB's error, if it has one for the translated query. */
         void requireValid(Query query);
@@ -81,6 +87,7 @@ public final class Translator {
     public Query translate(Query query, SqlDialect dialect, Catalog catalog, List<String> targets, Deadline deadline) {
         Terms terms =
                 new Terms(probe -> bind(probe, deadline), template -> parse(template, deadline), catalog.isDescribed());
+        terms = catalog.isStored() ? terms.ofStoredView() : terms;
         DigitColumns digitColumns = new DigitColumns();
         SelectTranslator blocks = new SelectTranslator(terms, catalog, dialect, digitColumns);
         SelectTranslator.Block block = blocks.translate(query, null);
