@@ -178,3 +178,43 @@ INSERT INTO spelled (b) {{VALUES|SELECT}} ({{'\x41 42'|'\x 41 42 '::bytea|E'\\x4
 SELECT * FROM spelled ORDER BY 1, 2
 REFUSED INSERT INTO spelled (s) {{VALUES|SELECT}} ({{ARRAY[1,2]|ROW(1,2)}})
 SELECT s FROM spelled WHERE s LIKE '%, %'
+
+-- Recursion
+WITH RECURSIVE t(k, v) AS (SELECT 1, {{0::numeric|1000.00|extract(year FROM date '2027-01-05')}} UNION {{|ALL}} SELECT k + 1, {{v + 0.25|v * 1.05|round(v / 3, 4)|v + 9999|round(v * 1.05, 2)}} FROM t WHERE k < 4) SELECT v FROM t ORDER BY k
+WITH RECURSIVE t(k, v, w) AS (SELECT 0::bigint, 0::numeric, 0::numeric UNION ALL SELECT id, v + price, v FROM t JOIN compared ON id = k + 1) SELECT v, w FROM t ORDER BY k
+WITH RECURSIVE t(v) AS (SELECT {{0.00|date_part('day', date '2027-01-01')}} UNION ALL SELECT v + 0.25 FROM t WHERE v < 2) SELECT v::text FROM (SELECT * FROM t LIMIT 20) q ORDER BY 1
+REFUSED WITH RECURSIVE t(k, v) AS (SELECT 1, 1000.00 UNION ALL SELECT k + 1, {{v / 3|v * 1.0000000001}} FROM t WHERE k < 5) SELECT v FROM t ORDER BY k
+REFUSED WITH RECURSIVE t(k, v) AS (SELECT 1, ARRAY[0::numeric] UNION ALL SELECT k + 1, array_append(v, 0.5) FROM t WHERE k < 3) SELECT v FROM t ORDER BY k
+
+-- Whole rows
+SELECT {{w IS NULL|w IS NOT NULL|to_json(w)|w = w|w IS DISTINCT FROM NULL|count(w) OVER ()|EXISTS (SELECT 1 WHERE w IS NULL)}} FROM (VALUES (1), (4), (9)) v(id) LEFT JOIN (SELECT {{id|id + 0 AS id}}, n FROM compared) w {{ON w.id = v.id|USING (id)}} ORDER BY v.id
+SELECT count(w), count(DISTINCT w) FROM compared w {{RIGHT|FULL|INNER}} JOIN (VALUES (1), (4), (9)) v(id) ON w.id = v.id
+REFUSED SELECT count(w) FROM (VALUES (1), (9)) v(id) LEFT JOIN (SELECT n FROM compared) w ON v.id = 1
+REFUSED SELECT x IS {{|NOT}} NULL FROM (SELECT (NULL::int, NULL::int) x) q
+SELECT (id, n) {{|NOT}} BETWEEN (2, 0) AND (4, 0) FROM compared ORDER BY id
+REFUSED SELECT (id, n) < ANY (SELECT id, n FROM compared WHERE id = 4) FROM compared ORDER BY id
+
+-- Durations and zones
+SELECT date_trunc('{{second|minute|hour|day|week|month}}', t, '{{Europe/Berlin|Asia/Kathmandu|Australia/Lord_Howe|America/Havana|+03:30}}') FROM unnest(ARRAY['2024-10-27 00:30:01.5+00', '2024-10-27 01:30+00', '2024-04-06 14:45+00', '2024-04-06 15:15+00', '2024-11-03 04:30+00', '2024-03-10 06:00+00', 'infinity']::timestamptz[]) t
+REFUSED SELECT date_trunc({{'century', tz, 'UTC'|unit, tz|'centuries', ts}}) FROM compared, (VALUES ('century')) v(unit) ORDER BY id
+SELECT extract(epoch FROM {{day|ts::time|ts - tz|interval '2.5 seconds'|interval '-14 months -3 days 04:05:06.5'}}){{::text|::bigint| / 3600}} FROM compared ORDER BY id
+SELECT extract(julian FROM day)::text FROM compared ORDER BY id
+REFUSED SELECT extract({{julian|msecond|mseconds|millisecon}} FROM ts)::text FROM compared ORDER BY id
+SELECT interval '{{-1 day 2 hours|-1 year -1 month|-1 month 1 day}}'
+
+-- Aggregates, arrays and clauses
+SELECT count(*) FROM compared TABLESAMPLE {{SYSTEM|BERNOULLI}} ({{100|0|100.0}})
+SELECT {{string_agg(s, NULL ORDER BY s)|string_agg(DISTINCT s, ',')|array_agg(DISTINCT n)}} FROM compared
+SELECT percentile_disc({{0.55|0.07|0|1|NULL::float8|ARRAY[0.55, 0.07, 0]}}) WITHIN GROUP (ORDER BY nullif(x, 0) {{|DESC}}) {{|FILTER (WHERE x > 50)|FILTER (WHERE x < 0)}} FROM generate_series(0, 100) x
+SELECT {{|* FROM}} unnest(ARRAY[[[1, 2]], [[3, 4]]])
+SELECT n {{= ANY|<> ALL|> ALL}} ({{NULL::int[]|ARRAY[7, NULL]|ARRAY[]::int[]}}), n IN (SELECT unnest(NULL::int[])) FROM compared ORDER BY id
+SELECT unnest(a::{{text|int|numeric(10,2)}}[]) FROM (VALUES (ARRAY[1, 2.675, 2.5]::float8[])) v(a)
+SELECT unnest(a::timestamp[]), unnest(b::bytea[]) FROM (VALUES (ARRAY['2027-01-05 10:00 PM'], ARRAY['\x4142'])) v(a, b)
+SELECT (ARRAY[[1, 2], [3, 4]])[2][1], user = current_user
+REFUSED SELECT {{(ARRAY[[1, 2], [3, 4]])[1]|(ARRAY[[1, 2], [3, 4]])[1:2][1:1]|ARRAY[[1, 2]] @> ARRAY[[2, 1]]|X'1F'|5::bit|'abc'::"char"|json_strip_nulls('{"a":1.50}')::text|* FROM json_each('{"a":1.50}')}}
+SELECT sum(n) OVER (ORDER BY r DESC RANGE 1 PRECEDING) FROM compared ORDER BY id
+INSERT INTO spelled (s, b) VALUES ({{user|current_user|session_user}}, 'role')
+SELECT s = current_user FROM spelled WHERE b = 'role'
+SELECT '0044-03-15 BC'::{{date|timestamp|timestamptz}}::text
+CREATE MATERIALIZED VIEW built AS SELECT json_build_object('low', min(price)) FROM compared
+SELECT json_build_object::text FROM built

@@ -9,7 +9,7 @@ import random
 import re
 import subprocess
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, time, timedelta
 from decimal import Decimal
@@ -24,6 +24,7 @@ from conftest import ROOT, Cluster, free_ports
 
 RESOURCES = ROOT / "sql/src/main/resources/io/tidewater/sql"
 MAX_TUPLES = 120
+MAX_IMPLIED_TUPLES = 20
 THREADS = 4
 
 VALUES = {
@@ -38,6 +39,7 @@ VALUES = {
     "bytea": ["\\x", "\\x61", "\\x00ff5c", "\\x616263"],
     "date": ["2027-01-05", "2024-02-29", "2027-01-31", "1969-12-31", "2000-01-01", "0001-01-01"],
     "time": ["00:00:00", "10:00:45.5", "23:59:59.999999"],
+    "timetz": ["10:00:45.5+02", "08:00:45.5+00"],
     "timestamp": ["2027-01-05 10:00:45.5", "2024-02-29 00:00:00", "2027-03-31 23:00:00", "1969-12-31 23:59:59.25"],
     "timestamptz": ["2027-01-05 10:00:45.5+02", "2027-07-31 00:00:00+00", "1969-12-31 23:59:59.25+00"],
     "interval": ["0 seconds", "1 day", "1 month", "-90 minutes", "14 months 3 days 04:05:06.5", "-1 day 2 hours"],
@@ -45,6 +47,20 @@ VALUES = {
     "json": ['{"a":1,"b":null,"12":"x"}', '[1,"a",null,[2]]', '"a"', "null"],
     "int4[]": ["{}", "{1}", "{3,1,2,1}", "{1,NULL}"],
     "text[]": ["{}", "{a}", "{b,a,NULL}"],
+}
+VALUES |= {
+    f"{name}[]": [f'{{"{values[1]}"}}', f'{{"{values[-1]}","{values[1]}",NULL}}']
+    for name, values in VALUES.items()
+    if name not in {"int2", "int4", "text", "bytea", "json", "timetz", "int4[]", "text[]"}
+}
+# The narrower types that PostgreSQL takes for each by itself.
+IMPLIED = {
+    "int8": ["int4"],
+    "numeric": ["int4", "int8"],
+    "float8": ["int4", "int8", "numeric", "float4"],
+    "timestamp": ["date"],
+    "timestamptz": ["date", "timestamp"],
+    "interval": ["time"],
 }
 ELEMENTS = {"anyelement", "anycompatible", "anynonarray", "any"}
 ARRAYS = {"anyarray", "anycompatiblearray"}
@@ -116,7 +132,7 @@ def quote(text: str) -> str:
 
 
 def constant(value: str | None, type_name: str) -> str:
-    type_name = "numeric(12,4)" if type_name == "numeric" else type_name
+    type_name = type_name.replace("numeric", "numeric(12,4)")
     return f"CAST({'NULL' if value is None else quote(value)} AS {type_name})"
 
 
@@ -136,7 +152,11 @@ def is_same(real: psycopg.Connection, oid: int, want: str | None, got: str | Non
     try:
         if oid == kind.array_oid:
             want = ask(real, f"SELECT to_json({quote(want)}::{kind.name}[])").rows[0][0] or ""
-            return is_close(json.loads(want), json.loads(got))
+            if kind.name in {"timestamp", "timestamptz", "interval", "float4", "float8"}:
+                elements = f"ARRAY(SELECT json_array_elements_text({quote(got)}))"
+                got = ask(real, f"SELECT to_json({elements}::{kind.name}[])").rows[0][0] or ""
+            number = Decimal if kind.name == "numeric" else float
+            return is_close(json.loads(want, parse_float=number), json.loads(got, parse_float=number))
         if kind.name == "json":
             return is_close(json.loads(want), json.loads(got))
         if kind.name == "interval":
@@ -164,12 +184,21 @@ def differences(real: psycopg.Connection, want: Result, got: Result) -> list[str
     ]
 
 
+def listed_in(file: str) -> set[str]:
+    lines = (RESOURCES / file).read_text().splitlines()
+    return {name for line in lines if not line.startswith(("#", "[")) for name in line.split()}
+
+
+def test_every_name_that_both_have_is_listed(real: psycopg.Connection) -> None:
+    rules = re.findall(r"^[^#\s(][^(\n]*", (RESOURCES / "postgres/overloads.txt").read_text(), re.MULTILINE)
+    ours = listed_in("tree/functions.txt") | {name for rule in rules for name in rule.split()}
+    theirs = real.execute("SELECT proname::text FROM pg_proc UNION SELECT oprname::text FROM pg_operator")
+    assert listed_in("postgres/shared.txt") == ours & {name for (name,) in theirs}
+
+
 def signatures(real: psycopg.Connection) -> Iterator[tuple[str, str, tuple[str, ...]]]:
     """The name, the form and the arguments' types of each function and operator that both have."""
-    listed = (RESOURCES / "tree/functions.txt").read_text().splitlines()
-    ours = {name for line in listed if not line.startswith(("#", "[")) for name in line.split()}
-    rules = re.findall(r"^[^#\s(][^(\n]*", (RESOURCES / "postgres/overloads.txt").read_text(), re.MULTILINE)
-    ours |= {name for rule in rules for name in rule.split()} | {"<>", "~*", "!~", "!~*"}
+    ours = listed_in("postgres/shared.txt") | {"<>", "~*", "!~", "!~*"}
     theirs = real.execute("""
         SELECT name, form, ARRAY(
             SELECT regexp_replace(typname, '^_(.*)', '\\1[]')
@@ -185,12 +214,23 @@ def signatures(real: psycopg.Connection) -> Iterator[tuple[str, str, tuple[str, 
                 yield name, form, given
 
 
-def tuples_of(types: tuple[str, ...]) -> list[tuple[str, ...]]:
+def implied_signatures(real: psycopg.Connection) -> list[tuple[str, str, tuple[str, ...]]]:
+    """Those that PostgreSQL reaches by casting arguments."""
+    declared = set(signatures(real))
+    implied = {
+        (name, form, given)
+        for name, form, types in declared
+        for given in itertools.product(*([each, *IMPLIED.get(each, [])] for each in types))
+    }
+    return sorted(implied - declared)
+
+
+def tuples_of(types: tuple[str, ...], most: int = MAX_TUPLES) -> list[tuple[str, ...]]:
     choices = [[constant(value, each) for value in [*VALUES[each], None]] for each in types]
-    if math.prod(map(len, choices)) <= MAX_TUPLES:
+    if math.prod(map(len, choices)) <= most:
         return list(itertools.product(*choices))
     chance = random.Random(1)
-    return [tuple(map(chance.choice, choices)) for _ in range(MAX_TUPLES)]
+    return [tuple(map(chance.choice, choices)) for _ in range(most)]
 
 
 def over(items: str, rows: list[tuple[str, ...]], rest: str = "ORDER BY n") -> str:
@@ -225,7 +265,7 @@ def compare(
 
 
 def compare_scalars(
-    real: psycopg.Connection, port: psycopg.Connection, calls: list[tuple[str, tuple[str, ...]]]
+    real: psycopg.Connection, port: psycopg.Connection, calls: list[tuple[str, tuple[str, ...]]], most: int = MAX_TUPLES
 ) -> int:
     """Returns how many of the calls the port answered."""
 
@@ -233,7 +273,7 @@ def compare_scalars(
         outcomes = []
         with psycopg.connect(real.info.dsn) as theirs, psycopg.connect(port.info.dsn) as ours:
             for call, types in calls[first::THREADS]:
-                rows = [row for row in tuples_of(types) if answers(theirs, over(call, [row]))]
+                rows = [row for row in tuples_of(types, most) if answers(theirs, over(call, [row]))]
                 count, found = compare(theirs, ours, call, rows) if rows else (0, [])
                 outcomes.append((count, f"{call} {types}: {'; '.join(found[:3])[:400]}" if found else ""))
         return outcomes
@@ -245,14 +285,23 @@ def compare_scalars(
     return sum(count > 0 for count, _ in outcomes)
 
 
-def test_functions_and_operators(real: psycopg.Connection, port: psycopg.Connection) -> None:
+def scalar_calls(given: Iterable[tuple[str, str, tuple[str, ...]]]) -> list[tuple[str, tuple[str, ...]]]:
     calls = []
-    for name, form, types in signatures(real):
+    for name, form, types in given:
         columns = [f"a{index}" for index in range(len(types))]
         if form == "o":
             calls.append((f"{columns[0]} {name} {columns[1]}" if len(types) == 2 else f"{name} a0", types))
         elif form == "f" and name != "generate_series" and not (name == "age" and len(types) == 1):
             calls.append((f'"{name}"({", ".join(columns)})', types))
+    return calls
+
+
+def test_arguments_that_are_cast_implicitly(real: psycopg.Connection, port: psycopg.Connection) -> None:
+    assert compare_scalars(real, port, scalar_calls(implied_signatures(real)), MAX_IMPLIED_TUPLES) > 200
+
+
+def test_functions_and_operators(real: psycopg.Connection, port: psycopg.Connection) -> None:
+    calls = scalar_calls(signatures(real))
     numbers = ["int4", "int8", "numeric", "float4", "float8"]
     calls += [(f"a0 {name} a1", pair) for name in "+-*/%^=<" for pair in itertools.permutations(numbers, 2)]
     calls += [
@@ -276,10 +325,12 @@ def test_casts(real: psycopg.Connection, port: psycopg.Connection) -> None:
 def test_aggregates_and_windows(real: psycopg.Connection, port: psycopg.Connection) -> None:
     wrong = []
     compared = 0
-    for name, form, types in signatures(real):
+    alike = [each for each in implied_signatures(real) if len(set(each[2])) == 1]
+    for name, form, types in [*signatures(real), *alike]:
         if form not in "aw":
             continue
-        rows = tuples_of(types) if types else [()] * 3
+        most = MAX_IMPLIED_TUPLES if (name, form, types) in alike else MAX_TUPLES
+        rows = tuples_of(types, most) if types else [()] * 3
         finite = [row for row in rows if not re.search("NaN|Inf|1e15|90071|92233|16777", "".join(row))]
         call = f"{name}({', '.join(f'a{index}' for index in range(len(types))) or ('*' if form == 'a' else '')})"
         # An array arrives as JSON, in which its elements have other spellings.
@@ -389,6 +440,42 @@ def test_parameters_have_the_types_that_asyncpg_expects(real: psycopg.Connection
         return found
 
     assert asyncio.run(run(port.info)) == asyncio.run(run(real.info))
+
+
+def test_no_parameter_beside_a_fraction_is_described_as_whole(
+    real: psycopg.Connection, port: psycopg.Connection
+) -> None:
+    """asyncpg would cut its value."""
+    values = ["extract(hour FROM ts)", "date_part('hour', ts)", "hour", "round(n, -1)", "sign(n) + 9", "sum(n)", "d"]
+    forms = [
+        "V >= $1",
+        "V IN ($1, $1)",
+        "V BETWEEN $1 AND 11",
+        "(V, 1) >= ($1, 1)",
+        "coalesce($1, V)",
+        "CASE WHEN n < 0 THEN V ELSE $1 END",
+        "greatest(V, $1)",
+        "nullif($1, V)",
+        "V + $1",
+        "$1 IN (SELECT V)",
+    ]
+    row = "(VALUES (TIMESTAMP '2027-01-05 10:00', 10::bigint, 10.0)) v(ts, n, d)"
+    rows = f"SELECT *, extract(hour FROM ts) AS hour FROM {row}"
+
+    async def run(info: psycopg.ConnectionInfo) -> dict[str, Any]:
+        connection = await asyncpg.connect(host=info.host, port=info.port, user=info.user, database=info.dbname)
+        found = {}
+        for item in (form.replace("V", value) for form in forms for value in values):
+            try:
+                found[item] = await connection.fetchval(f"SELECT {item} FROM ({rows}) q GROUP BY ts, n, d, hour", 10.5)
+            except asyncpg.PostgresError as refusal:
+                found[item] = str(refusal)
+        await connection.close()
+        return found
+
+    want, got = asyncio.run(run(real.info)), asyncio.run(run(port.info))
+    wrong = [f"{item}: {want[item]} but {got[item]}" for item in want if want[item] != got[item]]
+    assert not wrong, "\n".join(wrong)
 
 
 def test_untyped_parameters(real: psycopg.Connection, port: psycopg.Connection) -> None:

@@ -185,4 +185,37 @@ class PostgresDialectTest extends PostgresFixture {
     private static long shortReads() {
         return cluster.metric(0, "short_reads_total") + cluster.metric(0, "trip_reads_total");
     }
+
+    @Test
+    void aViewOfRowsThatExpireKeepsItsMeaningInItsPieces() throws SQLException {
+        run("CREATE TABLE expiring (ts TIMESTAMP NOT NULL, wh INTEGER) WITH (time = 'ts', retention = '30d')");
+        run("CREATE MATERIALIZED VIEW threes AS SELECT count(*) AS n FROM expiring WHERE wh / 2 = 3");
+        run("INSERT INTO expiring VALUES (now(), 6), (now(), 7)");
+        run("SELECT tidewater.wait('%s', 'view:threes')"
+                .formatted(run("SHOW tidewater.token").getFirst()));
+
+        assertThat(run("FROM threes")).containsExactly("2");
+    }
+
+    @Test
+    void aSystemSampleOfSoManyRowsHasThem() {
+        for (String clause : List.of("TABLESAMPLE", "USING SAMPLE")) {
+            assertThat(cluster.sql(0, "FROM readings " + clause + " SYSTEM (2 ROWS)")
+                            .get("rows"))
+                    .hasSize(2);
+        }
+    }
+
+    @Test
+    void aStoredViewIsReadThoughItsSelectWouldNowBeRefused() throws SQLException {
+        String select = "SELECT to_json(ARRAY[x])::text FROM recast";
+        run("CREATE TABLE home (n INT); CREATE TABLE recast (x INT); INSERT INTO home VALUES (1)");
+        run("CREATE VIEW lasting AS " + select.replace("FROM", "FROM home,"));
+        run("DROP TABLE recast; CREATE TABLE recast (x NUMERIC(4,1)); INSERT INTO recast VALUES (1.5)");
+
+        assertThat(run("FROM lasting")).containsExactly("[1.5]");
+        for (String start : List.of("", "CREATE VIEW refused AS ", "CREATE MATERIALIZED VIEW refused AS ")) {
+            assertThat(stateOf(() -> run(start + select + " GROUP BY x"))).isEqualTo("0A000");
+        }
+    }
 }

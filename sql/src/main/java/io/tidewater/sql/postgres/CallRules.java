@@ -4,6 +4,7 @@ import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Functions;
 import io.tidewater.sql.tree.Item;
+import io.tidewater.sql.tree.Order;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -40,6 +41,7 @@ final class CallRules {
 
     /** The operands are the call's children: its arguments, then its sort keys and its filter. */
     Term translate(Expr.Call call, List<Term> operands) {
+        SharedFunctions.requireCompared(call, operands, terms);
         if (Functions.isAggregate(call)) {
             List<Term> guarded = guardedByFilter(call, operands);
             return aggregate(withOperands(call, guarded), guarded);
@@ -62,12 +64,19 @@ final class CallRules {
             case "greatest", "least" ->
                 Numerics.varyAsChoices(operands)
                         ? numerics.extreme(call.name().equals("greatest"), operands, texts -> call(call, texts))
-                        : extreme(call, conversions.withCommonScale(operands), operands);
+                        : extreme(call, conversions.describedAlike(conversions.withCommonScale(operands)), operands);
             case "abs", "@" ->
                 operands.isEmpty() ? plain : scales.like(terms.asNumberOf(plain, operands), operands.getFirst());
-            case "nullif" -> operands.size() == 2 ? scales.like(nullIf(plain, operands), operands.getFirst()) : plain;
+            case "nullif" ->
+                operands.size() == 2
+                        ? scales.like(nullIf(call, conversions.describedAlike(operands)), operands.getFirst())
+                        : plain;
             case "to_json", "row_to_json", "array_to_json" ->
                 operands.size() == 1 ? json.toJson(operands.getFirst()) : plain;
+            case "json_build_object" ->
+                operands.size() % 2 == 0
+                        ? json.object(operands)
+                        : Overloads.apply(call.name(), operands, terms).orElse(plain);
             case "json_object" ->
                 Overloads.apply(call.name(), operands, terms)
                         .orElseGet(() -> operands.size() % 2 == 0 ? json.object(operands) : plain);
@@ -84,9 +93,13 @@ final class CallRules {
             case "format" -> operands.isEmpty() ? plain : format(operands);
             case "generate_series" ->
                 terms.asNumberOf(terms.fill("unnest($1)", call(call, seriesBounds(operands))), operands);
+            case "unnest" -> call(call, ofRowSource("unnest", operands));
             case "score" -> plain.neverNull();
             default -> {
-                Term found = Overloads.apply(call.name(), operands, terms).orElse(plain);
+                List<Term> typed = ROUNDS.contains(call.name()) && operands.size() == 2
+                        ? List.of(operands.getFirst(), terms.describedAs(operands.getLast(), "INTEGER"))
+                        : operands;
+                Term found = Overloads.apply(call.name(), typed, terms).orElse(plain);
                 if (found.equals(plain) && !Functions.exists(call.name())) {
                     throw SqlErrors.invalid("The function %s does not exist for arguments of these types", call.name());
                 }
@@ -105,10 +118,21 @@ final class CallRules {
     }
 
     Term translate(Expr.Window window, List<Term> given) {
+        SharedFunctions.requireCompared(window.call(), given, terms);
         List<Term> operands = guardedByFilter(window.call(), given);
+        List<Order> keys = new ArrayList<>(window.orderBy());
+        Expr.Frame frame = window.frame();
+        int place = window.call().children().size() + window.partitionBy().size();
+        // DuckDB would round a REAL's bounds to REALs.
+        if (frame.unit().equals("RANGE")
+                && (frame.start().distance() != null || frame.end().distance() != null)
+                && keys.size() == 1
+                && operands.get(place).kind() == TypeKind.FLOAT4) {
+            keys.replaceAll(key -> new Order(Expr.Cast.of(key.value(), "DOUBLE"), key.descending(), key.nullsFirst()));
+        }
         return summary(
                 withOperands(window.call(), operands),
-                call -> new Expr.Window(call, window.nulls(), window.partitionBy(), window.orderBy(), window.frame()),
+                call -> new Expr.Window(call, window.nulls(), window.partitionBy(), keys, frame),
                 operands);
     }
 
@@ -130,15 +154,9 @@ final class CallRules {
     }
 
     private Term aggregate(Expr.Call call, List<Term> operands) {
-        // DuckDB would interpolate in the values' own type.
-        if (call.name().equals("quantile_cont")
-                && call.arguments().size() == 1
-                && call.orderBy().size() == 1
-                && terms.require(operands.get(1)).isNumber()) {
-            List<Term> changed = new ArrayList<>(operands);
-            changed.set(1, terms.cast(operands.get(1), "DOUBLE"));
-            Iterator<Term> next = changed.iterator();
-            return terms.over(call.mapChildren(_ -> next.next().expr()), changed);
+        Optional<Term> ordered = new OrderedAggregates(terms).translate(call, operands);
+        if (ordered.isPresent()) {
+            return ordered.get();
         }
         Term term = summary(call, same -> same, operands);
         return call.name().startsWith("count") && !call.name().contains("if") ? term.neverNull() : term;
@@ -194,6 +212,9 @@ final class CallRules {
                         own,
                         named.apply("regr_sxx"),
                         named.apply("regr_syy"));
+            // For a single value that is not finite, DuckDB gives 0.
+            case "regr_sxx" -> terms.fill("$1 + 0 * $2", own, named.apply("regr_avgx"));
+            case "regr_syy" -> terms.fill("$1 + 0 * $2", own, named.apply("regr_avgy"));
             case "regr_slope", "regr_intercept" ->
                 terms.fill(
                         "CASE WHEN $2 <> 0 THEN coalesce($1, CAST('NaN' AS DOUBLE)) END", own, named.apply("regr_sxx"));
@@ -300,7 +321,7 @@ final class CallRules {
     }
 
     /** It has the type of its first operand, but compares the two as {@code =} does. */
-    private Term nullIf(Term plain, List<Term> operands) {
+    private Term nullIf(Expr.Call call, List<Term> operands) {
         if (Numerics.varyAsChoices(operands)) {
             return numerics.of(terms.fill(
                     "CASE WHEN $2 = 0 THEN NULL ELSE $1 END",
@@ -309,7 +330,7 @@ final class CallRules {
         }
         List<Term> compared = conversions.comparable(operands);
         return compared.equals(operands)
-                ? terms.asNumberOf(plain, operands)
+                ? terms.asNumberOf(call(call, operands), operands)
                 : terms.asNumberOf(
                         terms.fill(
                                 "CASE WHEN $2 = $3 THEN NULL ELSE $1 END",
@@ -319,8 +340,21 @@ final class CallRules {
                         operands);
     }
 
+    /** The operands of a function that gives rows. */
+    List<Term> ofRowSource(String name, List<Term> operands) {
+        if (name.equals("json_each")) {
+            terms.refuse(name, "use unnest(json_keys(...)) and ->");
+        }
+        if (name.equals("unnest")
+                && operands.size() == 1
+                && operands.getFirst().sqlType().endsWith("][]")) {
+            return ofRowSource(name, List.of(terms.fill("flatten($1)", operands)));
+        }
+        return name.equals("generate_series") ? seriesBounds(operands) : operands;
+    }
+
     /** A series of dates is one of instants. */
-    List<Term> seriesBounds(List<Term> operands) {
+    private List<Term> seriesBounds(List<Term> operands) {
         boolean isLocal = operands.stream().anyMatch(operand -> operand.kind() == TypeKind.TIMESTAMP);
         return operands.stream()
                 .map(operand ->

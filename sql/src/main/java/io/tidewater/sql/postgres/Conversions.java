@@ -3,6 +3,8 @@ package io.tidewater.sql.postgres;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.StoredTypes;
 import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.SqlErrors;
 import java.math.BigDecimal;
 import java.util.List;
@@ -68,24 +70,35 @@ final class Conversions {
                     }
                     yield value.sqlType().startsWith("DECIMAL") ? value : terms.cast(value, "DECIMAL(38,18)[]");
                 }
-                yield TypeKind.of(type.replace("[]", "")) == TypeKind.TEXT
-                        ? toTexts(value, type)
-                        : terms.cast(value, type);
+                yield toArray(value, type);
             }
-            default -> terms.cast(value, type);
+            default -> {
+                if (type.equalsIgnoreCase("bit")) {
+                    terms.refuse("A string of bits", "use an integer or bytea");
+                }
+                yield terms.cast(value, type);
+            }
         };
     }
 
-    /** DuckDB spells some elements otherwise, and ignores the length in {@code varchar(2)[]}. */
-    private Term toTexts(Term array, String type) {
-        if (array.hasMixedScales() || array.sqlType().matches("(FLOAT|REAL|DOUBLE|BLOB|INTERVAL)\\[.*")) {
-            throw SqlErrors.notAsInPostgres("A cast of this array to text[]", "cast its elements");
+    /** Each element is cast as it would be alone. */
+    private Term toArray(Term array, String type) {
+        String target = type.replaceAll("\\[\\d*]", "");
+        String source = array.sqlType().replaceAll("\\[\\d*]", "");
+        boolean isToText = TypeKind.of(target) == TypeKind.TEXT;
+        boolean isWrittenOut =
+                Exprs.isCall(array.expr(), "list_value") || Exprs.isOperation(array.expr(), Operator.ARRAY);
+        if (array.kind() != TypeKind.ARRAY || (isWrittenOut && !isToText && TypeKind.of(source) == TypeKind.TEXT)) {
+            return terms.cast(array, type);
         }
-        String length = type.replaceAll("\\D", "");
-        Term texts = terms.cast(array, type);
-        return length.isEmpty()
-                ? texts
-                : terms.fill("list_transform($1, lambda element: left(element, %s))".formatted(length), texts);
+        Term element = Term.of(Expr.Name.of("cast element"), source);
+        Expr converted = cast(element, target).expr();
+        boolean isPlain = converted instanceof Expr.Cast cast && cast.value().equals(element.expr());
+        if ((isToText && array.hasMixedScales()) || (!isPlain && array.sqlType().endsWith("][]"))) {
+            throw SqlErrors.notAsInPostgres("This cast of an array", "cast its elements");
+        }
+        Expr each = Expr.Call.of("list_transform", array.expr(), Operator.LAMBDA.of(element.expr(), converted));
+        return terms.cast(isPlain ? array : terms.over(each, List.of(array)), type);
     }
 
     /** The value from which DuckDB's own cast makes what PostgreSQL stores in a column of this type. */
@@ -164,6 +177,8 @@ final class Conversions {
             case FLOAT4 -> terms.fill("pg_text(CAST($1 AS REAL))", value);
             case FLOAT8 -> terms.fill("pg_text(CAST($1 AS DOUBLE))", value);
             case BYTEA -> terms.fill("'\\x' || lower(hex($1))", value);
+            case DATE, TIMESTAMP, TIMESTAMPTZ ->
+                terms.fill("regexp_replace(CAST($1 AS TEXT), ' \\(BC\\)(.*)', '\\1 BC')", value);
             case INTERVAL -> terms.fill("pg_interval_text(CAST($1 AS TEXT))", value);
             case NUMERIC ->
                 value.isPadded() || value.hasMixedScales() || lacksLeadingZero(value) ? numerics.text(value) : value;
@@ -180,7 +195,7 @@ final class Conversions {
 
     /** A REAL meets any other number as a DOUBLE, where DuckDB would round that number to a REAL. */
     List<Term> comparable(List<Term> given) {
-        List<Term> operands = besideFloats(given);
+        List<Term> operands = besideFloats(besideUntyped(given));
         boolean hasReal = operands.stream()
                 .anyMatch(operand -> (!operand.traits().isConstant() || operand.expr() instanceof Expr.Cast)
                         && operand.kind() == TypeKind.FLOAT4);
@@ -189,6 +204,31 @@ final class Conversions {
                         .map(operand -> operand.kind() == TypeKind.FLOAT4 ? terms.cast(operand, "DOUBLE") : operand)
                         .toList()
                 : operands;
+    }
+
+    /** A parameter takes the type of what it meets, so that must not be an integer that stands for a fraction's type, as of {@code extract}. */
+    List<Term> besideUntyped(List<Term> values) {
+        if (values.stream()
+                .noneMatch(value ->
+                        value.string() != null || (!value.traits().isConstant() && value.kind() == TypeKind.UNKNOWN))) {
+            return values;
+        }
+        return values.stream()
+                .map(value -> (value.kind() == TypeKind.NUMERIC || value.kind() == TypeKind.FLOAT8)
+                                && TypeKind.of(value.sqlType()).isWhole()
+                                && !value.hasOpenScale()
+                        ? terms.cast(value, value.kind() == TypeKind.NUMERIC ? "DECIMAL(19,0)" : "DOUBLE")
+                        : value)
+                .toList();
+    }
+
+    /** A parameter among numbers is described with their type, where DuckDB would infer none. */
+    List<Term> describedAlike(List<Term> values) {
+        TypeKind kind = Terms.common(values);
+        String type = kind == TypeKind.NUMERIC ? Numerics.decimal(Numerics.SCALE) : kind.name();
+        return kind.isNumber()
+                ? values.stream().map(value -> terms.describedAs(value, type)).toList()
+                : values;
     }
 
     /** If one is a float, computed digits become one without passing through a DECIMAL. */
@@ -201,7 +241,8 @@ final class Conversions {
     }
 
     /** Where DuckDB takes one of several decimals, and their digits pass 38, it would round those with more places. */
-    List<Term> withCommonScale(List<Term> given) {
+    List<Term> withCommonScale(List<Term> choices) {
+        List<Term> given = besideUntyped(choices);
         if (Terms.common(given) != TypeKind.NUMERIC) {
             return given;
         }

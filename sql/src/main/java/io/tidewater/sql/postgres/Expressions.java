@@ -1,5 +1,7 @@
 package io.tidewater.sql.postgres;
 
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.sql.tree.Expr;
@@ -36,6 +38,7 @@ final class Expressions {
     private final CallRules calls;
     private final OperationRules operations;
     private final IdentityHashMap<Namespace, List<Expr>> groupKeys = new IdentityHashMap<>();
+    private final Set<Expr> subscripted = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Set<Expr> filters = Collections.newSetFromMap(new IdentityHashMap<>());
 
     Expressions(Terms terms, SelectTranslator blocks, SqlDialect dialect) {
@@ -58,15 +61,20 @@ final class Expressions {
     Term translate(Expr expr, Namespace names) {
         if (rewrites) {
             noteWholeRows(expr, names);
+            Optional<Term> ofRow = new BareNames(terms).nullTest(expr, names);
+            if (ofRow.isPresent()) {
+                return ofRow.get();
+            }
         }
         return switch (expr) {
             case Expr.Name name -> {
                 if (rewrites) {
                     names.requireOneMeaning(name.path());
                 }
-                yield column(name, names)
+                Term column = column(name, names)
                         .spelledBy(() -> digitColumn(name, names, Term::isPadded))
                         .scaledBy(() -> digitColumn(name, names, Term::hasMixedScales));
+                yield rewrites ? new BareNames(terms).translate(name, column, names) : column;
             }
             case Expr.Positional(int index) ->
                 reference(
@@ -97,7 +105,7 @@ final class Expressions {
         }
         Expr key = expr.children().getLast();
         if (Exprs.isCall(key, "||")) {
-            throw SqlErrors.notAsInPostgres("|| after ->", "use ->> or json_extract_path");
+            terms.refuse("|| after ->", "use ->> or json_extract_path");
         }
         // The tree has no parentheses. But JSON is never a key, so there the statement had them.
         return Exprs.isCall(key, "->>")
@@ -220,6 +228,9 @@ final class Expressions {
 
     /** An exponent makes a DOUBLE in DuckDB. It stays one where the digits would soon overflow a DECIMAL. */
     private Term literal(Expr.Literal literal) {
+        if (rewrites && (literal.kind() == Expr.Literal.Kind.HEX || literal.kind() == Expr.Literal.Kind.BIT)) {
+            terms.refuse("A string of bits", "use an integer or bytea");
+        }
         Term plain = terms.literal(literal);
         boolean isNumber = literal.kind() == Expr.Literal.Kind.NUMERIC || literal.kind() == Expr.Literal.Kind.INTEGER;
         if (!rewrites || !isNumber || FITS_DECIMAL.matcher(literal.text()).matches()) {
@@ -239,7 +250,13 @@ final class Expressions {
         Query query = block.query();
         if (rewrites
                 && values.size() == 1
-                && values.getFirst().kind().isNumber()
+                && !values.getFirst().fields().isEmpty()
+                && subquery.comparison() != Operator.EQUAL) {
+            terms.refuse("This comparison of a row with a subquery", "use EXISTS");
+        }
+        if (rewrites
+                && values.size() == 1
+                && (values.getFirst().kind().isNumber() || values.getFirst().kind() == TypeKind.UNKNOWN)
                 && block.columns().list().size() == 1) {
             Term listed = block.columns().list().getFirst().value().referredToAs(new Expr.Positional(1), true);
             List<Term> sides = conversions.withCommonScale(conversions.comparable(List.of(values.getFirst(), listed)));
@@ -260,6 +277,9 @@ final class Expressions {
 
     private Term compound(Expr expr, Namespace names, boolean isRewritten) {
         List<Term> operands = new ArrayList<>();
+        if (Exprs.isOperation(expr, Operator.ELEMENT)) {
+            subscripted.add(expr.children().getFirst());
+        }
         boolean takesList = expr instanceof Expr.Call call
                 && TAKES_LIST.matcher(call.name()).matches();
         Expr rebuilt = expr.mapChildren(child -> {
@@ -276,13 +296,25 @@ final class Expressions {
         if (isRewritten && Exprs.isOperation(expr, Operator.IN) && filters.contains(expr)) {
             return operations.among(Operator.IN, operands, true);
         }
-        return rule(rebuilt, operands, isRewritten && expr.children().stream().noneMatch(Expressions::isLambda));
+        if (!isRewritten || expr.children().stream().anyMatch(Expressions::isLambda)) {
+            return terms.over(rebuilt, operands);
+        }
+        boolean isLastSubscript = Exprs.isOperation(expr, Operator.SLICE)
+                || (Exprs.isOperation(expr, Operator.ELEMENT) && !subscripted.contains(expr));
+        if (isLastSubscript && operands.getFirst().sqlType().endsWith("][]")) {
+            terms.refuse("A part of an array of several dimensions", "give a subscript for each");
+        }
+        try {
+            return rule(rebuilt, operands);
+        } catch (TidewaterException e) {
+            if (terms.mayRefuse() || e.code() != ErrorCode.INVALID_SQL) {
+                throw e;
+            }
+            return terms.over(rebuilt, operands);
+        }
     }
 
-    private Term rule(Expr expr, List<Term> operands, boolean isRewritten) {
-        if (!isRewritten) {
-            return terms.over(expr, operands);
-        }
+    private Term rule(Expr expr, List<Term> operands) {
         return switch (expr) {
             case Expr.Cast cast when !cast.orNull() -> conversions.cast(operands.getFirst(), cast.type());
             // So an INSERT converts its VALUES.

@@ -3,6 +3,10 @@ package io.tidewater.sql.postgres;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.sql.postgres.Namespace.Column;
+import io.tidewater.sql.postgres.Namespace.Presence;
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
@@ -14,7 +18,9 @@ import java.util.stream.Stream;
 /** Lists the columns of a join, in which USING and NATURAL merge a column of each side into one. */
 record JoinColumns(Terms terms, SqlDialect dialect) {
     /** A column of USING comes first in PostgreSQL, and where its left side does in DuckDB. Both sides can still be named with their tables. */
-    List<Column> of(Relation.Join join, List<Column> left, List<Column> right) {
+    List<Column> of(Relation.Join join, List<Column> ofLeft, List<Column> ofRight) {
+        List<Column> left = withPresence(join, ofLeft, Relation.Join.Type.RIGHT);
+        List<Column> right = withPresence(join, ofRight, Relation.Join.Type.LEFT);
         boolean isInner = join.type() == Relation.Join.Type.INNER && join.match() != Relation.Join.Match.POSITIONAL;
         List<Column> columns = new ArrayList<>();
         List<Column> shared = new ArrayList<>();
@@ -64,7 +70,37 @@ record JoinColumns(Terms terms, SqlDialect dialect) {
                 column.name(),
                 column.label(),
                 column.value().referredToAs(column.value().expr(), !isInner),
-                column.isHidden()));
+                column.isHidden(),
+                column.presence()));
         return columns;
+    }
+
+    /** {@code outer} is the type of join, besides FULL, in which this side may have no row. */
+    private static List<Column> withPresence(Relation.Join join, List<Column> side, Relation.Join.Type outer) {
+        if (join.type() != outer && join.type() != Relation.Join.Type.FULL) {
+            return side;
+        }
+        return side.stream()
+                .map(column -> {
+                    boolean tells = column.presence() == Presence.UNLESS_NULL
+                            || column.value().traits().isNeverNull()
+                            || (join.type() == outer && isEquated(column, join));
+                    return new Column(
+                            column.relation(),
+                            column.name(),
+                            column.label(),
+                            column.value(),
+                            column.isHidden(),
+                            tells ? Presence.UNLESS_NULL : Presence.UNKNOWN);
+                })
+                .toList();
+    }
+
+    private static boolean isEquated(Column column, Relation.Join join) {
+        return (!column.isHidden() && join.using().stream().anyMatch(column::isNamed))
+                || Exprs.conjuncts(join.on()).stream()
+                        .filter(condition -> Exprs.isOperation(condition, Operator.EQUAL))
+                        .flatMap(condition -> condition.children().stream())
+                        .anyMatch(Expr.Name.of(column.relation(), column.name())::equals);
     }
 }

@@ -43,9 +43,10 @@ final class JsonNumbers {
                 terms.fill("to_json(replace(replace(CAST($1 AS TEXT), ' ', 'T'), '+00', '+00:00'))", value);
             case INTERVAL, BYTEA -> terms.fill("to_json($1)", conversions.toText(value));
             default -> {
-                if (value.sqlType().matches("(?s).*\\b(TIMESTAMP|TIMESTAMPTZ|INTERVAL|BLOB|DECIMAL|JSON)\\b.*")) {
+                if (value.sqlType()
+                        .matches("(?s).*\\b(TIMESTAMP|TIMESTAMPTZ|INTERVAL|BLOB|REAL|FLOAT|DECIMAL|JSON)\\b.*")) {
                     throw SqlErrors.notAsInPostgres(
-                            "JSON of a row or an array with numerics, times, bytes or JSON",
+                            "JSON of a row or an array with numerics, reals, times, bytes or JSON",
                             "use json_build_object, or cast them to float8 or text");
                 }
                 yield terms.fill("to_json($1)", value);

@@ -12,19 +12,32 @@ import org.jspecify.annotations.Nullable;
 
 /** The columns that a block's expressions can name: those of its FROM, then its own aliases, then those of enclosing blocks. */
 final class Namespace {
+    /** What a column tells of whether an outer join has found a row of its table. */
+    enum Presence {
+        /** The table is on no outer side. */
+        ALWAYS,
+        /** The column is null exactly if no row was found. */
+        UNLESS_NULL,
+        UNKNOWN
+    }
+
     /**
      * @param relation the alias of its table, or empty
      * @param name by which DuckDB knows it
      * @param label by which PostgreSQL knows it
      * @param isHidden whether a bare star leaves it out
      */
-    record Column(String relation, String name, String label, Term value, boolean isHidden) {
+    record Column(String relation, String name, String label, Term value, boolean isHidden, Presence presence) {
+        Column(String relation, String name, String label, Term value, boolean isHidden) {
+            this(relation, name, label, value, isHidden, Presence.ALWAYS);
+        }
+
         Column(String name, Term value) {
             this("", name, name, value, false);
         }
 
         Column hidden() {
-            return new Column(relation, name, label, value, true);
+            return new Column(relation, name, label, value, true, presence);
         }
 
         boolean isRenamed() {
@@ -104,6 +117,12 @@ final class Namespace {
                 .filter(column -> column.isNamed(path.getLast()))
                 .filter(column -> path.size() == 1 || (path.size() == 2 && column.isOf(path.getFirst())))
                 .findFirst();
+    }
+
+    /** Those of the nearest relation with this alias. */
+    List<Column> columnsOfNearest(String alias) {
+        List<Column> own = from().stream().filter(column -> column.isOf(alias)).toList();
+        return own.isEmpty() && outer != null ? outer.columnsOfNearest(alias) : own;
     }
 
     /** Those of every relation with this alias, here or in an enclosing block. */

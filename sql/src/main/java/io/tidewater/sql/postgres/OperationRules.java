@@ -31,16 +31,17 @@ final class OperationRules {
         return switch (operator) {
             case EQUAL, NOT_EQUAL, LESS, AT_MOST, GREATER, AT_LEAST ->
                 compare(operator, operands.getFirst(), operands.getLast());
-            case BETWEEN, DISTINCT_FROM, NOT_DISTINCT_FROM -> terms.operation(operator, comparable(operands));
-            case IN, NOT_IN -> among(operator, operands, false);
-            case IS_NULL, IS_NOT_NULL ->
+            case BETWEEN ->
                 operands.getFirst().fields().isEmpty()
-                        ? terms.operation(operator, List.of(operands.getFirst().orDigits()))
+                        ? terms.operation(operator, comparable(operands))
                         : all(
                                 Operator.AND,
-                                operands.getFirst().fields().stream()
-                                        .map(field -> terms.operation(operator, List.of(field)))
-                                        .toList());
+                                List.of(
+                                        compare(Operator.AT_LEAST, operands.getFirst(), operands.get(1)),
+                                        compare(Operator.AT_MOST, operands.getFirst(), operands.getLast())));
+            case DISTINCT_FROM, NOT_DISTINCT_FROM -> terms.operation(operator, comparable(operands));
+            case IN, NOT_IN -> among(operator, operands, false);
+            case IS_NULL, IS_NOT_NULL -> nullTest(operator, operands.getFirst());
             case COALESCE ->
                 Numerics.varyAsChoices(operands)
                         ? numerics.of(terms.operation(
@@ -63,6 +64,20 @@ final class OperationRules {
                 });
             default -> terms.operation(operator, operands);
         };
+    }
+
+    private Term nullTest(Operator operator, Term value) {
+        if (value.fields().isEmpty()
+                && value.kind() == TypeKind.OTHER
+                && value.sqlType().matches("(?s)(STRUCT|TUPLE).*")) {
+            terms.refuse("A test for null of a computed row", "test its fields");
+        }
+        List<Term> tested = value.fields().isEmpty() ? List.of(value.orDigits()) : value.fields();
+        return all(
+                Operator.AND,
+                tested.stream()
+                        .map(each -> terms.operation(operator, List.of(each)))
+                        .toList());
     }
 
     /** In DuckDB a row's null is a value like any other, which equals another null and comes after all else. */
@@ -106,7 +121,10 @@ final class OperationRules {
                         .allMatch(row -> row.fields().size() == value.fields().size());
         if (!areRows) {
             return terms.operation(
-                    operator, list.size() == 1 || Numerics.vary(operands) ? comparable(operands) : operands);
+                    operator,
+                    list.size() == 1 || Numerics.vary(operands)
+                            ? comparable(operands)
+                            : conversions.besideUntyped(operands));
         }
         // DuckDB takes minutes over thousands of comparisons, and its own IN takes two nulls for equal.
         Term any;
@@ -147,7 +165,9 @@ final class OperationRules {
                 .toList();
         List<Term> given = places.stream().map(operands::get).toList();
         boolean vary = Numerics.varyAsChoices(given);
-        List<Term> results = vary ? given.stream().map(numerics::digits).toList() : conversions.withCommonScale(given);
+        List<Term> results = vary
+                ? given.stream().map(numerics::digits).toList()
+                : conversions.describedAlike(conversions.withCommonScale(given));
         List<Term> changed = new ArrayList<>(operands);
         for (int index = 0; index < places.size(); index++) {
             changed.set(places.get(index), results.get(index));

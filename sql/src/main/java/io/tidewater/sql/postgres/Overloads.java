@@ -50,7 +50,7 @@ final class Overloads {
     /** Empty if no rule fits, and so the call means the same in both dialects or is DuckDB's alone. */
     static Optional<Term> apply(String name, List<Term> operands, Terms terms) {
         return BY_NAME.getOrDefault(name, List.of()).stream()
-                .filter(overload -> overload.fits(operands, terms))
+                .filter(overload -> (terms.mayRefuse() || !overload.refuses()) && overload.fits(operands, terms))
                 .findFirst()
                 .map(overload -> {
                     String text = overload.text();
@@ -84,6 +84,7 @@ final class Overloads {
         return Stream.of(written.split("\\|", -1))
                 .<BiPredicate<Term, Terms>>map(word -> switch (word) {
                     case "any" -> (_, _) -> true;
+                    case "computed" -> (term, _) -> term.expr().contains(Expr.Name.class::isInstance);
                     case "natural" -> (term, _) -> isNatural(term);
                     case "positive" ->
                         (term, _) -> isNatural(term) && !term.expr().equals(Expr.Literal.of(0));
@@ -112,16 +113,20 @@ final class Overloads {
 
     private static Map<String, List<Overload>> load() {
         Map<String, List<Overload>> overloads = new HashMap<>();
-        try (InputStream in = Objects.requireNonNull(Overloads.class.getResourceAsStream("overloads.txt"))) {
-            new String(in.readAllBytes(), StandardCharsets.UTF_8)
+        linesOf("overloads.txt").forEach(line -> add(line, overloads));
+        return overloads;
+    }
+
+    /** Without comments. An indented line continues the one before. */
+    static Stream<String> linesOf(String resource) {
+        try (InputStream in = Objects.requireNonNull(Overloads.class.getResourceAsStream(resource))) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8)
                     .replaceAll("\n +", " ")
                     .lines()
-                    .filter(line -> !line.isBlank() && !line.startsWith("#"))
-                    .forEach(line -> add(line, overloads));
+                    .filter(line -> !line.isBlank() && !line.startsWith("#"));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return overloads;
     }
 
     private static void add(String line, Map<String, List<Overload>> overloads) {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -52,12 +53,24 @@ final class SelectTranslator {
     private final SqlDialect dialect;
     private final Expressions expressions;
     private final SetOperationTranslator setOperations;
+    private final Recursions recursions;
     private final DigitColumns digitColumns;
 
     /** No two of a confined statement have one name. */
-    private final Map<String, Columns> ctes = new HashMap<>();
+    private final Map<String, Columns> ctes;
 
     SelectTranslator(Terms terms, Translator.Catalog catalog, SqlDialect dialect, DigitColumns digitColumns) {
+        this(terms, catalog, dialect, digitColumns, new HashMap<>());
+    }
+
+    private SelectTranslator(
+            Terms terms,
+            Translator.Catalog catalog,
+            SqlDialect dialect,
+            DigitColumns digitColumns,
+            Map<String, Columns> ctes) {
+        this.ctes = ctes;
+        recursions = new Recursions(terms);
         this.terms = terms;
         this.digitColumns = digitColumns;
         this.catalog = catalog;
@@ -67,10 +80,13 @@ final class SelectTranslator {
     }
 
     Block translate(Query query, @Nullable Namespace outer) {
-        SqlDialect own = catalog.dialectOfView(query).orElse(dialect);
-        if (own != dialect) {
-            return new SelectTranslator(terms, catalog, own, digitColumns).translate(query, null);
-        }
+        return catalog.dialectOfView(query)
+                .map(own ->
+                        new SelectTranslator(terms.ofStoredView(), catalog, own, digitColumns, ctes).block(query, null))
+                .orElseGet(() -> block(query, outer));
+    }
+
+    private Block block(Query query, @Nullable Namespace outer) {
         List<Query.Cte> translated =
                 query.ctes().stream().map(cte -> cte(cte, outer)).toList();
         Block block = switch (query.body()) {
@@ -120,16 +136,17 @@ final class SelectTranslator {
         if (cte.recursive() && cte.query().body() instanceof Query.SetOperation union) {
             List<Query.Cte> inner =
                     cte.query().ctes().stream().map(own -> cte(own, outer)).toList();
+            Function<Columns, Block> step = carried -> {
+                ctes.put(cte.name(), named(carried, alias));
+                return translate(union.parts().getLast(), outer);
+            };
             Block start = translate(union.parts().getFirst(), outer);
-            ctes.put(cte.name(), named(start.columns(), alias));
-            Query both = setOperations
-                    .translate(
-                            cte.query(),
-                            union,
-                            List.of(start, translate(union.parts().getLast(), outer)),
-                            outer)
-                    .query();
-            block = new Block(both.withCtes(inner), start.columns());
+            List<Block> parts = dialect == SqlDialect.POSTGRES
+                    ? recursions.settle(start, step)
+                    : List.of(start, step.apply(start.columns()));
+            Query both =
+                    setOperations.translate(cte.query(), union, parts, outer).query();
+            block = new Block(both.withCtes(inner), Recursions.carried(parts.getFirst()));
         } else {
             block = translate(cte.query(), outer);
         }
@@ -167,7 +184,8 @@ final class SelectTranslator {
         for (Item item : select.items()) {
             Term value = expressions.item(item.value(), names);
             values.add(value);
-            items.add(new Item(value.expr(), item.name()));
+            boolean losesName = item.value() instanceof Expr.Name && !(value.expr() instanceof Expr.Name);
+            items.add(new Item(value.expr(), losesName ? item.columnName() : item.name()));
             if (!item.name().isEmpty()) {
                 names.addAlias(item.name(), value);
             }
@@ -308,7 +326,14 @@ final class SelectTranslator {
         Namespace outside = new Namespace(Columns.NONE, outer);
         return switch (relation) {
             case Relation.None _ -> new From(relation, Columns.NONE);
-            case Relation.Table table -> new From(table, named(columnsOf(table.name()), table.alias()));
+            case Relation.Table table -> {
+                // Rows arrive in any order, so a seed would not repeat a sample.
+                if (dialect == SqlDialect.POSTGRES
+                        && table.alias().sample().matches("(system|bernoulli).*REPEATABLE.*")) {
+                    terms.refuse("TABLESAMPLE with REPEATABLE", "filter by a hash of the key");
+                }
+                yield new From(table, named(columnsOf(table.name()), table.alias()));
+            }
             case Relation.Derived(Query query, Relation.Alias alias) -> {
                 Block block = translate(query, outer);
                 Columns columns = ofSubquery(block, alias);
@@ -361,7 +386,7 @@ final class SelectTranslator {
                 : new Columns(() -> switch (catalog.table(name).orElse(null)) {
                     case null -> List.of();
                     case Translator.Defined(Query query, Translator.Catalog own) ->
-                        new SelectTranslator(terms, own, SqlDialect.POSTGRES, new DigitColumns())
+                        new SelectTranslator(terms.ofStoredView(), own, SqlDialect.POSTGRES, new DigitColumns())
                                 .translate(query, null)
                                 .columns()
                                 .list();
@@ -416,9 +441,7 @@ final class SelectTranslator {
                 .toList();
         String name = function.call().name();
         boolean isSeries = name.equals("generate_series") || name.equals("range");
-        List<Term> operands = dialect == SqlDialect.POSTGRES && name.equals("generate_series")
-                ? new CallRules(terms).seriesBounds(given)
-                : given;
+        List<Term> operands = dialect == SqlDialect.POSTGRES ? new CallRules(terms).ofRowSource(name, given) : given;
         Expr.Call call = CallRules.withOperands(function.call(), operands);
         Columns columns = new Columns(() -> {
             List<Column> own = new ArrayList<>();

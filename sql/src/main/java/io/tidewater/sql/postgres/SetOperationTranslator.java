@@ -56,32 +56,40 @@ record SetOperationTranslator(Terms terms, SqlDialect dialect, Expressions expre
         if (parts.stream().anyMatch(part -> part.columns().list().size() != width)) {
             return parts;
         }
-        List<String> places =
-                IntStream.range(0, width).mapToObj(index -> "column " + index).toList();
         List<List<Term>> scaled = IntStream.range(0, width)
                 .mapToObj(index -> new Conversions(terms)
                         .withCommonScale(parts.stream()
-                                .map(part -> part.columns().list().get(index).value())
-                                .map(value -> value.referredToAs(Expr.Name.of(places.get(index)), false)
-                                        .withKind(value::kind))
+                                .map(part -> columnOf(part, index))
                                 .toList()))
                 .toList();
-        List<Block> result = new ArrayList<>();
-        for (Block part : parts) {
-            List<Column> columns = IntStream.range(0, width)
-                    .mapToObj(index -> new Column(
-                            part.columns().list().get(index).name(),
-                            scaled.get(index).get(result.size())))
-                    .toList();
-            List<Item> items = columns.stream()
-                    .map(column -> new Item(column.value().expr(), column.name()))
-                    .toList();
-            Relation rows = new Relation.Derived(part.query(), new Relation.Alias("part", places, ""));
-            result.add(
-                    items.stream().allMatch(item -> item.value() instanceof Expr.Name)
-                            ? part
-                            : new Block(Query.of(Select.of(items, rows, null)), Columns.of(columns)));
+        return IntStream.range(0, parts.size())
+                .mapToObj(place -> withValues(
+                        parts.get(place),
+                        scaled.stream().map(column -> column.get(place)).toList()))
+                .toList();
+    }
+
+    /** A part's column, as {@link #withValues} names it. */
+    static Term columnOf(Block part, int index) {
+        Term value = part.columns().list().get(index).value();
+        return value.referredToAs(Expr.Name.of("column " + index), false).withKind(value::kind);
+    }
+
+    /** The part with these values, which are computed from its columns. */
+    static Block withValues(Block part, List<Term> values) {
+        if (values.stream().allMatch(value -> value.expr() instanceof Expr.Name)) {
+            return part;
         }
-        return result;
+        List<String> places = new ArrayList<>();
+        List<Column> columns = new ArrayList<>();
+        List<Item> items = new ArrayList<>();
+        for (Term value : values) {
+            String name = part.columns().list().get(places.size()).name();
+            places.add("column " + places.size());
+            columns.add(new Column(name, value));
+            items.add(new Item(value.expr(), name));
+        }
+        Relation rows = new Relation.Derived(part.query(), new Relation.Alias("part", places, ""));
+        return new Block(Query.of(Select.of(items, rows, null)), Columns.of(columns));
     }
 }

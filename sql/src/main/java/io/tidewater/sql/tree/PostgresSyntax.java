@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
 final class PostgresSyntax {
     private static final String NO_LABEL = "?column?";
     private static final int SPELLING_BYTES = 40;
+    private static final Pattern COUNT_OF_ROWS = Pattern.compile("(?i)\\d\\s++rows\\s*+[()]");
     private static final int REAL_BITS = 24;
     private static final Set<String> ONE_COLUMN_FUNCTIONS = Set.of("generate_series", "unnest");
     private static final Map<String, String> TYPE_LABELS = Map.of(
@@ -78,10 +80,26 @@ final class PostgresSyntax {
         if (!(node instanceof ObjectNode object)) {
             return;
         }
+        // The port has added PERCENT already, but a statement from elsewhere or a stored view lacks it.
+        if (node.has("sample_size")
+                && !node.path("method").asText().equalsIgnoreCase("reservoir")
+                && !COUNT_OF_ROWS.matcher(sql).find()) {
+            object.put("is_percentage", true);
+        }
         switch (node.path("type").asText()) {
             case "DESCENDING" -> {
                 if (node.path("null_order").asText().equals("ORDER_DEFAULT")) {
                     object.put("null_order", "NULLS FIRST");
+                }
+            }
+            case "SUBQUERY" -> {
+                // The parser makes "ANY (array)" a subquery of an unnest that has no place in the text.
+                if (node.path("subquery_type").asText().equals("ANY")
+                        && node.at("/subquery/node/select_list/0") instanceof ObjectNode item
+                        && item.has("qualified_name")
+                        && nameOf(item).equals("unnest")
+                        && spelling(item).isEmpty()) {
+                    item.putObject("qualified_name").putArray("path").add("any_element");
                 }
             }
             case "TYPE" -> restoreType(object);
@@ -112,6 +130,7 @@ final class PostgresSyntax {
             type.put("type_name", size < 0 || size > REAL_BITS ? "DOUBLE" : "FLOAT");
             type.remove("children");
         } else if (spelled.matches("(?s)(n?char|character)\\b(?!\\s+varying).*")
+                || spelled.equals("\"char\"")
                 || (spelled.startsWith("bpchar") && size > 0)) {
             if (size > 1) {
                 throw SqlErrors.notAsInPostgres("A cast to char(n)", "cast to varchar(n), or use rpad");
@@ -213,7 +232,9 @@ final class PostgresSyntax {
         while (type.path("type_name").asText().equals("list")) {
             type = type.at("/children/0");
         }
-        String name = Identifiers.fold(type.path("type_name").asText());
+        String name = spelling(type).equals("\"char\"")
+                ? "char"
+                : Identifiers.fold(type.path("type_name").asText());
         return orElse(labelOf(cast.path("child")), TYPE_LABELS.getOrDefault(name, name));
     }
 

@@ -188,6 +188,8 @@ final class QueryReader {
         }
         String size = node.path("sample_size").path("value").decimalValue().toPlainString();
         String unit = node.path("is_percentage").asBoolean() ? "PERCENT" : "ROWS";
+        // DuckDB's system sample of so many rows takes none from an input whose size it does not know.
+        method = (method.equals("system") && unit.equals("ROWS")) ? "reservoir" : method;
         long seed = node.path("seed").asLong(-1);
         return "%s(%s %s)%s".formatted(method, size, unit, seed < 0 ? "" : " REPEATABLE (" + seed + ")");
     }

@@ -39,7 +39,6 @@ public final class PostgresFunctions implements ScalarFunction.Library {
     private static final Pattern ISO_TIME = Pattern.compile("\\d{4}-\\d\\d-\\d\\d(?:[T ]\\d\\d:\\d\\d:[\\d.]{2,9})?");
     private static final Pattern SHORT_YEAR = Pattern.compile("\\s*+\\d\\d?[-/]");
     private static final Pattern POSIX_ZONE = Pattern.compile("(?:[A-Z]{3,6})?([-+]?)(\\d\\d?)(?::(\\d\\d))?");
-    private static final Pattern AFTER_NEGATIVE = Pattern.compile("(-\\d+ [a-z]+ )(\\d)");
 
     private interface Row {
         @Nullable
@@ -59,12 +58,7 @@ public final class PostgresFunctions implements ScalarFunction.Library {
                 function("pg_bytea", List.of(TEXT), BLOB, (all, row) -> TextFormat.parseBytes(text(all, 0, row))),
                 function("pg_text", List.of(REAL), TEXT, (all, row) -> output(PostgresType.FLOAT4, all, row)),
                 function("pg_text", List.of(DOUBLE), TEXT, (all, row) -> output(PostgresType.FLOAT8, all, row)),
-                ofText(
-                        "pg_interval_text",
-                        text -> AFTER_NEGATIVE
-                                .matcher(text.replace(" month", " mon"))
-                                .replaceAll("$1+$2")
-                                .replaceAll("(-1 (year|mon|day))\\b", "$1s")),
+                ofText("pg_interval_text", TextFormat::interval),
                 ofText("pg_regexp", pattern -> Patterns.regexp(pattern, false)),
                 ofText("pg_regexp_longest", remembered(pattern -> Patterns.regexp(pattern, true))),
                 ofText("pg_regexp_group", remembered(Patterns::withGroup)),

@@ -25,7 +25,7 @@ import java.util.regex.Pattern;
  * The service gives its expressions their meanings.
  */
 final class Dialect implements CatalogRewriter.Context {
-    private static final Pattern MAY_CHANGE = Pattern.compile("(?i)::|\\$|\\\\|float|\\[]|'\\{"
+    private static final Pattern MAY_CHANGE = Pattern.compile("(?i)::|\\$|\\\\|float|tablesample|\\[]|'\\{"
             + "|:\\d\\d?(?:\\.\\d++)?(?:[-+][\\d:]++)?\\s*+[a-y]|\\.\\d{7}|[-/:.]\\d++\\s++[a-z]");
     private static final Pattern HAS_EXPRESSIONS = Pattern.compile("(?i)insert|delete|erase|view|\\bas\\b");
     private static final Pattern DEFINITION = Pattern.compile("(?i)create|alter");
@@ -161,6 +161,8 @@ final class Dialect implements CatalogRewriter.Context {
                 case STRING ->
                     Casts.typedTime(lexemes, index)
                             .or(() -> Casts.withCodePoints(sql.substring(lexeme.start(), lexeme.end())));
+                case NUMBER ->
+                    isSampleSize(lexemes, index) ? Optional.of(lexeme.value() + " PERCENT") : Optional.empty();
                 default -> DeclaredColumns.respell(lexemes, index);
             };
             if (replacement.isPresent()) {
@@ -228,6 +230,15 @@ final class Dialect implements CatalogRewriter.Context {
             oids.set(index, oids.get(index) == BindParameters.UNSPECIFIED ? oid : oids.get(index));
         });
         return oids;
+    }
+
+    /** DuckDB's parser would take it for a number of rows, and round it. */
+    private static boolean isSampleSize(List<Lexeme> lexemes, int at) {
+        return at >= 3
+                && at + 1 < lexemes.size()
+                && lexemes.get(at - 3).is("tablesample")
+                && (lexemes.get(at - 2).is("system") || lexemes.get(at - 2).is("bernoulli"))
+                && lexemes.get(at + 1).is(")");
     }
 
     /** The cast changes no value. It tells that {@code 7 / $1} has a fraction, even if the value is whole. */

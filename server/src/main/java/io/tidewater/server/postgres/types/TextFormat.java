@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
 /** Values as PostgreSQL spells them with {@code DateStyle = ISO} in UTC. */
 public final class TextFormat {
     private static final long MICROS_PER_DAY = 86_400_000_000L;
+    private static final Pattern AFTER_NEGATIVE = Pattern.compile("(-\\d+ [a-z]+ )(\\d)");
     private static final Pattern SPACES = Pattern.compile("[ \\t\\r\\n]");
     private static final int MAX_LONG_CHARS = 20;
 
@@ -26,11 +27,18 @@ public final class TextFormat {
     /** Writes a value that is not null into a buffer on the heap. */
     public static void write(PostgresType type, ColumnVector column, int row, ByteBuf out) {
         switch (type) {
-            // PostgreSQL writes "1 mon" and "2 mons", and drivers read no further than they know.
-            case INTERVAL -> ascii(column.textAt(row).replace(" month", " mon"), out);
+            case INTERVAL -> ascii(interval(column.textAt(row)), out);
             case JSON -> out.writeCharSequence(StrictJson.keepingValid(column.textAt(row)), UTF_8);
             default -> write(column, row, out);
         }
+    }
+
+    /** From DuckDB's spelling. PostgreSQL writes "1 mon" and "-1 days +02:00:00", and drivers read no further than they know. */
+    public static String interval(String text) {
+        String shortened = text.replace(" month", " mon");
+        return text.contains("-")
+                ? AFTER_NEGATIVE.matcher(shortened).replaceAll("$1+$2").replaceAll("(-1 (year|mon|day))\\b", "$1s")
+                : shortened;
     }
 
     private static void write(ColumnVector column, int row, ByteBuf out) {

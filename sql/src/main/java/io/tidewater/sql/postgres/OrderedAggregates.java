@@ -1,0 +1,71 @@
+package io.tidewater.sql.postgres;
+
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Item;
+import io.tidewater.sql.tree.Order;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The aggregates whose value depends on an order of their rows. */
+record OrderedAggregates(Terms terms) {
+    /** Empty if DuckDB's own is the same. The operands are the call's children. */
+    Optional<Term> translate(Expr.Call call, List<Term> operands) {
+        boolean isWithinGroup = call.arguments().size() == 1 && call.orderBy().size() == 1;
+        return Optional.ofNullable(
+                switch (call.name()) {
+                    case "quantile_cont" ->
+                        isWithinGroup && terms.require(operands.get(1)).isNumber()
+                                ? interpolated(call, operands)
+                                : null;
+                    case "quantile_disc" -> isWithinGroup ? percentile(call, operands) : null;
+                    case "string_agg", "array_agg" -> call.arguments().isEmpty() ? null : gathered(call, operands);
+                    default -> null;
+                });
+    }
+
+    /** DuckDB would interpolate in the values' own type. */
+    private Term interpolated(Expr.Call call, List<Term> operands) {
+        List<Order> keys = Order.map(call.orderBy(), key -> Expr.Cast.of(key, "DOUBLE"));
+        return terms.over(new Expr.Call(call.name(), call.arguments(), call.distinct(), keys, call.filter()), operands);
+    }
+
+    /** PostgreSQL rounds up a product of floats, so 0.55 of 100 rows is the 56th. */
+    private Term percentile(Expr.Call call, List<Term> operands) {
+        Term value = operands.get(1);
+        List<Order> keys =
+                List.of(new Order(value.expr(), call.orderBy().getFirst().descending(), false));
+        Term sorted = over(
+                new Expr.Call("list", List.of(Item.of(value.expr())), false, keys, call.filter()), value, operands);
+        Term count = terms.over(Expr.Call.of("count", value.expr()).withFilter(call.filter()), operands);
+        String element = "$2[CASE WHEN $1 = 0 THEN 1 ELSE CAST(ceil(CAST($1 AS DOUBLE) * $3) AS BIGINT) END]";
+        return terms.fill(
+                terms.require(operands.getFirst()) == TypeKind.ARRAY
+                        ? "CASE WHEN $3 > 0 THEN list_transform($1, lambda fraction: %s) END"
+                                .formatted(element.replace("$1", "fraction"))
+                        : element,
+                terms.describedAs(operands.getFirst(), "DOUBLE"),
+                sorted,
+                count);
+    }
+
+    /** DISTINCT sorts the values, and a null separator is none. */
+    private Term gathered(Expr.Call call, List<Term> operands) {
+        List<Item> arguments = new ArrayList<>(call.arguments());
+        if (arguments.size() == 2 && operands.get(1).string() == null) {
+            arguments.set(
+                    1, Item.of(terms.fill("coalesce($1, '')", operands.get(1)).expr()));
+        }
+        List<Order> keys = call.distinct() && call.orderBy().isEmpty()
+                ? List.of(new Order(call.argument(0), false, false))
+                : call.orderBy();
+        return over(
+                new Expr.Call(call.name(), arguments, call.distinct(), keys, call.filter()),
+                operands.getFirst(),
+                operands);
+    }
+
+    private Term over(Expr.Call call, Term value, List<Term> operands) {
+        return terms.over(call, operands).mixedIf(() -> value.hasMixedScales() || value.isPadded());
+    }
+}
