@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class DefinitionEdits {
     private static final int MAX_PARTITIONS = 100_000;
     private static final int MAX_DEFINITION_BYTES = 1 << 20;
+
+    /** No statement takes a DELETE back, so they leave the rest to other changes. */
+    private static final int MAX_BYTES_AFTER_DELETE = MAX_DEFINITION_BYTES / 4 * 3;
+
     private static final int MAX_CREDENTIAL_CHARACTERS = 1 << 20;
 
     private DefinitionEdits() {}
@@ -158,8 +162,18 @@ final class DefinitionEdits {
                     "A table has 1 to %,d partitions, not %,d".formatted(MAX_PARTITIONS, table.partitionCount()));
         }
         StateDraft.Table current = draft.tables().get(table.id());
+        if (current != null
+                && table.deletions().size() > current.definition().deletions().size()
+                && Records.toBytes(table).length > MAX_BYTES_AFTER_DELETE) {
+            return Problem.of(
+                    ErrorCode.TOO_LARGE,
+                    "%s has no room for this DELETE. Each keeps its condition and the list of columns in the table's definition, which they may fill to %,d bytes. Copy its rows to a new table"
+                            .formatted(table.name(), MAX_BYTES_AFTER_DELETE));
+        }
+        boolean needsRoom = current == null || !advancesErasures(current.definition(), table);
         // A restore, a drop and a floor each add a little, and must leave the next drop or floor possible.
-        if ((current == null || ClusterCapacity.grows(current.definition(), table))
+        if (needsRoom
+                && (current == null || ClusterCapacity.grows(current.definition(), table))
                 && Records.toBytes(table).length > MAX_DEFINITION_BYTES) {
             return Problem.of(
                     ErrorCode.TOO_LARGE,
@@ -194,7 +208,13 @@ final class DefinitionEdits {
                 return Problem.of(ErrorCode.INVALID_SQL, "The view %s would read itself".formatted(view.name()));
             }
         }
-        return ClusterCapacity.refusal(before, after, memoryBytes);
+        return needsRoom ? ClusterCapacity.refusal(before, after, memoryBytes) : null;
+    }
+
+    /** Such a change always fits. Any number of ERASEs in a row add one list of columns, and only so many can be pending. */
+    private static boolean advancesErasures(TableDefinition before, TableDefinition after) {
+        return after.erasures().latest() > before.erasures().latest()
+                || after.erasures().removed() > before.erasures().removed();
     }
 
     /** Directly, or through other plain views. Only the controller sees two replacements that are made at once. */

@@ -7,13 +7,17 @@ import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.ControllerMetadata;
 import io.tidewater.control.state.StateDraft;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.table.Deletion;
+import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -48,19 +52,8 @@ class ClusterCapacityTest {
 
     @Test
     void aDefinitionThatARestoreHasOverfilledCanBeDroppedAndGetAFloorButNotGrow() {
-        List<Column> columns = IntStream.range(0, 1_000)
-                .mapToObj(number -> new Column(3 + number, "c".repeat(100) + number, ColumnType.BIGINT, true))
-                .toList();
-        List<Schema> schemas = IntStream.rangeClosed(1, 12)
-                .mapToObj(version -> new Schema(version, columns, 1_002))
-                .toList();
-        TableDefinition table = new TableDefinition(1, "t", 1, 1, schemas, 0, 0, 0, List.of(), List.of());
-        Assignment assignment = new Assignment(1, "n1", 1, List.of("n1"), List.of("n1"));
-        StateDraft draft = new StateDraft(new ControlState(
-                new ClusterState(1, 1, Map.of(), Map.of(1L, new TablePlacement(table, List.of(assignment), "n1", 1))),
-                List.of(),
-                Map.of(),
-                ControllerMetadata.EMPTY));
+        TableDefinition table = withLongColumnLists(12);
+        StateDraft draft = draftOf(table);
 
         assertThat(DefinitionEdits.refusal(new Command.AlterTable(table.withFloors(1, false)), draft, GIB))
                 .isNull();
@@ -72,6 +65,41 @@ class ClusterCapacityTest {
         assertThat(DefinitionEdits.refusal(new Command.AlterTable(Tables.withView(table, "v")), draft, GIB)
                         .message())
                 .contains("takes over");
+    }
+
+    @Test
+    void anEraseIsTakenAndFinishedWhenItsTableAndTheClusterAreFull() {
+        TableDefinition full = withLongColumnLists(12);
+        Erasure erasure =
+                new Erasure("key", 1, 0, new Erasure.Footprint(13, PositionRanges.upTo(new long[] {1}), 0, 0));
+        TableDefinition pending = full.withErasure(erasure);
+        TableDefinition rewriting =
+                withDelete(pending.withErasures(pending.erasures().rewritingThrough(13)), 1);
+
+        assertThat(DefinitionEdits.refusal(new Command.AlterTable(pending), draftOf(full), 1))
+                .isNull();
+        assertThat(DefinitionEdits.refusal(
+                        new Command.AlterTable(rewriting.afterRewrite(List.of(1L))), draftOf(rewriting), 1))
+                .isNull();
+    }
+
+    @Test
+    void deletesLeaveRoomToChangeTheColumns() {
+        TableDefinition table = withAllDeletesThatFit(withLongColumnLists(1));
+
+        assertThat(table.deletions()).isNotEmpty();
+        assertThat(DefinitionEdits.refusal(new Command.AlterTable(table.skipping(0)), draftOf(table), GIB))
+                .isNull();
+    }
+
+    /** All 200 should fit. Each keeps a list of the columns, and a position for each partition. */
+    @Test
+    void expectedFailureATableWithManyColumnsOrPartitionsTakesFewerThan200Deletes() {
+        assertThat(withAllDeletesThatFit(withColumnLists(1, 300, "sensor_channel_"))
+                        .deletions())
+                .hasSizeBetween(50, 70);
+        assertThat(withAllDeletesThatFit(Tables.table(1, "t", 2_000)).deletions())
+                .hasSizeBetween(20, 100);
     }
 
     @Test
@@ -89,6 +117,47 @@ class ClusterCapacityTest {
         assertThat(ClusterCapacity.refusal(List.of(), tables(300, wideTable), 256 * GIB)
                         .message())
                 .contains("characters");
+    }
+
+    private static TableDefinition withAllDeletesThatFit(TableDefinition table) {
+        TableDefinition next = withDelete(table, 1L << 40);
+        return table.deletions().size() < 200
+                        && DefinitionEdits.refusal(new Command.AlterTable(next), draftOf(table), GIB) == null
+                ? withAllDeletesThatFit(next)
+                : table;
+    }
+
+    private static TableDefinition withDelete(TableDefinition table, long position) {
+        return table.withDeletion(new Deletion(
+                table.schema().version() + 1,
+                Collections.nCopies(table.partitionCount(), position),
+                "true",
+                List.of(),
+                0));
+    }
+
+    private static TableDefinition withLongColumnLists(int versions) {
+        return withColumnLists(versions, 1_000, "c".repeat(100));
+    }
+
+    private static TableDefinition withColumnLists(int versions, int columnCount, String name) {
+        List<Column> columns = IntStream.range(0, columnCount)
+                .mapToObj(number -> new Column(3 + number, name + number, ColumnType.BIGINT, true))
+                .toList();
+        List<Schema> schemas = IntStream.rangeClosed(1, versions)
+                .mapToObj(version -> new Schema(version, columns, 2 + columnCount))
+                .toList();
+        return new TableDefinition(1, "t", 1, 1, schemas, 0, 0, 0, List.of(), List.of());
+    }
+
+    private static StateDraft draftOf(TableDefinition table) {
+        List<Assignment> assignments =
+                Collections.nCopies(table.partitionCount(), new Assignment(1, "n1", 1, List.of("n1"), List.of("n1")));
+        return new StateDraft(new ControlState(
+                new ClusterState(1, 1, Map.of(), Map.of(1L, new TablePlacement(table, assignments, "n1", 1))),
+                List.of(),
+                Map.of(),
+                ControllerMetadata.EMPTY));
     }
 
     private static List<TableDefinition> tables(int count, IntFunction<TableDefinition> table) {
