@@ -357,11 +357,15 @@ public final class Coordinator implements SqlService, AutoCloseable {
             case ParsedCommand.Insert insert -> done("INSERT", inserts.run(insert, query), query);
             case ParsedCommand.Delete delete -> {
                 Deletes.Done deleted = ddl.delete(delete, query);
-                yield listing(
+                query.addRows(deleted.rows());
+                query.end(null);
+                yield new FinishedResult(
                         delete.tag(),
                         new QueryPage.Head(DELETE_COLUMNS, deleted.token(), List.of(), null),
-                        Stream.of(List.of(deleted.rows(), deleted.token().toString())),
-                        query);
+                        new ValuesStream(
+                                DELETE_COLUMNS,
+                                Stream.of(
+                                        List.of(deleted.rows(), deleted.token().toString()))));
             }
             case ParsedCommand.Definition definition -> {
                 ddl.run(definition, query);

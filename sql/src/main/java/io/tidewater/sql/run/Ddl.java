@@ -94,15 +94,16 @@ final class Ddl {
 
     Deletes.Done delete(ParsedCommand.Delete command, RunningQuery query) {
         List<Deletes.Done> done = new ArrayList<>();
+        // Its condition can name whose rows go, and a log outlasts their ERASE.
+        AuditLog.run(
+                query.access(),
+                command.tag() + " FROM " + command.table(),
+                () -> runInTurn(
+                        command,
+                        () -> done.add(command.erases() ? applyErase(command, query) : applyDelete(command, query)),
+                        query));
         if (command.erases()) {
-            // Its condition names whose rows go, so it stays out of the log.
-            AuditLog.run(
-                    query.access(),
-                    "ERASE FROM " + command.table(),
-                    () -> runInTurn(command, () -> done.add(applyErase(command, query)), query));
             fenceErasures(done.getLast().token().cuts().getFirst(), query);
-        } else {
-            audited(() -> runInTurn(command, () -> done.add(applyDelete(command, query)), query), query);
         }
         return done.getLast();
     }
@@ -173,11 +174,10 @@ final class Ddl {
         Deletes.Prepared prepared = withoutEffect(() -> deletes.prepare(command, table, query), query);
         Deletion deletion = prepared.deletion();
         if (deletion != null) {
-            // The statement's own text lacks the values of its parameters and subqueries.
             AuditLog.run(
                     query.access(),
-                    "delete %d rows of %s where %s"
-                            .formatted(prepared.done().rows(), table.name(), deletion.predicate()),
+                    "delete %d rows of %s as its version %d"
+                            .formatted(prepared.done().rows(), table.name(), deletion.schemaVersion()),
                     () -> replace(latestLike(table).withDeletion(deletion), query));
         }
         return prepared.done();

@@ -29,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ final class QueryLog implements AutoCloseable {
     private static final long LISTING_GAP_NANOS = 20_000_000;
     private static final int SLOW_QUERIES = 100;
     private static final long SLOW_MICROS = 50_000;
+    private static final Pattern MISWRITTEN_ERASE = Pattern.compile("(?i)\\bERASE\\s++FROM\\b");
     private static final int MAX_SQL_CHARS = 1_000;
     private static final long PEER_TIMEOUT_MILLIS = 2_000;
 
@@ -261,7 +263,8 @@ final class QueryLog implements AutoCloseable {
         TidewaterException failure = query.failure();
 
         // Its condition names whose rows go, and its error may quote that.
-        boolean erases = isErase(query.sql());
+        boolean erases = isErase(query.sql())
+                || (failure != null && MISWRITTEN_ERASE.matcher(query.sql()).find());
         return new Summary(
                 query.id(),
                 query.state().name().toLowerCase(Locale.ROOT),
