@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -88,6 +89,37 @@ class ReleasedDataTest {
             cluster.start(2, Map.of("store.prefix", "other"));
             InProcessCluster.eventually(
                     () -> cluster.send(cluster.request(2, "/health")).text().contains("its folder belongs to cluster"));
+        }
+    }
+
+    /**
+     * The store of an early build of level 5, which could read none of its tables. In four, a condition fails on the row 9. Then come
+     * 44 DELETEs that fill a definition, and 50 pending ERASEs of 250 kB.
+     */
+    @Test
+    void tablesThatStoredConditionsHadMadeUnreadableCanBeReadAndErasedFrom() throws IOException {
+        unpack(ARCHIVES.resolve("unreadable-conditions.zip"), directory, _ -> true);
+        Map<String, String> settings = Map.of("gc.grace", "300ms", "hot.max_bytes", "64MiB");
+
+        try (InProcessCluster cluster = new InProcessCluster(
+                directory, settings, Interposer.NONE, InProcessCluster.NODES, started -> started.discardLogs(0))) {
+            for (String table : List.of("guarded", "later", "listed", "erasing")) {
+                assertThat(rowsOf(cluster, "SELECT id FROM " + table + " ORDER BY id"))
+                        .isEqualTo("[[2],[3],[9]]");
+            }
+            assertThat(rowsOf(cluster, "SELECT count(*), min(id) FROM waiting")).isEqualTo("[[50,50]]");
+            assertThat(rowsOf(cluster, "SELECT count(*) FROM crowded WHERE id = 249"))
+                    .isEqualTo("[[16]]");
+            for (String table : List.of("erasing", "waiting", "crowded")) {
+                String token = cluster.sql(0, "ERASE FROM " + table + " WHERE id IN (9, 252)")
+                        .get("token")
+                        .asText();
+                cluster.post(0, "/v1/wait", Map.of("tokens", List.of(token), "stage", "erased", "timeout_ms", 240_000))
+                        .ok();
+            }
+            assertThat(rowsOf(cluster, "SELECT id FROM erasing ORDER BY id")).isEqualTo("[[2],[3]]");
+            assertThat(rowsOf(cluster, "SELECT count(*), min(id) FROM waiting")).isEqualTo("[[50,50]]");
+            assertThat(rowsOf(cluster, "SELECT count(*) FROM crowded")).isEqualTo("[[152]]");
         }
     }
 

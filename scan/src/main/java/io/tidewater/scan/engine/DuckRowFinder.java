@@ -20,19 +20,21 @@ record DuckRowFinder(Engine engine, int maxRows) implements ErasedRowFinder {
     @Override
     public ErasedRowFinder.Found find(
             TableDefinition table, List<ErasureCondition> conditions, List<Path> files, Deadline deadline) {
-        Input rows = new Input.TableRows(
-                ErasureCondition.columnsFor(List.of(), conditions, table),
-                List.of(),
-                List.of(new Input.Files(files, null)));
+        StoredConditions stored = StoredConditions.ofErasures(conditions);
+        List<Column> columns = ErasureCondition.columnsFor(List.of(), conditions, table);
+        Input inFiles = new Input.TableRows(columns, List.of(), List.of(new Input.Files(files, null)));
+        Input rows = stored.areInline()
+                ? inFiles
+                : new ConditionTester(stored, columns, engine, true, deadline)
+                        .tested(() -> run("FROM file_rows", inFiles, deadline));
         String sql = "SELECT %s, %s FROM file_rows WHERE %s ORDER BY ALL"
                 .formatted(
                         Deletion.nameOf(Column.PARTITION.fieldId()),
                         Deletion.nameOf(Column.POSITION.fieldId()),
-                        ErasureCondition.anyOf(conditions));
+                        stored.any());
         PositionRanges.Builder found = new PositionRanges.Builder();
         long count = 0;
-        try (BatchStream positions =
-                engine.run(new EngineStatement(sql, List.of(), Map.of("file_rows", rows), true), deadline)) {
+        try (BatchStream positions = run(sql, rows, deadline)) {
             for (ColumnBatch batch = positions.next(); batch != null; batch = positions.next()) {
                 for (int row = 0; row < batch.rowCount(); row++) {
                     if (++count > maxRows) {
@@ -44,5 +46,9 @@ record DuckRowFinder(Engine engine, int maxRows) implements ErasedRowFinder {
             }
         }
         return new ErasedRowFinder.Found(found.build(), true);
+    }
+
+    private BatchStream run(String sql, Input rows, Deadline deadline) {
+        return engine.run(new EngineStatement(sql, List.of(), Map.of("file_rows", rows), true), deadline);
     }
 }

@@ -6,7 +6,6 @@ import io.tidewater.spi.table.TableDefinition;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -18,14 +17,15 @@ import java.util.stream.Stream;
  */
 public record ErasureCondition(
         String predicate, List<Integer> fieldIds, List<ColumnFilter> filters, List<Long> boundary) {
+    private static final String END = " END";
+
     /** The condition for the rows up to the boundary that meet the predicate. */
     public static ErasureCondition upTo(
             List<Long> boundary, String predicate, List<Integer> fieldIds, List<ColumnFilter> filters) {
         int partition = Column.PARTITION.fieldId();
         int position = Column.POSITION.fieldId();
         return new ErasureCondition(
-                "CASE WHEN %s <= (%s::BIGINT[])[%s + 1] THEN %s END"
-                        .formatted(Deletion.nameOf(position), boundary, Deletion.nameOf(partition), predicate),
+                startOf(boundary) + predicate + END,
                 Stream.concat(Stream.of(partition, position), fieldIds.stream())
                         .distinct()
                         .toList(),
@@ -33,11 +33,14 @@ public record ErasureCondition(
                 boundary);
     }
 
-    /** SQL that is true for a row which meets one of them, and else false. */
-    public static String anyOf(List<ErasureCondition> conditions) {
-        return conditions.stream()
-                .map(ErasureCondition::predicate)
-                .collect(Collectors.joining(" OR ", "coalesce(", ", false)"));
+    /** The predicate that {@link #upTo} was given. */
+    public String unbounded() {
+        return predicate.substring(startOf(boundary).length(), predicate.length() - END.length());
+    }
+
+    private static String startOf(List<Long> boundary) {
+        return "CASE WHEN " + Deletion.nameOf(Column.POSITION.fieldId()) + " <= (" + boundary + "::BIGINT[])["
+                + Deletion.nameOf(Column.PARTITION.fieldId()) + " + 1] THEN ";
     }
 
     /** The wanted columns and then any others that the predicates need, under the names that predicates use. */

@@ -9,7 +9,8 @@ import java.util.stream.IntStream;
  * the same columns, so a cut's version also tells which DELETEs came before it.
  *
  * @param boundary by partition, the position of the last row that it saw. All are durable, and none is below an earlier DELETE's
- * @param predicate SQL in DuckDB's dialect that cannot fail, and depends on its row alone. Field 3 is named {@code f3}
+ * @param predicate SQL in DuckDB's dialect that depends on its row alone. Field 3 is named {@code f3}. An operand of its ANDs and
+ *     ORs that fails on a row is not true for it
  * @param fieldIds those that the predicate names
  * @param lastTime no marked row has a later value in the time column, in the unit of that column
  */

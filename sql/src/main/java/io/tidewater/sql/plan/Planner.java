@@ -318,6 +318,23 @@ public final class Planner {
         return node;
     }
 
+    /** The query with a CTE of the same columns for each table. */
+    static Query withStubs(Query query, Map<String, Source> sources, Binder binder) {
+        Map<String, Source> exposed = new HashMap<>(sources);
+        Query declared = declare(query, exposed, binder);
+        List<Query.Cte> ctes = new ArrayList<>();
+        exposed.forEach((name, source) -> ctes.add(stub(name, source.columns())));
+        ctes.addAll(declared.ctes());
+        return declared.withCtes(ctes);
+    }
+
+    private static Query.Cte stub(String name, List<ResultColumn> columns) {
+        List<Item> items = columns.stream()
+                .map(column -> new Item(Expr.Cast.of(Expr.Literal.NULL, column.sqlType()), column.name()))
+                .toList();
+        return new Query.Cte(name, List.of(), Query.of(Select.of(items, new Relation.None(), null)), false, "");
+    }
+
     /** Serves one statement's {@link TextUses} or {@link MetTypes}. */
     private final class Binding implements TextUses.Binding {
         private final Map<String, Source> sources;
@@ -330,12 +347,7 @@ public final class Planner {
 
         @Override
         public Query withoutTables(Query query) {
-            Map<String, Source> exposed = new HashMap<>(sources);
-            Query declared = declare(query, exposed, new Binder(engine, 0, List.of(), deadline));
-            List<Query.Cte> ctes = new ArrayList<>();
-            exposed.forEach((name, source) -> ctes.add(stub(name, source.columns())));
-            ctes.addAll(declared.ctes());
-            return declared.withCtes(ctes);
+            return withStubs(query, sources, new Binder(engine, 0, List.of(), deadline));
         }
 
         @Override
@@ -347,13 +359,6 @@ public final class Planner {
         public void requireBinds(Query query) {
             Binder binder = new Binder(engine, 0, List.of(), deadline);
             binder.describe(declare(query, new HashMap<>(sources), binder));
-        }
-
-        private static Query.Cte stub(String name, List<ResultColumn> columns) {
-            List<Item> items = columns.stream()
-                    .map(column -> new Item(Expr.Cast.of(Expr.Literal.NULL, column.sqlType()), column.name()))
-                    .toList();
-            return new Query.Cte(name, List.of(), Query.of(Select.of(items, new Relation.None(), null)), false, "");
         }
     }
 }

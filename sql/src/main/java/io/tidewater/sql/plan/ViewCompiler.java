@@ -115,6 +115,10 @@ public final class ViewCompiler {
         Source source = new Source.Table(table, fields);
         binder.declare(INPUT, source.columns());
         requireDistinctNames(binder.describe(block).columns());
+        NotPushable.unless(
+                !new BoundTypes(engine, Map.of(INPUT, new Source.Internal(INPUT, source.columns())), deadline)
+                        .dependsOnDay(block),
+                "it " + BoundTypes.DEPENDS_ON_DAY);
 
         Scope scope = new Scope(List.of(select.from()), Map.of(INPUT, source));
         Aggregation aggregation = new Aggregation(block, select, scope, binder);

@@ -9,6 +9,7 @@ import io.tidewater.scan.CutExpiry;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
+import io.tidewater.scan.engine.StoredConditions;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.PrimaryKey;
@@ -70,6 +71,9 @@ public final class DeadRows {
     /** How many of them count at the earlier cut. */
     private final int earlierDeletions;
 
+    private final boolean showsDeleted;
+    private @Nullable StoredConditions conditions;
+
     /**
      * @param added for changes, the rows that the cut has and the earlier one lacks
      * @param filters no row that fails one is wanted
@@ -93,7 +97,8 @@ public final class DeadRows {
                 : primaryKey.versionIn(table.schema()).stream().toList();
         this.cut = cut;
         this.added = added;
-        List<Deletion> counting = table.deletionsAt(cut);
+        this.showsDeleted = start.showsDeleted();
+        List<Deletion> counting = showsDeleted && key.isEmpty() ? List.of() : table.deletionsAt(cut);
         // Without a key, what was deleted before the earlier cut has no bearing on a row that came after it.
         if (!key.isEmpty() || counting.size() > start.deletions()) {
             addRelevant(counting.subList(0, start.deletions()), filters);
@@ -153,16 +158,30 @@ public final class DeadRows {
         return deletions.size() > earlierDeletions;
     }
 
-    /** A SELECT of the keys of the {@link #STORED} rows that a new DELETE may have marked. */
-    EngineStatement selectMarkedKeys() {
-        return EngineStatement.of("SELECT %s FROM %s WHERE CASE %s END"
-                .formatted(
-                        namesOf(key),
-                        STORED,
-                        deletions.stream()
-                                .skip(earlierDeletions)
-                                .map(deletion -> "WHEN %s THEN true".formatted(deletion.predicate()))
-                                .collect(Collectors.joining(" "))));
+    /** Those that {@link #select} applies. */
+    StoredConditions conditions() {
+        if (conditions == null) {
+            conditions = StoredConditions.ofDeletions(deletions);
+        }
+        return conditions;
+    }
+
+    /** Of the DELETEs that do not count at the earlier cut. */
+    StoredConditions newConditions() {
+        return StoredConditions.ofDeletions(deletions.subList(earlierDeletions, deletions.size()));
+    }
+
+    /** A SELECT of the keys of the {@link #STORED} rows that meet one of the conditions. */
+    EngineStatement selectKeys(StoredConditions marking) {
+        return EngineStatement.of("SELECT " + namesOf(key) + " FROM " + STORED + " WHERE " + marking.any());
+    }
+
+    /** A SELECT of the {@link #STORED} rows, each with the number of the first deletion that came after it was replaced. */
+    EngineStatement selectWithBeatenBy(List<Column> stored) {
+        return new EngineStatement(
+                "SELECT " + namesOf(stored) + ", beaten_by FROM " + withBeatenBy(withBoundaries()),
+                List.of(),
+                Map.of(BOUNDARIES, boundaries()));
     }
 
     /** Empty if the table has none. */
@@ -204,7 +223,7 @@ public final class DeadRows {
         return List.copyOf(byField.values());
     }
 
-    /** A SELECT of the wanted rows. It has all its inputs but {@link #STORED}. */
+    /** A SELECT of the wanted rows. It has all its inputs but {@link #STORED}, which must suit the {@link #conditions}. */
     EngineStatement select(List<Column> wanted) {
         String change = sign();
         boolean hasBoundaries = added != null || hasDeletions();
@@ -249,24 +268,30 @@ public final class DeadRows {
     /** Whether a row is the first of those that agree with it in the key and in these expressions, and outlives so many deletions. */
     private String isLive(List<String> alike, int deletionCount) {
         String wins = key.isEmpty() ? "true" : "row_number() OVER (%s) = 1".formatted(byRank(alike));
-        return deletionCount == 0 ? wins : wins + " AND hidden_by > " + deletionCount;
+        if (deletionCount == 0) {
+            return wins;
+        }
+        return showsDeleted
+                ? wins + " OR first_value(hidden_by) OVER (" + byRank(alike) + ") <= " + deletionCount
+                : wins + " AND hidden_by > " + deletionCount;
     }
 
-    /**
-     * Adds the number of the first deletion that hides each row, or else one beyond the last. Boundaries only rise, so a row is its
-     * key's winner from the first deletion that saw it up to the first that saw a higher one.
-     */
-    private String withHiddenBy(String stored) {
-        String rows = with(first(DeadRows::isWithin), "seen_by", stored);
-        rows = with(
+    /** Boundaries only rise, so a row is its key's winner from the first deletion that saw it up to the first that saw a higher one. */
+    private String withBeatenBy(String stored) {
+        return with(
                 key.isEmpty()
                         ? Integer.toString(deletions.size() + 1)
                         : "coalesce(min(seen_by) OVER (%s ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING), %d)"
                                 .formatted(byRank(List.of()), deletions.size() + 1),
                 "beaten_by",
-                rows);
+                with(first(DeadRows::isWithin), "seen_by", stored));
+    }
+
+    /** Adds the number of the first deletion that hides each row, or else one beyond the last. */
+    private String withHiddenBy(String stored) {
+        String rows = withBeatenBy(stored);
         String markedBy = first(number -> "CASE WHEN seen_by <= %1$d AND %1$d < beaten_by THEN %2$s END"
-                .formatted(number, deletions.get(number - 1).predicate()));
+                .formatted(number, conditions().sql(number)));
         return version.isEmpty()
                 ? with(markedBy, "hidden_by", rows)
                 : with(

@@ -11,11 +11,14 @@ import io.tidewater.scan.RowMask;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.ConditionTester;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.ResumedStream;
+import io.tidewater.scan.engine.SteppedRows;
+import io.tidewater.scan.engine.StoredConditions;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.extension.Views;
@@ -34,8 +37,17 @@ import org.jspecify.annotations.Nullable;
  * may ask for {@link Column#SIGN}.
  */
 public final class LiveScans implements Scans {
-    /** A table that the statement reads, and how many of its deletions count at the cut from which it reads changes, if it does. */
-    public record Start(TableDefinition table, int deletions) {}
+    /**
+     * A table that the statement reads.
+     *
+     * @param deletions how many count at the cut from which it reads changes, if it does
+     * @param showsDeleted whether deleted rows, and all versions of deleted keys, count as live. Lists cannot tell those
+     */
+    public record Start(TableDefinition table, int deletions, boolean showsDeleted) {
+        public Start(TableDefinition table, int deletions) {
+            this(table, deletions, false);
+        }
+    }
 
     private final Scans stored;
     private final Engine engine;
@@ -96,6 +108,12 @@ public final class LiveScans implements Scans {
     /** Whether a read of the table is likely to find its dead rows listed. The answer stays the same, since a plan goes by it. */
     public boolean hasLists(TableDefinition table) {
         return served.computeIfAbsent(table.id(), _ -> lists != null && lists.isServing(table));
+    }
+
+    /** Whether other nodes can tell the live rows by themselves, as {@link TableReads} needs. */
+    public boolean canReadInPlace(Cut cut, List<ColumnFilter> filters, Deadline deadline) {
+        return new DeadRows(startOf(cut), cut, null, filters).conditions().areInline()
+                || liveRows(cut, filters, deadline) != null;
     }
 
     /** The rows that are dead at the request's cut, and were not at the cut that lacked its {@code only}. */
@@ -227,10 +245,10 @@ public final class LiveScans implements Scans {
         List<Column> named = columns.stream().map(DeadRows::plainlyNamed).toList();
         Input given = new Input.Reopened(
                 Results.columnsOf(named),
-                () -> new PickedRows(
+                () -> new SteppedRows(
                         Results.columnsOf(named),
                         rows.open(columns),
-                        some -> from.pick(live, columns, some, deadline)));
+                        (some, _) -> from.pick(live, columns, some, deadline)));
         return owner.own(engine.run(Fragments.over(given, Objects.requireNonNull(request.fragment())), deadline));
     }
 
@@ -251,7 +269,7 @@ public final class LiveScans implements Scans {
         Start start = startOf(request.cut());
         DeadRows dead = new DeadRows(start, request.cut(), request.only(), request.filters(), wanted);
         if (start.table.primaryKey() == null) {
-            return stored.scan(rowByRow(request, dead), deadline);
+            return new ConditionScans(stored, engine, dead.conditions()).scan(rowByRow(request, dead), deadline);
         }
         return lazily(
                 request,
@@ -268,9 +286,10 @@ public final class LiveScans implements Scans {
 
     /** For a table without a primary key: the request's fragment, on this node, of the live ones among these rows. */
     BatchStream over(ResolvingScan.Candidates rows, ScanRequest request, Deadline deadline) {
-        ScanRequest live =
-                rowByRow(request, new DeadRows(startOf(request.cut()), request.cut(), null, request.filters()));
-        Input given = new Input.Reopened(Results.columnsOf(live.columns()), () -> rows.open(live.columns()));
+        DeadRows dead = new DeadRows(startOf(request.cut()), request.cut(), null, request.filters());
+        ScanRequest live = rowByRow(request, dead);
+        Input given = new ConditionTester(dead.conditions(), live.columns(), engine, request.isLong(), deadline)
+                .tested(() -> rows.open(live.columns()));
         return engine.run(Fragments.over(given, Objects.requireNonNull(live.fragment())), deadline);
     }
 
@@ -299,12 +318,15 @@ public final class LiveScans implements Scans {
             return List.of(wanted);
         }
         // A DELETE can take any row, however old.
-        ScanRequest.Fragment marked = new ScanRequest.Fragment(DeadRows.STORED, dead.selectMarkedKeys(), null, true);
+        StoredConditions marking = dead.newConditions();
+        ScanRequest.Fragment marked = new ScanRequest.Fragment(DeadRows.STORED, dead.selectKeys(marking), null, true);
         return List.of(
                 wanted,
-                key -> stored.scan(
-                        new ScanRequest(request.cut(), null, dead.storedColumns(key), onKey, marked, request.isLong()),
-                        deadline));
+                key -> new ConditionScans(stored, engine, marking)
+                        .screen(
+                                new ScanRequest(
+                                        request.cut(), null, dead.storedColumns(key), onKey, marked, request.isLong()),
+                                deadline));
     }
 
     /** Without a primary key no row depends on another, so the work stays where the rows are. */

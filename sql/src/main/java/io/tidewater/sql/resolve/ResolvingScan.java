@@ -7,6 +7,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.ConditionTester;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
@@ -14,9 +15,7 @@ import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.ResumedStream;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -104,15 +103,20 @@ final class ResolvingScan {
         }
         // An engine that is lost reads the rows again from their start.
         Queue<BatchStream> begun = new ConcurrentLinkedQueue<>(List.of(new ResumedStream(first, rows, false)));
-        EngineStatement select = dead.select(request.columns());
-        Map<String, Input> inputs = new HashMap<>(select.inputs());
-        inputs.put(
-                DeadRows.STORED,
-                new Input.Reopened(
-                        Results.columnsOf(columns), () -> Objects.requireNonNullElseGet(begun.poll(), open)));
-        EngineStatement live = new EngineStatement(select.sql(), List.of(), inputs);
+        Supplier<BatchStream> all = () -> Objects.requireNonNullElseGet(begun.poll(), open);
+        // A condition may fail on any number of rows that had been replaced, so those are not tested.
+        Supplier<BatchStream> ranked =
+                () -> run(over(new Input.Reopened(Results.columnsOf(columns), all), dead.selectWithBeatenBy(columns)));
+        EngineStatement live = over(
+                new ConditionTester(dead.conditions(), columns, engine, request.isLong(), deadline)
+                        .tested(dead.conditions().areInline() ? all : ranked),
+                dead.select(request.columns()));
         ScanRequest.Fragment fragment = request.fragment();
         return run(fragment == null ? live : Fragments.after(live, request.columns(), fragment));
+    }
+
+    private static EngineStatement over(Input rows, EngineStatement select) {
+        return Fragments.over(rows, new ScanRequest.Fragment(DeadRows.STORED, select));
     }
 
     private BatchStream finish(List<ColumnBatch> live) {

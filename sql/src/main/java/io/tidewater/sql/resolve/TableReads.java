@@ -2,11 +2,13 @@ package io.tidewater.sql.resolve;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.scan.RowMask;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.task.TableRead;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.PrimaryKey;
@@ -56,6 +58,9 @@ public final class TableReads {
                     Map.of(),
                     0,
                     mask == null || mask.keepsAll() ? null : mask);
+        }
+        if (deadline != null && !dead.conditions().areInline()) {
+            throw QueryErrors.of(ErrorCode.UNAVAILABLE, "The lists of dead rows went away while the query ran");
         }
         EngineStatement live = dead.select(wanted);
         Map<String, Input.Batches> joined = new HashMap<>();

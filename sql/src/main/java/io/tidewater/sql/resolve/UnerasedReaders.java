@@ -13,10 +13,10 @@ import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.batch.ReadRequest;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.ConditionTester;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.EngineStatement;
-import io.tidewater.scan.engine.Input;
-import io.tidewater.scan.engine.Results;
+import io.tidewater.scan.engine.StoredConditions;
 import io.tidewater.scan.task.TableRead;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.ColumnFilter;
@@ -92,28 +92,30 @@ public final class UnerasedReaders implements Scans, Views, Searches {
         if (conditions.isEmpty()) {
             return scans.scan(request, deadline);
         }
-        EngineStatement kept = select(request.columns(), INPUT, conditions);
+        StoredConditions stored = StoredConditions.ofErasures(conditions);
+        EngineStatement kept = select(request.columns(), INPUT, stored);
         ScanRequest.Fragment last = request.fragment();
-        return scans.scan(
-                new ScanRequest(
-                                request.cut(),
-                                request.only(),
-                                columnsFor(request.cut(), request.columns(), conditions),
-                                request.filters(),
-                                last == null
-                                        ? new ScanRequest.Fragment(INPUT, kept, null, true)
-                                        : new ScanRequest.Fragment(
-                                                INPUT,
-                                                Fragments.after(kept, request.columns(), last),
-                                                null,
-                                                last.streams(),
-                                                null,
-                                                last.yields(),
-                                                last.enoughRows()),
-                                request.isLong())
-                        .with(request.mask())
-                        .with(request.keys()),
-                deadline);
+        return new ConditionScans(scans, engine, stored)
+                .scan(
+                        new ScanRequest(
+                                        request.cut(),
+                                        request.only(),
+                                        columnsFor(request.cut(), request.columns(), conditions),
+                                        request.filters(),
+                                        last == null
+                                                ? new ScanRequest.Fragment(INPUT, kept, null, true)
+                                                : new ScanRequest.Fragment(
+                                                        INPUT,
+                                                        Fragments.after(kept, request.columns(), last),
+                                                        null,
+                                                        last.streams(),
+                                                        null,
+                                                        last.yields(),
+                                                        last.enoughRows()),
+                                        request.isLong())
+                                .with(request.mask())
+                                .with(request.keys()),
+                        deadline);
     }
 
     @Override
@@ -137,11 +139,13 @@ public final class UnerasedReaders implements Scans, Views, Searches {
         List<Column> columns = columnsFor(read.cut(), read.columns(), conditions);
         Searches.Read allHits = new Searches.Read(
                 read.table(), read.index(), read.query(), read.cut(), read.only(), columns, read.filters(), null, null);
-        EngineStatement kept = select(read.columns(), INPUT, conditions);
+        StoredConditions stored = StoredConditions.ofErasures(conditions);
+        EngineStatement kept = select(read.columns(), INPUT, stored);
         ScanRequest.Fragment summary = read.summary();
         return engine.run(
                 Fragments.over(
-                        new Input.Reopened(Results.columnsOf(columns), () -> searches.matches(allHits, deadline)),
+                        new ConditionTester(stored, columns, engine, false, deadline)
+                                .tested(() -> searches.matches(allHits, deadline)),
                         new ScanRequest.Fragment(
                                 INPUT, summary == null ? kept : Fragments.after(kept, read.columns(), summary))),
                 deadline);
@@ -157,7 +161,13 @@ public final class UnerasedReaders implements Scans, Views, Searches {
         return read.table().isErasing() ? null : searches.batchRequest(read);
     }
 
-    /** The same read of a table in place, without erased rows. */
+    /** Whether other nodes can leave out the erased rows by themselves. */
+    public boolean canReadInPlace(Cut cut, List<ColumnFilter> filters, Deadline deadline) {
+        return StoredConditions.ofErasures(conditionsFor(cut, null, filters, deadline))
+                .areInline();
+    }
+
+    /** The same read of a table that {@link #canReadInPlace}, without erased rows. */
     public TableRead of(TableRead read, Deadline deadline) {
         List<ErasureCondition> conditions = conditionsFor(read.cut(), null, read.filters(), deadline);
         int generation = tableOf(read.cut()).newest.erasures().generation();
@@ -180,7 +190,7 @@ public final class UnerasedReaders implements Scans, Views, Searches {
                 splitBy == null ? null : DeadRows.plainlyNamed(splitBy),
                 "FROM (WITH unerased AS NOT MATERIALIZED (%s) FROM (WITH %s(%s) AS NOT MATERIALIZED (FROM unerased) %s))"
                         .formatted(
-                                select(read.columns(), TableRead.ROWS, conditions)
+                                select(read.columns(), TableRead.ROWS, StoredConditions.ofErasures(conditions))
                                         .sql(),
                                 TableRead.ROWS,
                                 Fragments.namesOf(read.columns()),
@@ -279,11 +289,10 @@ public final class UnerasedReaders implements Scans, Views, Searches {
         return Objects.requireNonNull(tables.get(cut.tableId()));
     }
 
-    private static EngineStatement select(List<Column> wanted, String input, List<ErasureCondition> conditions) {
+    private static EngineStatement select(List<Column> wanted, String input, StoredConditions conditions) {
         String items =
                 wanted.stream().map(column -> Deletion.nameOf(column.fieldId())).collect(Collectors.joining(", "));
-        return EngineStatement.of(
-                "SELECT %s FROM %s WHERE NOT %s".formatted(items, input, ErasureCondition.anyOf(conditions)) + BARRIER);
+        return EngineStatement.of("SELECT %s FROM %s WHERE NOT %s".formatted(items, input, conditions.any()) + BARRIER);
     }
 
     private static TidewaterException overtaken(TableDefinition table) {

@@ -8,9 +8,10 @@ import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.core.schema.Column;
 import io.tidewater.scan.engine.BatchStream;
-import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.spi.lake.ErasureCondition;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.TableDefinition;
@@ -18,8 +19,9 @@ import io.tidewater.sql.plan.DeletePlan;
 import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.statement.ParsedCommand;
 import io.tidewater.sql.tree.SqlErrors;
-import java.util.ArrayList;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Works out what a DELETE or an ERASE stands for. Its queries are statements of their own, all at one cut. */
 final class Deletes {
     private static final int MAX_DELETIONS = 200;
-    private static final int MAX_SUBQUERY_BYTES = 1 << 20;
+    private static final String SEES_DELETED = "The subquery of an ERASE sees the table's deleted rows too";
 
     /** @param token the table's cut once the statement holds */
     record Done(long rows, Token token) {}
@@ -43,6 +45,24 @@ final class Deletes {
      * @param lastTime as in a {@link Deletion}
      */
     record Survey(DeletePlan plan, Token at, Cut cut, long rows, long lastTime) {}
+
+    /** Tells one set of a table's rows from another. */
+    private record Digest(long rows, BigDecimal hashes) {
+        static final Digest NONE = new Digest(0, BigDecimal.ZERO);
+
+        /** @param parts each row starts with a count and a sum of hashes */
+        Digest plus(ColumnBatch parts) {
+            Digest sum = this;
+            for (int row = 0; row < parts.rowCount(); row++) {
+                if (!parts.column(1).isNull(row)) {
+                    sum = new Digest(
+                            sum.rows + parts.column(0).longAt(row),
+                            sum.hashes.add(parts.column(1).decimalAt(row)));
+                }
+            }
+            return sum;
+        }
+    }
 
     private final Selects selects;
     private final QueryLog log;
@@ -91,14 +111,45 @@ final class Deletes {
         if (!at.hasAllLastRows()) {
             throw QueryErrors.of(ErrorCode.UNAVAILABLE, "Some partitions cannot name their last row now");
         }
-        DeletePlan plan = fresh.asDelete(subquery -> readSubquery(subquery, at, query));
-        ColumnBatch survey = read(plan.survey(), at, query).batches().getFirst();
-        long rows = survey.column(0).longAt(0);
-        if (survey.column(1).longAt(0) != rows) {
-            throw SqlErrors.invalid(
-                    "This condition does not always give a row the same value, so %s cannot keep it", delete.tag());
+        DeletePlan plan = fresh.asDelete(delete.erases(), subqueriesOf(table, at, query));
+        ColumnBatch written = asPartOf(
+                query,
+                List.of(at),
+                part -> selects.plan(plan.survey(), part).start().drain().getFirst());
+        Digest meant = Digest.NONE.plus(written);
+        Cut cut = fresh.snapshot().cut(table.id());
+        boolean isStored = delete.erases() || meant.rows > 0;
+        if (isStored && !meant.equals(asPartOf(query, List.of(at), part -> digestOfStored(plan, table, cut, part)))) {
+            throw plan.hasSeenDeleted()
+                    ? SqlErrors.invalid(
+                            "%s, and here their values would take other live rows than a SELECT gives."
+                                    + " Compare the whole key, as in (a, b) IN (SELECT (a, b) ...), or name the rows without a subquery",
+                            SEES_DELETED)
+                    : SqlErrors.invalid(
+                            "%s keeps its condition, and this one would then take other rows than a SELECT gives. Name the rows by a subquery: WHERE column IN (SELECT ...)",
+                            delete.tag());
         }
-        return new Survey(plan, at, fresh.snapshot().cut(table.id()), rows, timeOf(survey.column(2)));
+        return new Survey(plan, at, cut, meant.rows, timeOf(written.column(2)));
+    }
+
+    /** Of the live rows that the condition takes as it is stored. */
+    private Digest digestOfStored(DeletePlan plan, TableDefinition table, Cut cut, RunningQuery query) {
+        ConditionMatches live = selects.plan(plan.closed(), query).matches(cut, false);
+        ErasureCondition condition = live.conditionOf(plan, cut);
+        return live.read(
+                condition,
+                ErasureCondition.columnsFor(List.of(), List.of(condition), table),
+                "count(*), sum(hash(%s, %s))"
+                        .formatted(
+                                Deletion.nameOf(Column.PARTITION.fieldId()),
+                                Deletion.nameOf(Column.POSITION.fieldId())),
+                parts -> {
+                    Digest sum = Digest.NONE;
+                    for (ColumnBatch batch = parts.next(); batch != null; batch = parts.next()) {
+                        sum = sum.plus(batch);
+                    }
+                    return sum;
+                });
     }
 
     /** The surveyed rows under the table's next schema version, once they are durable. */
@@ -129,35 +180,48 @@ final class Deletes {
         return time.type().widthBytes() == Integer.BYTES ? time.intAt(0) : time.longAt(0);
     }
 
-    private Input.Batches readSubquery(ParsedSelect subquery, Token at, RunningQuery query) {
-        try {
-            selects.describe(subquery, query.access(), query.deadline());
-        } catch (TidewaterException e) {
-            // It did bind within the whole statement.
-            throw e.code() == ErrorCode.INVALID_SQL
-                    ? SqlErrors.invalid(
-                            "A subquery cannot name the columns of the row to delete; write column IN (SELECT ...)")
-                    : e;
-        }
-        return read(subquery, at, query);
-    }
-
-    private Input.Batches read(ParsedSelect select, Token at, RunningQuery query) {
-        return asPartOf(query, List.of(at), part -> {
-            Selects.Planned planned = selects.plan(select, part);
-            List<ColumnBatch> batches = new ArrayList<>();
-            long bytes = 0;
-            try (BatchStream rows = planned.start()) {
-                for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {
-                    bytes += batch.sizeBytes();
-                    if (bytes > MAX_SUBQUERY_BYTES) {
-                        throw DeletePlan.tooLarge();
-                    }
-                    batches.add(batch);
+    private DeletePlan.Subqueries subqueriesOf(TableDefinition table, Token at, RunningQuery query) {
+        return new DeletePlan.Subqueries() {
+            @Override
+            public void requireOneColumn(ParsedSelect select) {
+                int columns;
+                try {
+                    columns = selects.describe(select, query.access(), query.deadline())
+                            .columns()
+                            .size();
+                } catch (TidewaterException e) {
+                    // It did bind within the whole statement.
+                    throw e.code() == ErrorCode.INVALID_SQL
+                            ? SqlErrors.invalid(
+                                    "A subquery cannot name the columns of the row to delete; write column IN (SELECT ...)")
+                            : e;
+                }
+                if (columns > 1) {
+                    throw SqlErrors.invalid(
+                            "A subquery must give one column. For several, write (a, b) IN (SELECT (a, b) ...)");
                 }
             }
-            return new Input.Batches(planned.plan().columns(), batches);
-        });
+
+            @Override
+            public void run(ParsedSelect select, boolean seesDeleted, Consumer<ColumnBatch> reader) {
+                asPartOf(query, List.of(at), part -> {
+                    Selects.Planned planned =
+                            seesDeleted ? selects.planWithDeleted(select, table, part) : selects.plan(select, part);
+                    try (BatchStream rows = planned.start()) {
+                        for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {
+                            reader.accept(batch);
+                        }
+                    } catch (TidewaterException e) {
+                        throw seesDeleted && e.code() == ErrorCode.INVALID_SQL
+                                ? SqlErrors.invalid(
+                                        "%s. To pass over rows that fail, put its condition in TRY(...). %s",
+                                        SEES_DELETED, e.problem().message())
+                                : e;
+                    }
+                    return planned;
+                });
+            }
+        };
     }
 
     /** Each part waits for its own turn, gives it back at its end, and is cancelled with the whole. */

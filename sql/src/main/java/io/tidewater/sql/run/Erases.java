@@ -5,12 +5,9 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.engine.BatchStream;
-import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.lake.Catalog;
-import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.ErasureCondition;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.Erasure;
@@ -24,7 +21,6 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
 
 /** Works out the {@link Erasure} that an ERASE stands for, and stores its condition. */
 final class Erases {
@@ -34,7 +30,8 @@ final class Erases {
     /** Each has a range for every partition in the table's definition. */
     private static final int MAX_PENDING_RANGES = 16_384;
 
-    private static final String INPUT = "candidates";
+    /** Each read holds their conditions, and DuckDB takes about 3 s to plan a MiB of them. */
+    private static final int MAX_PENDING_BYTES = 2 << 20;
 
     record Prepared(Erasure erasure, Deletes.Done done) {}
 
@@ -54,17 +51,20 @@ final class Erases {
     /** Blocks until every row that it has seen is durable. It holds only for this revision of the table. */
     Prepared prepare(ParsedCommand.Delete erase, TableDefinition table, RunningQuery query) {
         int maxPending = Math.clamp(MAX_PENDING_RANGES / table.partitionCount(), 1, MAX_PENDING);
-        if (table.erasures().pending().size() >= maxPending) {
+        List<Erasure> pending = table.erasures().pending();
+        if (pending.size() >= maxPending
+                || pending.stream().mapToLong(Erasure::conditionBytes).sum() >= MAX_PENDING_BYTES) {
             throw QueryErrors.overloaded(
                     "%d ERASEs wait for the files of %s to be rewritten. Try again later, with many values in one statement"
-                            .formatted(maxPending, table.name()));
+                            .formatted(pending.size(), table.name()));
         }
         Deletes.Survey survey = deletes.survey(erase, table, query);
         PrimaryKey key = table.primaryKey();
         if (key != null && !key.fieldIds().containsAll(survey.plan().fieldIds())) {
             throw SqlErrors.invalid(
                     "In a table with a primary key, ERASE can name only that key's columns, or it could bring back a replaced row."
-                            + " Write WHERE column IN (SELECT ...)");
+                            + " To go by another column, write WHERE key_column IN (SELECT key_column FROM %s WHERE ...)",
+                    table.name());
         }
         Cut next = deletes.awaitNextCut(survey, table, query);
         Matches matches = deletes.asPartOf(query, List.of(survey.at()), part -> match(survey, table, next, part));
@@ -74,54 +74,44 @@ final class Erases {
     }
 
     private Matches match(Deletes.Survey survey, TableDefinition table, Cut next, RunningQuery query) {
-        Selects.Planned planned = selects.plan(survey.plan().survey(), query);
-        List<ColumnFilter> filters =
-                planned.inputs().filters(planned.plan().reads().getFirst()).filters();
-        ErasureCondition condition = ErasureCondition.upTo(
-                LongStream.of(next.positions()).boxed().toList(),
-                survey.plan().predicate(),
-                survey.plan().fieldIds(),
-                filters);
+        ConditionMatches stored = selects.plan(survey.plan().closed(), query).matches(survey.cut(), true);
+        ErasureCondition condition = stored.conditionOf(survey.plan(), next);
         Optional<Column> time = table.timeColumn();
         String day = time.map(column -> "%s::DATE - DATE '1970-01-01'".formatted(Deletion.nameOf(column.fieldId())))
                 .orElse("NULL");
-        String sql =
-                "SELECT %s, count(*), min(%s), max(%<s), min(%s)::BIGINT, max(%<s)::BIGINT FROM %s WHERE %s GROUP BY 1"
+        return stored.read(
+                condition,
+                ErasureCondition.columnsFor(time.stream().toList(), List.of(condition), table),
+                "%s, count(*), min(%s), max(%<s), min(%s)::BIGINT, max(%<s)::BIGINT"
                         .formatted(
                                 Deletion.nameOf(Column.PARTITION.fieldId()),
                                 Deletion.nameOf(Column.POSITION.fieldId()),
-                                day,
-                                INPUT,
-                                condition.predicate());
-        ScanRequest request = new ScanRequest(
-                survey.cut(),
-                null,
-                ErasureCondition.columnsFor(time.stream().toList(), List.of(condition), table),
-                filters,
-                new ScanRequest.Fragment(INPUT, EngineStatement.of(sql)),
-                true);
+                                day),
+                groups -> sumUp(groups, condition, table, next));
+    }
+
+    private static Matches sumUp(BatchStream groups, ErasureCondition condition, TableDefinition table, Cut next) {
         SortedMap<Integer, LongSummaryStatistics> positions = new TreeMap<>();
         LongSummaryStatistics days = new LongSummaryStatistics();
         long rows = 0;
-        try (BatchStream groups = query.hold(planned.unerased().scan(request, query.deadline()), BatchStream::close)) {
-            for (ColumnBatch batch = groups.next(); batch != null; batch = groups.next()) {
-                for (int row = 0; row < batch.rowCount(); row++) {
-                    rows += batch.column(1).longAt(row);
-                    addEnds(
-                            batch,
-                            2,
-                            row,
-                            positions.computeIfAbsent(batch.column(0).intAt(row), _ -> new LongSummaryStatistics()));
-                    addEnds(batch, 4, row, days);
-                }
+        for (ColumnBatch batch = groups.next(); batch != null; batch = groups.next()) {
+            for (int row = 0; row < batch.rowCount(); row++) {
+                rows += batch.column(1).longAt(row);
+                addEnds(
+                        batch,
+                        2,
+                        row,
+                        positions.computeIfAbsent(batch.column(0).intAt(row), _ -> new LongSummaryStatistics()));
+                addEnds(batch, 4, row, days);
             }
         }
         PositionRanges.Builder ranges = new PositionRanges.Builder();
         positions.forEach((partition, ends) -> ranges.add(partition, ends.getMin() - 1, ends.getMax()));
-        long unitsPerDay =
-                time.filter(column -> column.type().equals(ColumnType.DATE)).isPresent()
-                        ? 1
-                        : TimeUnit.DAYS.toMicros(1);
+        long unitsPerDay = table.timeColumn()
+                        .filter(column -> column.type().equals(ColumnType.DATE))
+                        .isPresent()
+                ? 1
+                : TimeUnit.DAYS.toMicros(1);
         // Days beyond this, as of an infinite time, stand for no limit.
         long maxDay = Long.MAX_VALUE / unitsPerDay - 1;
         return new Matches(

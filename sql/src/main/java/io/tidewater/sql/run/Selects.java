@@ -118,6 +118,15 @@ final class Selects {
 
         private Planned(
                 ParsedSelect written, List<@Nullable Object> params, RunningQuery query, @Nullable Target target) {
+            this(written, params, query, target, null);
+        }
+
+        private Planned(
+                ParsedSelect written,
+                List<@Nullable Object> params,
+                RunningQuery query,
+                @Nullable Target target,
+                @Nullable TableDefinition withDeleted) {
             this.query = query;
             Deadline deadline = query.deadline();
             ParsedSelect parsed = expandViews(written, query.access(), deadline);
@@ -162,7 +171,7 @@ final class Selects {
                     readers.catalog(),
                     engine,
                     Stream.concat(tables.stream(), atCuts.stream()).toList());
-            scans = query.hold(liveScans(atCuts), used -> {
+            scans = query.hold(liveScans(atCuts, withDeleted), used -> {
                 TidewaterException failure = query.failure();
                 if (failure != null && failure.code() == ErrorCode.UNAVAILABLE) {
                     used.doubtLists();
@@ -173,14 +182,16 @@ final class Selects {
                     statement, sources, statement.hasJoins() ? snapshot.smallTables() : Set.of(), arguments, deadline);
         }
 
-        private LiveScans liveScans(List<TableDefinition> tables) {
+        private LiveScans liveScans(List<TableDefinition> tables, @Nullable TableDefinition withDeleted) {
             return new LiveScans(
                     unerased,
                     engine,
                     tables.stream()
-                            .map(table -> SinceCuts.startOf(query.request(), table, snapshot.cut(table.id())))
+                            .map(table -> withDeleted != null && table.id() == withDeleted.id()
+                                    ? new LiveScans.Start(table, 0, true)
+                                    : SinceCuts.startOf(query.request(), table, snapshot.cut(table.id())))
                             .toList(),
-                    readers.deadLists());
+                    withDeleted == null ? readers.deadLists() : null);
         }
 
         private QueryReaders ofLiveRows() {
@@ -194,8 +205,19 @@ final class Selects {
                     readers.deadLists());
         }
 
-        DeletePlan asDelete(DeletePlan.Subqueries subqueries) {
-            return new DeletePlan(statement, sources, arguments, subqueries);
+        DeletePlan asDelete(boolean erases, DeletePlan.Subqueries subqueries) {
+            return new DeletePlan(statement, erases, sources, arguments, subqueries, engine, query.deadline());
+        }
+
+        /** Of the table that it reads first. */
+        ConditionMatches matches(Cut cut, boolean withDeadRows) {
+            awaitTurn(isLong());
+            return new ConditionMatches(
+                    withDeadRows ? unerased : scans,
+                    engine,
+                    cut,
+                    inputs.filters(plan.reads().getFirst()).filters(),
+                    query);
         }
 
         Plan plan() {
@@ -204,11 +226,6 @@ final class Selects {
 
         StatementSnapshot snapshot() {
             return snapshot;
-        }
-
-        /** Reads dead rows too. */
-        UnerasedReaders unerased() {
-            return unerased;
         }
 
         Inputs inputs() {
@@ -314,22 +331,41 @@ final class Selects {
 
         private void prepare() {
             boolean isLong = isLong();
-            query.beginStep(QueryWait.Cause.TURN);
-            inputs.whenFetching(admission.admit(query, isLong));
+            awaitTurn(isLong);
             query.beginStep(QueryWait.Cause.CUT);
             query.access().requireValid();
             snapshot.renewIfOld();
             query.beginStep(QueryWait.Cause.OTHER);
-            plan = isLong ? inputs.adapt(plan, smallRows, true) : plan;
+            boolean adapts = isLong && canReadInPlace();
+            plan = adapts ? inputs.adapt(plan, smallRows, true) : plan;
             if (!inputs.collectBroadcast(plan)) {
                 plan = planner.plan(statement, sources, Set.of(), arguments, query.deadline());
-                plan = isLong ? inputs.adapt(plan, smallRows, false) : plan;
+                plan = adapts ? inputs.adapt(plan, smallRows, false) : plan;
             }
+        }
+
+        private void awaitTurn(boolean isLong) {
+            query.beginStep(QueryWait.Cause.TURN);
+            inputs.whenFetching(admission.admit(query, isLong));
+        }
+
+        private boolean canReadInPlace() {
+            return plan.reads().stream()
+                    .flatMap(read -> Stream.concat(Stream.of(read), Inputs.broadcastOf(read)))
+                    .allMatch(read -> !(read instanceof Read.Scan scan) || canReadInPlace(scan));
+        }
+
+        private boolean canReadInPlace(Read.Scan scan) {
+            Cut cut = snapshot.cut(scan.table().id());
+            List<ColumnFilter> filters = inputs.filters(scan).filters();
+            return snapshot.only(scan.table().id()) == null
+                    && unerased.canReadInPlace(cut, filters, query.deadline())
+                    && scans.canReadInPlace(cut, filters, query.deadline());
         }
 
         /** For EXPLAIN: takes the plan that a run would, as far as that can be told without reading rows. */
         void adaptUnread() {
-            plan = !query.isLong() && isLong() ? inputs.adapt(plan, smallRows, false) : plan;
+            plan = !query.isLong() && isLong() && canReadInPlace() ? inputs.adapt(plan, smallRows, false) : plan;
         }
 
         private BatchStream run(String sql, Map<String, Input> named) {
@@ -344,6 +380,11 @@ final class Selects {
 
     Planned plan(ParsedSelect statement, RunningQuery query) {
         return new Planned(statement, query.request().params(), query, null);
+    }
+
+    /** For a SELECT that sees the rows which DELETEs have hidden in this table. */
+    Planned planWithDeleted(ParsedSelect statement, TableDefinition table, RunningQuery query) {
+        return new Planned(statement, query.request().params(), query, null, table);
     }
 
     /** Plans the query's SELECT, which starts at this index. It may share a plan with others that differ in their literals. */

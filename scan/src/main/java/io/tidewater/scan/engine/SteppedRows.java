@@ -1,29 +1,33 @@
-package io.tidewater.sql.resolve;
+package io.tidewater.scan.engine;
 
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
-import io.tidewater.scan.engine.BatchStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Some of a stream's rows, which are picked a few MiB at a time. */
-final class PickedRows implements BatchStream {
+/** What a function makes of a stream's rows, which it gets a few MiB at a time. */
+public final class SteppedRows implements BatchStream {
+    public interface Change {
+        /** @param requireOpen fails once the stream is closed. Whoever closes it may wait for this call to end */
+        List<ColumnBatch> apply(List<ColumnBatch> step, Runnable requireOpen);
+    }
+
     private static final long STEP_BYTES = 4 << 20;
 
     private final List<ResultColumn> columns;
     private final BatchStream rows;
-    private final UnaryOperator<List<ColumnBatch>> pick;
-    private final Queue<ColumnBatch> picked = new ArrayDeque<>();
+    private final Change change;
+    private final Queue<ColumnBatch> changed = new ArrayDeque<>();
     private boolean hasEnded;
+    private volatile boolean isClosed;
 
-    PickedRows(List<ResultColumn> columns, BatchStream rows, UnaryOperator<List<ColumnBatch>> pick) {
+    public SteppedRows(List<ResultColumn> columns, BatchStream rows, Change change) {
         this.columns = columns;
         this.rows = rows;
-        this.pick = pick;
+        this.change = change;
     }
 
     @Override
@@ -33,7 +37,7 @@ final class PickedRows implements BatchStream {
 
     @Override
     public @Nullable ColumnBatch next() {
-        while (picked.isEmpty() && !hasEnded) {
+        while (changed.isEmpty() && !hasEnded) {
             List<ColumnBatch> step = new ArrayList<>();
             for (long bytes = 0; bytes < STEP_BYTES; bytes += step.getLast().sizeBytes()) {
                 ColumnBatch batch = rows.next();
@@ -43,13 +47,20 @@ final class PickedRows implements BatchStream {
                 }
                 step.add(batch);
             }
-            picked.addAll(step.isEmpty() ? step : pick.apply(step));
+            changed.addAll(step.isEmpty() ? step : change.apply(step, this::requireOpen));
         }
-        return picked.poll();
+        return changed.poll();
     }
 
     @Override
     public void close() {
+        isClosed = true;
         rows.close();
+    }
+
+    private void requireOpen() {
+        if (isClosed) {
+            throw QueryErrors.cancelled();
+        }
     }
 }
