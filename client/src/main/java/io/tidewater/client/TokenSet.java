@@ -17,10 +17,12 @@ import java.util.function.BinaryOperator;
  * Merges any number of acknowledgments and tokens into one token for {@link Query#after} or a wait. Any thread may call.
  *
  * <p>A later position stands in for an earlier one only if both are of one epoch and one history: a failover can lose accepted
- * rows, and a restore any. So a merged token still gets {@code POSITION_LOST} if one of its parts would.
+ * rows, and a restore any. The highest schema version of each history is kept too, which stands for its DELETEs and ERASEs. So a merged token still gets {@code POSITION_LOST} if one of its parts would.
  */
 public final class TokenSet {
     private record Epoch(long tableId, int partition, int number) {}
+
+    private record TableHistory(long tableId, long historyId) {}
 
     /** @param lastRow as in {@link Token#lastRows}, if the position is a start record's */
     private record Highest(Token.Mark mark, long lastRow) {}
@@ -36,6 +38,9 @@ public final class TokenSet {
     /** By history ID. */
     private final Map<Long, Map<Epoch, Highest>> histories = new LinkedHashMap<>();
 
+    /** The cuts of each table and history, joined. The marks have their positions too. */
+    private final Map<TableHistory, Token> cuts = new LinkedHashMap<>();
+
     private final Map<Long, Integer> deleteCounts = new HashMap<>();
     private boolean onlyCovers;
 
@@ -47,6 +52,11 @@ public final class TokenSet {
         token.byHistory().forEach((historyId, part) -> {
             Map<Token.Mark, Long> lastRows = part.lastRows();
             part.allMarks().forEach(mark -> add(historyId, mark, lastRows.getOrDefault(mark, Token.UNKNOWN)));
+            part.cuts()
+                    .forEach(cut -> cuts.merge(
+                            new TableHistory(cut.tableId(), historyId),
+                            Token.of(List.of(cut)).withLastRows(lastRows),
+                            TokenSet::join));
         });
         token.deleteCounts().forEach((tableId, count) -> deleteCounts.merge(tableId, count, Math::max));
         onlyCovers |= token.onlyCovers();
@@ -68,11 +78,25 @@ public final class TokenSet {
                 lastRows.add(highest.lastRow());
             }
         }));
-        Token merged = new Token(marks, List.of())
+        cuts.forEach((of, cut) -> {
+            historyIds.add(of.historyId());
+            Map<Token.Mark, Long> known = cut.lastRows();
+            cut.starts().forEach(start -> lastRows.add(known.getOrDefault(start, Token.UNKNOWN)));
+        });
+        Token merged = new Token(
+                        marks,
+                        cuts.values().stream().map(cut -> cut.cuts().getFirst()).toList())
                 .withLastRows(lastRows)
                 .inHistories(historyIds)
                 .withDeleteCounts(deleteCounts);
         return onlyCovers ? merged.asCovering() : merged;
+    }
+
+    private static Token join(Token one, Token other) {
+        Map<Token.Mark, Long> lastRows = new HashMap<>(one.lastRows());
+        lastRows.putAll(other.lastRows());
+        return Token.of(List.of(one.cuts().getFirst().join(other.cuts().getFirst())))
+                .withLastRows(lastRows);
     }
 
     private void add(long historyId, Token.Mark mark, long lastRow) {

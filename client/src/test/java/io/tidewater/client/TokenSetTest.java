@@ -64,6 +64,22 @@ class TokenSetTest {
     }
 
     @Test
+    void eachHistoryKeepsItsHighestSchemaVersion() {
+        Cut first = new Cut(1, new long[] {Position.of(1, 7), Position.of(2, 0)}, 3, Floors.NONE);
+        Cut later = new Cut(1, first.positions(), 4, Floors.NONE);
+        List<Long> lastRows = List.of(Position.of(1, 2));
+        tokens.add(Token.of(List.of(later)).inHistory(7).withLastRows(lastRows));
+        tokens.add(Token.of(List.of(first)).inHistory(7).withLastRows(lastRows));
+        tokens.add(Token.of(List.of(first)).inHistory(8));
+
+        Map<Long, Token> parts = Token.parse(tokens.token().toString()).byHistory();
+
+        assertThat(parts.get(7L).cuts()).containsExactly(later);
+        assertThat(parts.get(7L).hasAllLastRows()).isTrue();
+        assertThat(parts.get(8L).cuts()).containsExactly(first);
+    }
+
+    @Test
     void theHighestCountOfDeletesIsKept() {
         tokens.add(Token.of(1, 0, Position.of(1, 1)).withDeleteCounts(Map.of(1L, 3)));
         tokens.add(Token.of(1, 0, Position.of(1, 2)).withDeleteCounts(Map.of(1L, 2)));

@@ -48,7 +48,7 @@ public record Cut(long tableId, long[] positions, int schemaVersion, Floors floo
         return true;
     }
 
-    /** Whether the tokens are all of this table, and this cut {@linkplain Position#proves proves} that it has their rows. */
+    /** Whether the tokens are all of this table, and this cut {@linkplain Position#proves proves} that it has their rows and versions. */
     public boolean provesAll(List<Token> tokens) {
         for (Token token : tokens) {
             for (Token.Mark mark : token.marks()) {
@@ -60,6 +60,7 @@ public record Cut(long tableId, long[] positions, int schemaVersion, Floors floo
             }
             for (Cut cut : token.cuts()) {
                 if (cut.tableId != tableId
+                        || cut.schemaVersion > schemaVersion
                         || cut.positions.length != positions.length
                         || !IntStream.range(0, positions.length)
                                 .allMatch(

@@ -20,6 +20,22 @@ final class CountedDeletions {
         return cutsIn(tokens, tableId).mapToInt(Cut::schemaVersion).max().orElse(0);
     }
 
+    static boolean anyIn(List<Token> tokens, TableDefinition table) {
+        return cutsIn(tokens, table.id())
+                .anyMatch(cut -> !table.deletionsAt(cut).isEmpty());
+    }
+
+    /** Raises a fresh cut to the boundaries of the DELETEs up to its version. Those are durable, and have no row of a later schema. */
+    static Cut withAllOfItsVersion(Cut cut, TableDefinition table) {
+        for (Deletion deletion : table.deletions().reversed()) {
+            if (deletion.schemaVersion() <= cut.schemaVersion()) {
+                return cut.join(cut.withPositions(
+                        deletion.boundary().stream().mapToLong(Long::longValue).toArray()));
+            }
+        }
+        return cut;
+    }
+
     /** Fails if the cut would show rows that an {@code after} token has seen deleted. */
     static Cuts.Chosen asAskedFor(Cuts.Chosen chosen, TableDefinition table, List<Token> after, List<Token> at) {
         if (table.deletions().isEmpty()) {

@@ -8,7 +8,6 @@ import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Laggard;
-import io.tidewater.core.schema.Schema;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.cuts.route.LeaderRound;
 import io.tidewater.cuts.route.LeaderRouter;
@@ -27,7 +26,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -39,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class CutChooser {
     /** How long a {@code stale_ok} query waits for a partition that answered last time. */
     private static final long STALE_PATIENCE_MILLIS = 300;
+
+    /** A node that is cut off had better send its client elsewhere than wait on. */
+    private static final long BOUNDARY_PATIENCE_MILLIS = 10_000;
 
     private final Fanout fanout;
     private final LeaderRouter router;
@@ -101,8 +102,6 @@ final class CutChooser {
             Gathering gathering = new Gathering(table, doubted, deadline);
             LeaderRound<Integer> round = gathering.hedged();
             Deadline patience = deadline.atMostMillis(Math.min(STALE_PATIENCE_MILLIS, deadline.remainingMillis() / 2));
-            CompletableFuture<?> following =
-                    staleOk ? catalog.whenFollowing(definition.id()) : CompletableFuture.completedFuture(null);
             CompletableFuture<List<Integer>> skipped = !staleOk
                     ? CompletableFuture.completedFuture(List.of())
                     : memory.silentPartitions.ask(
@@ -131,9 +130,8 @@ final class CutChooser {
                 Cut given = gathering.cut();
                 CompletableFuture<Cut> whole = behind.isEmpty()
                         ? CompletableFuture.completedFuture(given)
-                        : following
-                                .handle((_, _) -> null)
-                                .completeOnTimeout(null, patience.remainingMillis(), TimeUnit.MILLISECONDS)
+                        : memory.currentVersions
+                                .join(limit -> learnBoundary(definition, limit), deadline, timer)
                                 .thenCompose(_ -> durable(definition.id(), deadline))
                                 .thenCompose(durable -> withDurable(given, durable, deadline));
                 return whole.thenCompose(cut -> finish(cut, deadline)).thenApply(cut -> new Cuts.Chosen(cut, laggards));
@@ -141,15 +139,35 @@ final class CutChooser {
         });
     }
 
+    /** Whatever keeps a leader from answering may have kept the news of its last commits away too. */
+    private CompletableFuture<Empty> learnBoundary(TableDefinition table, Deadline deadline) {
+        return catalog.whenCurrent(table.id(), deadline.atMostMillis(BOUNDARY_PATIENCE_MILLIS))
+                .handle((_, failure) -> {
+                    if (failure != null) {
+                        throw new TidewaterException(
+                                ErrorCode.UNAVAILABLE,
+                                "A partition of %s does not answer, and neither the store nor the committer tells its durable position"
+                                        .formatted(table.name()),
+                                failure);
+                    }
+                    return Empty.VALUE;
+                });
+    }
+
     /**
-     * While a slow leader was awaited, the others' rows may have become durable. A cut below the boundary would make every
+     * Completes every fresh cut, with the DELETEs of its version and the floors in force.
+     *
+     * <p>While a slow leader was awaited, the others' rows may have become durable. A cut below the boundary would make every
      * file be filtered by position, so it is raised, unless that might take in rows of a later schema.
      */
-    private CompletableFuture<Cut> finish(Cut cut, Deadline deadline) {
-        return floors.of(cut.tableId(), deadline)
-                .thenCompose(inForce -> durable(cut.tableId(), deadline)
-                        .thenApply(durable -> (durable.schemaVersion() <= cut.schemaVersion() ? cut.join(durable) : cut)
-                                .withFloors(inForce)));
+    private CompletableFuture<Cut> finish(Cut gathered, Deadline deadline) {
+        long tableId = gathered.tableId();
+        return durable(tableId, deadline)
+                .thenApply(durable ->
+                        durable.schemaVersion() <= gathered.schemaVersion() ? gathered.join(durable) : gathered)
+                .thenCompose(cut -> tables.withSchema(tableId, cut.schemaVersion(), deadline)
+                        .thenApply(table -> CountedDeletions.withAllOfItsVersion(cut, table.definition())))
+                .thenCompose(cut -> floors.of(tableId, deadline).thenApply(cut::withFloors));
     }
 
     /** The boundary of the catalog version that this node knows, without its floors. */
@@ -194,10 +212,6 @@ final class CutChooser {
                 .thenCompose(missing -> {
                     if (!missing.isEmpty()) {
                         throw router.unreachable(definition.id(), missing);
-                    }
-                    // Checked only now: a cut of another restore has its own schema, and must hear of its lost rows.
-                    if (named != null) {
-                        Schema _ = definition.schema(named.schemaVersion());
                     }
                     return starts.asRows(lower.stream().filter(isBeyond).toList(), after);
                 })

@@ -52,6 +52,7 @@ public final class Stages implements Cuts {
     private final CutChooser chooser;
     private final FloorsInForce floors;
     private final StartRecords starts;
+    private final ResolvedDeletes resolvedDeletes;
     private final Catalog catalog;
     private final Executor executor;
     private final Map<Long, TableCutState> memories = new ConcurrentHashMap<>();
@@ -71,6 +72,7 @@ public final class Stages implements Cuts {
         this.catalog = sources.catalog();
         this.floors = new FloorsInForce(cluster, catalog);
         this.starts = new StartRecords(fanout, cluster, sources.hotTier(), catalog);
+        this.resolvedDeletes = new ResolvedDeletes(cluster, sources.derived(), timer);
         this.chooser = new CutChooser(
                 fanout,
                 router,
@@ -115,27 +117,24 @@ public final class Stages implements Cuts {
     @Override
     public CompletableFuture<Chosen> choose(
             long tableId, List<Token> after, List<Token> at, boolean staleOk, Deadline deadline) {
-        try {
-            return chooseAdmitted(tableId, admit(after, tableId), admit(at, tableId), staleOk, deadline)
-                    .thenCompose(chosen -> {
-                        check().requireSchemas(at, tableId);
-                        int version =
-                                Math.max(chosen.cut().schemaVersion(), CountedDeletions.versionIn(after, tableId));
-                        return tables.withSchema(tableId, version, deadline)
-                                .thenApply(table -> CountedDeletions.asAskedFor(chosen, table.definition(), after, at));
-                    });
-        } catch (TidewaterException e) {
-            return CompletableFuture.failedFuture(e);
-        }
+        return admit(after, tableId, deadline)
+                .thenCompose(lower -> admit(at, tableId, deadline)
+                        .thenCompose(exact -> chooseAdmitted(tableId, lower, exact, staleOk, deadline)))
+                .thenCompose(chosen -> tables.withSchema(tableId, chosen.cut().schemaVersion(), deadline)
+                        .thenApply(table -> CountedDeletions.asAskedFor(chosen, table.definition(), after, at)));
     }
 
     @Override
-    public List<Token> admit(List<Token> tokens, long tableId) {
-        return check().admit(tokens, tableId);
+    public CompletableFuture<List<Token>> admit(List<Token> tokens, long tableId, Deadline deadline) {
+        int version = CountedDeletions.versionIn(tokens, tableId);
+        CompletableFuture<?> heard = version == 0 || !cluster.state().tables().containsKey(tableId)
+                ? CompletableFuture.completedFuture(null)
+                : tables.withSchema(tableId, version, deadline);
+        return heard.thenApply(_ -> check().admit(tokens, tableId));
     }
 
     private TokenCheck check() {
-        return new TokenCheck(cluster.state().history());
+        return new TokenCheck(cluster.state());
     }
 
     /**
@@ -189,12 +188,8 @@ public final class Stages implements Cuts {
                 .stream()
                 .map(id -> tables.ofToken(id, deadline))
                 .toArray(CompletableFuture<?>[]::new);
-        int schemaVersion = at.stream()
-                .flatMap(token -> token.cuts().stream())
-                .filter(cut -> cut.tableId() == tableId)
-                .mapToInt(Cut::schemaVersion)
-                .max()
-                .orElse(0);
+        int schemaVersion =
+                Math.max(CountedDeletions.versionIn(after, tableId), CountedDeletions.versionIn(at, tableId));
         return CompletableFuture.allOf(named)
                 .thenCompose(_ -> tables.withSchema(tableId, schemaVersion, deadline))
                 .thenCompose(table -> at.isEmpty()
@@ -301,11 +296,12 @@ public final class Stages implements Cuts {
                 .map(tableId -> tables.ofToken(tableId, deadline)
                         .thenCompose(table -> {
                             requireAnyRight(access, table.definition());
-                            List<Token> own = admit(tokens, tableId);
-                            return StartRecords.orWithout(
-                                    own,
-                                    await(table.definition(), own, stageName, deadline),
-                                    lowered -> await(table.definition(), lowered.apply(own), stageName, deadline));
+                            return admit(tokens, tableId, deadline)
+                                    .thenCompose(own -> StartRecords.orWithout(
+                                            own,
+                                            await(table.definition(), own, stageName, deadline),
+                                            lowered -> await(
+                                                    table.definition(), lowered.apply(own), stageName, deadline)));
                         })
                         .whenComplete((_, failure) -> {
                             if (failure != null) {
@@ -322,11 +318,11 @@ public final class Stages implements Cuts {
         return TokenMarks.tablesOf(tokens).stream()
                 .map(tableId -> tables.ofToken(tableId, deadline).thenCompose(table -> {
                     requireAnyRight(access, table.definition());
-                    List<Token> own = admit(tokens, tableId);
-                    return StartRecords.orWithout(
-                            own,
-                            progressOf(table.definition(), own, deadline),
-                            lowered -> progressOf(table.definition(), lowered.apply(own), deadline));
+                    return admit(tokens, tableId, deadline)
+                            .thenCompose(own -> StartRecords.orWithout(
+                                    own,
+                                    progressOf(table.definition(), own, deadline),
+                                    lowered -> progressOf(table.definition(), lowered.apply(own), deadline)));
                 }))
                 .toList();
     }
@@ -337,7 +333,10 @@ public final class Stages implements Cuts {
         long[] committed = catalog.knownBoundary(table.id());
         return progress(table.id(), deadline)
                 .thenCompose(progress -> unchecked(progress, committed, marks, deadline)
-                        .thenApply(unchecked -> TokenProgress.of(progress, committed, marks, unchecked)));
+                        .thenApply(unchecked -> TokenProgress.of(progress, committed, marks, unchecked)))
+                .thenCombine(
+                        resolvedDeletes.areListed(table.id(), tokens, deadline.atMostMillis(CHECK_MILLIS)),
+                        (progress, listed) -> listed ? progress : progress.waitingAt(Stage.RESOLVED, marks));
     }
 
     /** The partitions of which nobody can say now whether their marks have survived. It fails if one is lost. */
@@ -394,7 +393,10 @@ public final class Stages implements Cuts {
                                                                         "",
                                                                         missing.size() > 5 ? " and more" : "")))));
                     }
-                });
+                })
+                .thenCompose(_ -> stage.equals(Stage.RESOLVED)
+                        ? resolvedDeletes.await(table.id(), tokens, deadline)
+                        : CompletableFuture.completedFuture(null));
     }
 
     private static Stage stageOf(TableDefinition table, String name) {

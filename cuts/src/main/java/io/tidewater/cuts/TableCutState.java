@@ -1,5 +1,6 @@
 package io.tidewater.cuts;
 
+import io.tidewater.core.wire.Empty;
 import io.tidewater.spi.stage.Cuts;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -11,6 +12,7 @@ import java.util.stream.IntStream;
 final class TableCutState {
     final SilentPartitions silentPartitions = new SilentPartitions();
     final SharedRounds<Cuts.Chosen> latestCuts = new SharedRounds<>();
+    final SharedRounds<Empty> currentVersions = new SharedRounds<>();
     final List<Integer> allPartitions;
 
     TableCutState(int partitionCount) {

@@ -5,7 +5,9 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.History;
+import io.tidewater.spi.cluster.TablePlacement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,15 +15,22 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Checks clients' tokens against the cluster's {@link History}, before any position of theirs is compared with another. Whether a
- * position has survived is then for the logs to say. A token asks nothing of a call that does not concern its table.
+ * Judges clients' tokens by the cluster's {@link History}, before any position of theirs is compared with another. Every use of a token
+ * comes here. A cut's schema version stands for the DELETEs, ERASEs and ALTERs up to it, so a restore can lose that as it can rows.
+ * Whether a position has survived a failover is then for the logs to say. A token asks nothing of a call that does not concern its table.
  */
-record TokenCheck(History history) {
+record TokenCheck(ClusterState state) {
     /** Whether the tokens can be used as they are, for any table. */
     boolean passes(List<Token> tokens) {
         for (Token token : tokens) {
-            if (!token.isOfHistory(history.id()) || !token.deleteCounts().isEmpty()) {
+            if (!token.isOfHistory(state.history().id())
+                    || !token.deleteCounts().isEmpty()) {
                 return false;
+            }
+            for (Cut cut : token.cuts()) {
+                if (lacksVersionOf(cut)) {
+                    return false;
+                }
             }
         }
         return true;
@@ -29,7 +38,7 @@ record TokenCheck(History history) {
 
     /**
      * The same rows of this table, at positions that mean the same here. A start record from beyond the fork gives way to its last
-     * row, and any other position from there is lost.
+     * row, and any other position or version from there is lost. The state must be no older than the tokens' versions.
      */
     List<Token> admit(List<Token> tokens, long tableId) {
         if (passes(tokens)) {
@@ -42,25 +51,40 @@ record TokenCheck(History history) {
                         ErrorCode.INVALID_TOKEN,
                         "The token has a count of DELETEs, which no token of this release has");
             }
-            token.byHistory().forEach((historyId, part) -> admitted.add(upToFork(part, historyId, tableId)));
+            token.byHistory().forEach((historyId, part) -> {
+                admitted.add(upToFork(part, historyId, tableId));
+                requireVersions(part, historyId, tableId);
+            });
         }
         return admitted;
     }
 
-    /** A cut that is read {@code at} is read under its own schema. */
-    void requireSchemas(List<Token> at, long tableId) {
-        at.forEach(token -> token.byHistory().forEach((historyId, part) -> {
-            for (Cut cut : part.cuts()) {
-                if (cut.tableId() == tableId && !history.sharesSchema(historyId, tableId, cut.schemaVersion())) {
-                    throw new TidewaterException(
-                            ErrorCode.INVALID_TOKEN,
-                            "The token names a schema that is not in the backup or copy that this cluster was restored from");
-                }
+    private void requireVersions(Token token, long historyId, long tableId) {
+        for (Cut cut : token.cuts()) {
+            if (cut.tableId() == tableId
+                    && (!state.history().sharesSchema(historyId, tableId, cut.schemaVersion())
+                            || lacksVersionOf(cut))) {
+                throw new TidewaterException(
+                        ErrorCode.POSITION_LOST,
+                        "The token is from after a DELETE, ERASE or ALTER that the table has not had here: it is not in the backup"
+                                + " or copy that this cluster was restored from. Run that statement again");
             }
-        }));
+        }
+    }
+
+    /** A restore from a backup skips versions, which gives away a token that names no history. */
+    private boolean lacksVersionOf(Cut cut) {
+        TablePlacement table = state.tables().get(cut.tableId());
+        return table != null
+                && table.definition().schemas().reversed().stream()
+                        .noneMatch(schema -> schema.version() == cut.schemaVersion())
+                && !table.definition().erasures().made(cut.schemaVersion())
+                && table.definition().deletions().stream()
+                        .noneMatch(deletion -> deletion.schemaVersion() == cut.schemaVersion());
     }
 
     private Token upToFork(Token token, long historyId, long tableId) {
+        History history = state.history();
         Map<Token.Mark, Long> lastRows = token.lastRows();
         Map<Token.Mark, Long> lowered = new HashMap<>();
         Stream<Token.Mark> foreign = token.allMarks()

@@ -41,4 +41,13 @@ public record TokenProgress(String table, Map<String, OfStage> stages) {
         }
         return new TokenProgress(progress.table().definition().name(), stages);
     }
+
+    /** The same, but that the stage has passed none of the marks. */
+    TokenProgress waitingAt(Stage stage, List<Token.Mark> marks) {
+        List<Integer> all =
+                marks.stream().map(Token.Mark::partition).distinct().sorted().toList();
+        Map<String, OfStage> changed = new LinkedHashMap<>(stages);
+        changed.computeIfPresent(stage.name(), (_, known) -> new OfStage(all, known.unproven()));
+        return new TokenProgress(table, changed);
+    }
 }

@@ -20,6 +20,7 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.TableDefinition;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -131,6 +132,31 @@ class CutChooserTest {
         }
     }
 
+    @Test
+    void aSilentPartitionIsNotReadIfNobodyCanTellItsDurablePosition(@TempDir Path directory) {
+        try (LoopbackNode stale = new LoopbackNode("stale", directory, Map.of())) {
+            answerCuts(stale, new StageProtocol.Replicated(1, new int[] {0}, new long[] {5}));
+            following = CompletableFuture.failedFuture(new TidewaterException(ErrorCode.UNAVAILABLE, "No store"));
+
+            assertThatThrownBy(() -> staleOk(stale, CompletableFuture.completedFuture(state)))
+                    .hasMessageContaining("durable position");
+        }
+    }
+
+    @Test
+    void aFreshCutCountsEveryDeleteOfItsVersion(@TempDir Path directory) {
+        try (LoopbackNode stale = new LoopbackNode("stale", directory, Map.of())) {
+            answerCuts(stale, new StageProtocol.Replicated(2, new int[] {0}, new long[] {5}));
+            TableDefinition deleted = table.definition()
+                    .withDeletion(new Deletion(2, List.of(4L, 8L), "true", List.of(), Long.MAX_VALUE));
+            ClusterState fresh = new ClusterState(
+                    2, 1, Map.of(), Map.of(1L, new TablePlacement(deleted, table.assignments(), "current", 1)));
+
+            assertThat(staleOk(stale, CompletableFuture.completedFuture(fresh)))
+                    .isEqualTo(new Cut(1, new long[] {5, 8}, 2, Floors.NONE));
+        }
+    }
+
     private Cut staleOk(LoopbackNode node, CompletableFuture<ClusterState> refreshed) {
         return chooserOn(node, refreshed)
                 .latest(table, memory, List.of(), true, Deadline.afterMillis(60_000))
@@ -225,22 +251,6 @@ class CutChooserTest {
         }
     }
 
-    @Test
-    void aCutOfAnotherRestoreIsLostWhateverItsSchema(@TempDir Path directory) {
-        try (LoopbackNode stale = new LoopbackNode("stale", directory, Map.of())) {
-            var lost = new TidewaterException(ErrorCode.POSITION_LOST, "Lost");
-            stale.context()
-                    .peers()
-                    .fanout()
-                    .serve(StageProtocol.CUT, (_, _, _) -> CompletableFuture.failedFuture(lost));
-            Cut empty = new Cut(1, new long[2], 900, Floors.NONE);
-            Cut later = empty.withPositions(new long[] {Position.of(900, 1), 0});
-
-            assertThatThrownBy(() -> at(stale, Token.of(List.of(later)))).hasMessageContaining("Lost");
-            assertThatThrownBy(() -> at(stale, Token.of(List.of(empty)))).hasMessageContaining("has not had");
-        }
-    }
-
     private Cut latestOn(LoopbackNode node, CompletableFuture<ClusterState> refreshed) {
         return chooserOn(node, refreshed)
                 .latest(table, memory, List.of(), false, Deadline.afterMillis(3_600_000))
@@ -266,7 +276,7 @@ class CutChooserTest {
                 Map.of("boundary", boundary, "schemaVersion", catalogSchema, "floors", Floors.of(1, new long[] {5, 5
                 })));
         Catalog catalog = answering(
-                Catalog.class, Map.of("pin", CompletableFuture.completedFuture(empty), "whenFollowing", following));
+                Catalog.class, Map.of("pin", CompletableFuture.completedFuture(empty), "whenCurrent", following));
         starts = new StartRecords(node.context().peers().fanout(), cluster, null, catalog);
         return new CutChooser(
                 node.context().peers().fanout(),

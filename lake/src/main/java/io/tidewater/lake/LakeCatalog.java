@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -35,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Catalog} that the rest of the node sees. */
 final class LakeCatalog implements Catalog {
+    private static final long STORE_PATIENCE_MILLIS = 100;
+
     private final NodeCatalog versions;
     private final TableRoles roles;
     private final Cluster cluster;
@@ -73,8 +76,24 @@ final class LakeCatalog implements Catalog {
     }
 
     @Override
-    public CompletableFuture<?> whenFollowing(long tableId) {
-        return roles.whenFollowing(tableId);
+    public CompletableFuture<?> whenCurrent(long tableId, Deadline deadline) {
+        if (isStoreDown()) {
+            return askCommitter(tableId, deadline);
+        }
+        CompletableFuture<Void> stored = pinCurrent(tableId, deadline).thenAccept(TableVersion::close);
+        CompletableFuture<Void> either = stored.copy()
+                .orTimeout(STORE_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+                .exceptionallyComposeAsync(
+                        _ -> askCommitter(tableId, deadline).exceptionallyCompose(_ -> stored), threads);
+        stored.thenAccept(either::complete);
+        return either;
+    }
+
+    /** Only the controller can say that the committer has not been replaced. */
+    private CompletableFuture<Void> askCommitter(long tableId, Deadline deadline) {
+        return cluster.refresh(deadline)
+                .thenAcceptAsync(
+                        state -> roles.learnFrom(state.table(tableId).committer(), tableId, deadline), threads);
     }
 
     /** Reads stop testing rows against an ERASE once their definition has it as removed. */

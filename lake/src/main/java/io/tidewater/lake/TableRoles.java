@@ -1,5 +1,6 @@
 package io.tidewater.lake;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
@@ -128,11 +129,13 @@ final class TableRoles implements AutoCloseable {
         return table != null && table.follower().scrub(erasure);
     }
 
-    CompletableFuture<?> whenFollowing(long tableId) {
+    /** Blocks until this node knows the newest version that the other does. */
+    void learnFrom(String nodeId, long tableId, Deadline deadline) {
         FollowerRole table = tables.get(tableId);
-        return table == null
-                ? CompletableFuture.completedFuture(null)
-                : table.follower().whenFollowing();
+        if (table == null || !table.follower().learnFrom(nodeId, deadline)) {
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE, "Node %s does not tell the table's version".formatted(nodeId));
+        }
     }
 
     boolean hasGap(long tableId) {

@@ -184,14 +184,14 @@ class RestoredCutTest {
 
     /** The first cluster could have altered the table after the copy, and this one could give that version to other columns. */
     @Test
-    void aCutUnderASchemaFromBeyondTheForkIsNotReadAt() {
+    void aCutUnderASchemaFromBeyondTheForkIsLost() {
         cluster.sql(0, "ALTER TABLE lost ADD COLUMN added BIGINT");
         Cut altered = Token.parse(cutOf("FROM lost")).cuts().getFirst().withPositions(new long[1]);
         List<String> tokens =
                 List.of(Token.of(List.of(altered)).inHistory(firstHistory()).toString());
 
-        post("/v1/sql", Map.of("sql", "FROM lost", "at", tokens)).error(400, "INVALID_TOKEN");
-        post("/v1/sql", Map.of("sql", "FROM lost", "after", tokens)).ok();
+        post("/v1/sql", Map.of("sql", "FROM lost", "at", tokens)).error(410, "POSITION_LOST");
+        post("/v1/sql", Map.of("sql", "FROM lost", "after", tokens)).error(410, "POSITION_LOST");
     }
 
     /** This cluster has the same start records, but after a row. */

@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -67,11 +66,6 @@ public final class VersionTracker implements AutoCloseable {
     private final CommitHighWaterMark seen;
     private final VersionFile<VersionHistory> history;
     private final Task task;
-    private final Threads threads;
-
-    /** The poll that has brought this node up to date since its last pause, or null if none has been made since. */
-    private final AtomicReference<@Nullable CompletableFuture<Boolean>> afterRest =
-            new AtomicReference<>(CompletableFuture.completedFuture(true));
 
     private volatile Sources sources;
     private volatile boolean recalled;
@@ -85,7 +79,6 @@ public final class VersionTracker implements AutoCloseable {
         this.tableId = tableId;
         this.node = node;
         this.catalog = catalog;
-        this.threads = threads;
         this.saved = new SavedVersion(node.directory(), tableId, state.incarnation());
         this.seen = new CommitHighWaterMark(node.directory(), tableId, state.incarnation());
         this.history = new VersionFile<>(
@@ -185,24 +178,22 @@ public final class VersionTracker implements AutoCloseable {
         boolean viaParent = knowsOne && !from.parent().equals(from.committer());
         if ((viaParent && ask(from.parent(), from, HOLD_MILLIS + SLACK_MILLIS))
                 || ask(from.committer(), from, HOLD_MILLIS + SLACK_MILLIS)) {
-            if (!from.isSpare() || isBeingRead()) {
-                return 0;
-            }
-            afterRest.set(null);
-            return REST_MILLIS;
+            return !from.isSpare() || isBeingRead() ? 0 : REST_MILLIS;
         }
         catalog.refresh(tableId, Deadline.afterMillis(SLACK_MILLIS));
         return 500;
     }
 
-    /** See {@link io.tidewater.spi.lake.Catalog#whenFollowing}. A poll that names no version is answered at once. */
-    public CompletableFuture<?> whenFollowing() {
-        CompletableFuture<Boolean> asked = new CompletableFuture<>();
-        CompletableFuture<Boolean> earlier = afterRest.compareAndExchange(null, asked);
-        Sources from = sources;
-        return earlier != null
-                ? earlier
-                : asked.completeAsync(() -> ask(from.parent(), from, null, SLACK_MILLIS), threads);
+    /** Blocks, and returns whether this node now knows the other's newest version. A poll that names none is answered at once. */
+    public boolean learnFrom(String nodeId, Deadline deadline) {
+        Sources fixed = new Sources(nodeId, nodeId, List.of(), false, new CompletableFuture<>());
+        return (nodeId.equals(node.nodeId())
+                        || ask(
+                                nodeId,
+                                fixed,
+                                null,
+                                deadline.atMostMillis(SLACK_MILLIS).remainingMillis()))
+                && catalog.newest(tableId) != null;
     }
 
     private boolean isBeingRead() {

@@ -2,6 +2,7 @@ package io.tidewater.lake.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.cluster.Assignment;
@@ -18,6 +19,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VersionTrackerTest {
     private static final List<String> IDS =
@@ -37,8 +40,9 @@ class VersionTrackerTest {
                         .isSpare());
     }
 
-    @Test
-    void aSpareNodeThatRestsHasTheLatestVersionOnceItFollows(@TempDir Path directory) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSpareNodeThatRestsLearnsTheLatestVersionWithOrWithoutTheStore(boolean storeIsDown, @TempDir Path directory) {
         try (LakeCluster cluster = new LakeCluster(directory, 2, Tables.readings(1))) {
             cluster.reads = new ReadPlacement(List.of("n0"), List.of(), List.of());
             cluster.publish();
@@ -50,7 +54,8 @@ class VersionTrackerTest {
             committer.sealNow(Tables.ID);
             long end = cluster.log.ends().getFirst().position();
             LakeCluster.await("the commit", () -> committer.knownBoundary(Tables.ID)[0] == end);
-            spare.whenFollowing(Tables.ID).join();
+            cluster.store.setDown(storeIsDown);
+            spare.whenCurrent(Tables.ID, Deadline.afterMillis(60_000)).join();
 
             assertThat(spare.knownBoundary(Tables.ID)).containsExactly(end);
         }

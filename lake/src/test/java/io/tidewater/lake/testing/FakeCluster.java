@@ -58,7 +58,7 @@ public final class FakeCluster implements Cluster {
 
     @Override
     public CompletableFuture<ClusterState> refresh(Deadline deadline) {
-        throw unexpected();
+        return CompletableFuture.completedFuture(state());
     }
 
     @Override

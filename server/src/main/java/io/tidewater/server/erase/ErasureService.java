@@ -11,6 +11,7 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
@@ -76,7 +77,7 @@ public final class ErasureService implements AutoCloseable {
      * Completes once no file has a row that was erased up to the tokens' cuts. A write's token stands for all ERASEs so far, and any
      * token of a purged table for all its rows.
      */
-    public CompletableFuture<Void> await(List<Token> tokens, Access access, Deadline deadline) {
+    public CompletableFuture<Void> await(List<Token> tokens, Cuts cuts, Access access, Deadline deadline) {
         if (!waits.tryAcquire()) {
             return CompletableFuture.failedFuture(
                     new TidewaterException(ErrorCode.OVERLOADED, "Too many callers wait for the stage " + STAGE));
@@ -85,7 +86,10 @@ public final class ErasureService implements AutoCloseable {
                     // The ERASE may have been made through another node a moment ago.
                     Deadline patience = Deadline.afterMillis(Math.max(EXPLAIN_MILLIS, deadline.remainingMillis()));
                     ClusterState state = patience.await(parts.cluster().refresh(patience));
-                    versionsIn(tokens, state).forEach((tableId, version) -> await(tableId, version, access, deadline));
+                    Map<Long, Integer> versions = versionsIn(tokens);
+                    versions.keySet().forEach(tableId -> patience.await(cuts.admit(tokens, tableId, patience)));
+                    tokens.forEach(token -> requireNothingUndone(token, state));
+                    versions.forEach((tableId, version) -> await(tableId, version, access, deadline));
                     return Empty.VALUE;
                 })
                 .whenComplete((_, _) -> waits.release())
@@ -93,20 +97,33 @@ public final class ErasureService implements AutoCloseable {
     }
 
     /** By table ID, the schema version up to which ERASEs and DELETEs are meant. A write's token gives the greatest number. */
-    public static Map<Long, Integer> versionsIn(List<Token> tokens, ClusterState state) {
+    public static Map<Long, Integer> versionsIn(List<Token> tokens) {
         Map<Long, Integer> versions = new HashMap<>();
-        tokens.forEach(token -> token.byHistory().forEach((historyId, part) -> {
-            part.marks().forEach(mark -> versions.put(mark.tableId(), Integer.MAX_VALUE));
-            for (Cut cut : part.cuts()) {
-                if (!state.history().sharesSchema(historyId, cut.tableId(), cut.schemaVersion())) {
-                    throw new TidewaterException(
-                            ErrorCode.POSITION_LOST,
-                            "The token is later than the backup or copy that this cluster was restored from. Run its DELETE or ERASE again");
-                }
-                versions.merge(cut.tableId(), cut.schemaVersion(), Math::max);
-            }
-        }));
+        for (Token token : tokens) {
+            token.marks().forEach(mark -> versions.put(mark.tableId(), Integer.MAX_VALUE));
+            token.cuts().forEach(cut -> versions.merge(cut.tableId(), cut.schemaVersion(), Math::max));
+        }
         return versions;
+    }
+
+    /** A token that names no ERASE asks about one that came after it, or about a PURGE. A restore since then may have undone those. */
+    private static void requireNothingUndone(Token token, ClusterState state) {
+        token.byHistory().values().stream()
+                .filter(part -> !part.isOfHistory(state.history().id()))
+                .forEach(part -> versionsIn(List.of(part)).keySet().forEach(tableId -> {
+                    TablePlacement table = state.tables().get(tableId);
+                    if (table != null && part.cuts().stream().noneMatch(cut -> namesErasure(cut, table.definition()))) {
+                        throw new TidewaterException(
+                                ErrorCode.POSITION_LOST,
+                                "The token is from before a restore, which may have undone a later ERASE or PURGE. Run that again,"
+                                        + " and wait for a new token");
+                    }
+                }));
+    }
+
+    private static boolean namesErasure(Cut cut, TableDefinition table) {
+        return cut.tableId() == table.id()
+                && table.erasures().runs().stream().anyMatch(run -> run.first() <= cut.schemaVersion());
     }
 
     private void await(long tableId, int version, Access access, Deadline deadline) {

@@ -68,7 +68,7 @@ public record Services(
 
     /** Once their rows are durable, has the tokens' tables made ready for the Iceberg catalog. */
     private CompletableFuture<Void> publish(List<Token> tokens, Deadline deadline, CompletableFuture<?> abandoned) {
-        return CompletableFuture.allOf(ErasureService.versionsIn(tokens, cluster.state()).keySet().stream()
+        return CompletableFuture.allOf(ErasureService.versionsIn(tokens).keySet().stream()
                 .map(tableId -> lake.whenPublished(tableId, deadline, abandoned))
                 .toArray(CompletableFuture<?>[]::new));
     }
@@ -77,7 +77,7 @@ public record Services(
             List<Token> tokens, String stage, Access access, Deadline deadline, CompletableFuture<?> abandoned) {
         Deadline turn = deadline.atMostMillis(WAIT_TURN_MILLIS);
         CompletableFuture<Void> reached = stage.equalsIgnoreCase(ErasureService.STAGE)
-                ? erasing.await(tokens, access, turn)
+                ? erasing.await(tokens, stages, access, turn)
                 : stages.await(tokens, stage, access, turn);
         return reached.exceptionallyCompose(failure -> {
             boolean goesOn = !turn.equals(deadline)

@@ -20,10 +20,10 @@ public interface Catalog {
     CompletableFuture<TableVersion> pin(long tableId, Deadline deadline);
 
     /**
-     * Completes once this node's newest version is as recent as it is on a node that follows the table closely, or it has
-     * failed to learn that one. Only a {@linkplain io.tidewater.spi.cluster.SpareNodes spare node} has to ask.
+     * Completes once this node knows every commit made before this call. Unlike {@link #pinCurrent}, it takes the committer's word
+     * if the store is slow or down.
      */
-    default CompletableFuture<?> whenFollowing(long tableId) {
+    default CompletableFuture<?> whenCurrent(long tableId, Deadline deadline) {
         return CompletableFuture.completedFuture(null);
     }
 

@@ -34,10 +34,10 @@ public interface Cuts {
 
     /**
      * The tokens as {@link #choose} takes them for this table: one from before a restore may name its rows by other positions. It
-     * fails with POSITION_LOST if one has rows of another {@linkplain io.tidewater.spi.cluster.History history}.
+     * fails with POSITION_LOST if one has rows or a schema version of another {@linkplain io.tidewater.spi.cluster.History history}.
      */
-    default List<Token> admit(List<Token> tokens, long tableId) {
-        return tokens;
+    default CompletableFuture<List<Token>> admit(List<Token> tokens, long tableId, Deadline deadline) {
+        return CompletableFuture.completedFuture(tokens);
     }
 
     /** The token as a client gets it, with its history and {@linkplain Token#lastRows last rows}. It does not fail, and seldom waits. */

@@ -1,6 +1,8 @@
 package io.tidewater.spi.stage;
 
+import io.tidewater.core.Deadline;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,11 @@ public interface DerivedStages {
     /** By the view's or index's ID. Null if it has not started here. */
     @Nullable
     Progress progress(long tableId, long stageId);
+
+    /** Whether the table's resolver says that it has listed the rows of every DELETE so far. It does not fail. */
+    default CompletableFuture<Boolean> hasListedDeletes(long tableId, Deadline deadline) {
+        return CompletableFuture.completedFuture(true);
+    }
 
     /** Hears a table's ID when one of its views or indexes has advanced. It must not block. */
     void onProgress(LongConsumer listener);

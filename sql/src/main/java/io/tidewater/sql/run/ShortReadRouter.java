@@ -249,10 +249,16 @@ public final class ShortReadRouter implements ShortReads {
         return Objects.requireNonNull(answer.page().head()).cut().cuts().getFirst();
     }
 
-    /** Whether the cut has the tokens' rows of its table, unless those were lost. */
+    /** Whether the cut has the tokens' rows and versions of its table, unless those were lost. */
     private static boolean mayHaveTokens(Cut cut, List<Token> tokens) {
-        return cut.provesAll(tokens)
-                || tokens.stream()
+        if (cut.provesAll(tokens)) {
+            return true;
+        }
+        return tokens.stream()
+                        .flatMap(token -> token.cuts().stream())
+                        .noneMatch(named ->
+                                named.tableId() == cut.tableId() && named.schemaVersion() > cut.schemaVersion())
+                && tokens.stream()
                         .flatMap(Token::allMarks)
                         .filter(mark -> mark.tableId() == cut.tableId())
                         .allMatch(mark -> mark.partition() < cut.partitionCount()

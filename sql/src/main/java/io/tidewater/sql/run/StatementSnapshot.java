@@ -46,7 +46,7 @@ final class StatementSnapshot {
         QueryRequest request = query.request();
         List<Token> starts = request.since();
         for (long tableId : starts.isEmpty() ? List.<Long>of() : tableIds) {
-            starts = readers.cuts().get().admit(starts, tableId);
+            starts = query.await(readers.cuts().get().admit(starts, tableId, query.deadline()));
         }
         since = new SinceCuts(starts, tableIds);
         at = request.follow() == null ? request.at() : List.of(awaitNewRows(request.follow(), Set.copyOf(tableIds)));
