@@ -160,14 +160,24 @@ def test_files_of_many_pages_read_back(client, catalog, table):
 
 def test_polars_finds_a_value_of_each_type(cluster, client, catalog, table):
     client.query(f"CREATE TABLE {table} ({COLUMNS})")
-    # polars 1.44 reads a negative bound without its sign, whoever wrote the table.
-    positive = FULL | {"price": Decimal(1), "huge": Decimal(10**27)}
-    client.producer(table).write([positive, {"id": 1}, {"id": 2, "huge": Decimal(7)}], "durable")
+    client.producer(table).write([FULL, {"id": 1}, {"id": 2, "huge": Decimal(7)}], "durable")
     rows = polars_scan(cluster, catalog.load_table(f"default.{table}"))
 
     full = rows.collect().sort("id").tail(1)
     for name in FULL:
         assert rows.filter(polars.col(name) == full[name][0]).collect()["id"].to_list() == [FULL["id"]], name
+
+
+@pytest.mark.parametrize("digits", [9, 20, 38])
+def test_polars_finds_negative_decimals(cluster, client, catalog, table, digits):
+    client.query(f"CREATE TABLE {table} (amount DECIMAL({digits},2)) WITH (partitions = 1)")
+    values = [Decimal("-1234567.89"), Decimal("-1.50")]
+    client.producer(table).write([{"amount": value} for value in values], "durable")
+    loaded = catalog.load_table(f"default.{table}")
+
+    for value in values:
+        assert polars_scan(cluster, loaded).filter(polars.col("amount") == value).collect().height == 1
+        assert loaded.scan(f"amount = {value}").to_arrow().num_rows == 1
 
 
 @pytest.mark.parametrize("repeats", [1, 5_000])

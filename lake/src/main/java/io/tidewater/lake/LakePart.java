@@ -19,6 +19,7 @@ import io.tidewater.lake.format.CorruptObjects;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.MetadataJson;
 import io.tidewater.lake.format.ObjectKeys;
+import io.tidewater.lake.format.PublishedKeys;
 import io.tidewater.lake.publish.PublishCalls;
 import io.tidewater.lake.publish.Publishers;
 import io.tidewater.lake.seal.SealWriter;
@@ -211,6 +212,8 @@ public final class LakePart implements AutoCloseable {
             }
             if (PublishCalls.needsDeletes(current.root().table())) {
                 String key = publishing.lease(current.root());
+                // The committer's lease lasts only as long as its own setting says.
+                leaseStore.lease(tableId, PublishedKeys.versionOf(key), Deadline.afterMillis(METADATA_MILLIS));
                 byte[] json = versions.store().read(key, Deadline.afterMillis(METADATA_MILLIS));
                 return new Metadata(store.locationOf(key), new String(json, StandardCharsets.UTF_8));
             }

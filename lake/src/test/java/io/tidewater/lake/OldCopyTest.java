@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.core.Position;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.lake.catalog.SavedVersion;
 import io.tidewater.lake.commit.TableImages;
 import io.tidewater.lake.format.CommitId;
@@ -18,6 +20,8 @@ import io.tidewater.lake.testing.Tables;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.table.Erasure;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.testing.TestPorts;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -248,6 +252,21 @@ class OldCopyTest {
                     .isNull();
         }
         assertThat(cluster.store.bytes(POINTER)).isEqualTo(right);
+    }
+
+    @Test
+    void aCopyThatLacksOnlyAnErasesRewriteDoesNotBringItsRowsBack() {
+        TableDefinition table = Tables.readings(1);
+        try (LoneTable copy = new LoneTable(table, new FaultyStore())) {
+            Erasure.Footprint footprint =
+                    new Erasure.Footprint(2, PositionRanges.upTo(new long[] {Position.of(1, 1)}), 0, 0);
+            TableDefinition pending = table.withErasure(new Erasure("", 0, 0, footprint));
+            TableDefinition removed = pending.withErasures(pending.erasures().rewritingThrough(2))
+                    .afterRewrite(List.of(Position.of(1, 1)));
+
+            assertThatThrownBy(() -> copy.writer.commit(removed, List.of(), deadline()))
+                    .hasMessageContaining("old copy");
+        }
     }
 
     /** The other node would apply news of that version to its own, and so mix the files of two histories. */

@@ -187,6 +187,11 @@ public final class TableStore {
         return ManifestRef.of(key, bytes, ref.shelf(), entries);
     }
 
+    /** Whether the pointer has been copied from another store, whose locations its version's manifests still have. */
+    public boolean hasMoved(long tableId, Pointer pointer) {
+        return !pointer.metadataLocation().equals(store.locationOf(ObjectKeys.metadata(tableId, pointer.commit())));
+    }
+
     /** What each of a pinned version's state files holds. They are read as they are asked for, a few at a time. */
     public Iterator<List<PartitionState>> states(List<Root.StateFile> files, long timeoutMillis) {
         Deque<Root.StateFile> unread = new ArrayDeque<>(files);

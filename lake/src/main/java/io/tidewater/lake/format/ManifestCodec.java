@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,11 +27,14 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /** Iceberg v2 manifests, to and from bytes. */
 public final class ManifestCodec {
     /** At Iceberg's default level, 9, compression takes most of the time that a manifest does. */
     private static final Map<String, String> FAST_DEFLATE = Map.of(TableProperties.AVRO_COMPRESSION_LEVEL, "1");
+
+    private static final int DECIMAL_BYTES = 16;
 
     private ManifestCodec() {}
 
@@ -86,28 +90,36 @@ public final class ManifestCodec {
         Map<Integer, ByteBuffer> lower = new HashMap<>();
         Map<Integer, ByteBuffer> upper = new HashMap<>();
         for (ColumnBounds bounds : file.bounds()) {
-            boolean bigint = table.schema()
+            ColumnType.Kind kind = table.schema()
                     .find(bounds.fieldId())
-                    .filter(column -> column.type().equals(ColumnType.BIGINT))
-                    .isPresent();
+                    .map(column -> column.type().kind())
+                    .orElse(null);
             values.put(bounds.fieldId(), file.rowCount());
             if (bounds.nullCount() >= 0) {
                 nulls.put(bounds.fieldId(), bounds.nullCount());
             }
             if (bounds.lower() != null) {
-                lower.put(bounds.fieldId(), bound(bounds.lower(), bigint));
+                lower.put(bounds.fieldId(), bound(bounds.lower(), kind));
             }
             if (bounds.upper() != null) {
-                upper.put(bounds.fieldId(), bound(bounds.upper(), bigint));
+                upper.put(bounds.fieldId(), bound(bounds.upper(), kind));
             }
         }
         return new Metrics(file.rowCount(), null, values, nulls, null, lower, upper);
     }
 
-    /** Iceberg allows a widened column's old 4-byte bounds, but pyiceberg 0.11 fails on them. */
-    private static ByteBuffer bound(byte[] bytes, boolean bigint) {
-        return bigint && bytes.length == Integer.BYTES
-                ? Conversions.toByteBuffer(Types.LongType.get(), ColumnBounds.number(bytes, 0))
-                : ByteBuffer.wrap(bytes);
+    /** The same value, in a longer form where a reader needs one. */
+    private static ByteBuffer bound(byte[] bytes, ColumnType.@Nullable Kind kind) {
+        if (kind == ColumnType.Kind.BIGINT && bytes.length == Integer.BYTES) {
+            // Iceberg allows a widened column's old bounds, but pyiceberg 0.11 fails on them.
+            return Conversions.toByteBuffer(Types.LongType.get(), ColumnBounds.number(bytes, 0));
+        }
+        if (kind == ColumnType.Kind.DECIMAL && bytes[0] < 0) {
+            // Iceberg asks for the fewest bytes, but polars 1.44 pads them with zeros and then skips the file.
+            byte[] extended = new byte[DECIMAL_BYTES];
+            Arrays.fill(extended, (byte) -1);
+            return ByteBuffer.wrap(extended).put(DECIMAL_BYTES - bytes.length, bytes);
+        }
+        return ByteBuffer.wrap(bytes);
     }
 }

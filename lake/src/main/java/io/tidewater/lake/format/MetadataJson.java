@@ -29,9 +29,17 @@ public final class MetadataJson {
 
     private MetadataJson() {}
 
-    /** For the store, from where a reader can take it unseen. */
+    /** For the store, from where a reader can take it unseen. No reader can open it if the files may have dead or erased rows. */
     public static String render(Root root, UnaryOperator<String> locate) {
-        return render(root, root.kept().getLast(), locate).toString();
+        ObjectNode json = render(root, root.kept().getLast(), locate);
+        if (!root.table().isAppendOnly() || root.mayStoreErasedRows()) {
+            // Readers look at this field first, and quote it in their error.
+            json.removeAll()
+                    .put(
+                            "format-version",
+                            "This table's files have rows that must stay hidden. Load it through the REST catalog");
+        }
+        return json.toString();
     }
 
     /** For a reader to whom the version has been leased. */

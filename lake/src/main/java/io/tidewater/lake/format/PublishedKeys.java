@@ -30,6 +30,12 @@ public final class PublishedKeys {
                         suffix);
     }
 
+    /** The version for which an object with a {@link #fresh} name was written. */
+    public static long versionOf(String key) {
+        int name = key.lastIndexOf('/') + 1;
+        return Long.parseLong(key, name, key.indexOf('-', name), 16);
+    }
+
     public static boolean matches(String key) {
         return NAME.matcher(key).matches();
     }

@@ -110,6 +110,11 @@ public record Root(
         return snapshot.version();
     }
 
+    /** Whether its files may have rows of a pending ERASE, if only among those that retention hides. */
+    public boolean mayStoreErasedRows() {
+        return table.erasures().pending().stream().anyMatch(table::mayStoreRowsOf);
+    }
+
     /** The rows that retention has removed. */
     public Floors removed() {
         return floors.isEmpty()

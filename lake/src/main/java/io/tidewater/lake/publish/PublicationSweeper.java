@@ -1,6 +1,7 @@
 package io.tidewater.lake.publish;
 
 import io.tidewater.lake.catalog.TableStore;
+import io.tidewater.lake.commit.ReaderLeaseStore;
 import io.tidewater.lake.format.Publication;
 import io.tidewater.lake.format.PublishedKeys;
 import io.tidewater.spi.task.Task;
@@ -16,8 +17,9 @@ import java.util.Set;
  */
 final class PublicationSweeper implements Task.Step {
     private static final int LOOKS_PER_RETENTION = 4;
+    private static final int MAX_SIGHTINGS = 2 * LOOKS_PER_RETENTION;
 
-    private record Sighting(long number, Set<String> keys, long atMillis) {}
+    private record Sighting(long number, long version, Set<String> keys, long atMillis) {}
 
     private final Publishers.Shared shared;
     private final long tableId;
@@ -35,7 +37,7 @@ final class PublicationSweeper implements Task.Step {
                 shared.settings().snapshotRetentionMillis() + shared.settings().graceMillis();
     }
 
-    /** The least time between runs, which bounds the sightings. */
+    /** The least time between runs. */
     long intervalMillis() {
         return keepMillis / LOOKS_PER_RETENTION + 1;
     }
@@ -52,15 +54,26 @@ final class PublicationSweeper implements Task.Step {
         if (current == null) {
             return Task.SLEEP;
         }
-        if (current.number() > seenNumber) {
+        if (current.number() > seenNumber && sightings.size() < MAX_SIGHTINGS) {
             seenNumber = current.number();
-            sightings.add(new Sighting(seenNumber, current.keys(), Threads.nowMillis()));
+            sightings.add(new Sighting(seenNumber, current.commit().version(), current.keys(), Threads.nowMillis()));
         }
-        if (!sightings.isEmpty() && Threads.nowMillis() - sightings.getFirst().atMillis() >= keepMillis) {
+        if (!sightings.isEmpty() && hasNoEarlierReader(sightings.getFirst())) {
             deleteBefore(sightings.getFirst(), current.keys());
             sightings.removeFirst();
         }
         return sightings.isEmpty() ? Task.SLEEP : intervalMillis();
+    }
+
+    /** The node that handed a publication out may keep it for longer than this one would. */
+    private boolean hasNoEarlierReader(Sighting sighting) {
+        long retentionMillis = shared.settings().snapshotRetentionMillis();
+        return Threads.nowMillis() - sighting.atMillis() >= keepMillis
+                && new ReaderLeaseStore(shared.store(), retentionMillis)
+                                .leases(tableId, Publishers.soon())
+                                .running(System.currentTimeMillis(), retentionMillis)
+                                .stream()
+                                .noneMatch(lease -> lease.first() < sighting.version());
     }
 
     private void deleteBefore(Sighting old, Set<String> inUse) {

@@ -50,7 +50,8 @@ public record PublishCalls(Peers peers, Cluster cluster, NodeCatalog catalog) {
                 .findLiveTable(stored.id())
                 .map(TablePlacement::definition)
                 .orElse(stored);
-        if (stored.isErasing() || stored.erasures().latest() < known.erasures().latest()) {
+        if (root.mayStoreErasedRows()
+                || stored.erasures().latest() < known.erasures().latest()) {
             return "its files still hold erased rows, and are being rewritten";
         }
         return stored.deletions().size() < known.deletions().size() ? "its catalog lacks a DELETE" : "";

@@ -1,6 +1,7 @@
 package io.tidewater.lake.publish;
 
 import io.tidewater.lake.catalog.PinnedVersion;
+import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.commit.ReaderLeaseStore;
 import io.tidewater.lake.format.Publication;
 import io.tidewater.lake.publish.PublishCalls.Answer;
@@ -56,12 +57,18 @@ final class Publisher implements AutoCloseable {
         if (waiting.isEmpty()) {
             return Task.SLEEP;
         }
+        // A position delete holds only for the location that the manifests give its file.
+        TableStore store = shared.catalog().store();
+        if (store.hasMoved(
+                tableId, store.requireHead(tableId, Publishers.soon()).pointer())) {
+            return POLL_MILLIS;
+        }
         // In this order, no publication replaces that of a later version.
         StoredPublication stored = StoredPublication.read(shared.store(), tableId, Publishers.soon());
         try (PinnedVersion current = shared.catalog().pinCurrent(tableId, Publishers.soon())) {
             TableDefinition known = shared.cluster().state().table(tableId).definition();
             // A definition gets to the catalog just before it comes in force.
-            if (current.root().table().isErasing() || known.schema().version() < current.schemaVersion()) {
+            if (current.root().mayStoreErasedRows() || known.schema().version() < current.schemaVersion()) {
                 return POLL_MILLIS;
             }
             Publication published = new PublicationWriter(shared, current.known(), stored).publish();
