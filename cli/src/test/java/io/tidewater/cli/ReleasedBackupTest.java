@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,8 +23,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A backup that a release made must restore whole in every later one. Each archive is the folder that {@code backup} wrote of
- * 40 durable rows, with a view, an index and a plain view. Never change one.
+ * A backup that a release made must restore whole in every later one. Each archive is the folder that {@code backup} wrote. Up to 0.4.0
+ * they have 40 durable rows, with a view, an index and a plain view. Never change one.
  */
 @ExtendWith(NodeLogs.class)
 class ReleasedBackupTest {
@@ -34,17 +35,8 @@ class ReleasedBackupTest {
     @ValueSource(strings = {"0.3.0", "0.4.0"})
     @Timeout(600)
     void aBackupOfAnEarlierReleaseHasAllItsRowsAndDefinitions(String release) throws IOException {
-        Path backup = directory.resolve("backup");
-        unpack(Path.of("src/test/released", release + "-backup.zip"), backup);
         try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 3, Map.of())) {
-            LocalCluster processes = cluster.processes();
-            processes.plan().nodeIds().forEach(processes::wipe);
-            String config = directory.resolve("cluster/conf/n1.properties").toString();
-            assertThat(TestCluster.run("restore", backup.toString(), "--config", config, "--set", "store.prefix=new")
-                            .err())
-                    .isEmpty();
-            processes.replan(3, Map.of("store.prefix", "new"));
-            cluster.up();
+            restore(cluster, release);
 
             String token =
                     cluster.sql("INSERT INTO t (id) VALUES (40)").get("token").asText();
@@ -64,6 +56,39 @@ class ReleasedBackupTest {
             assertThatThrownBy(() -> countAt(cluster, new Cut(cut.tableId(), cut.positions(), 2, cut.floors())))
                     .hasMessageContaining("has not had");
         }
+    }
+
+    /** Its tables have two versions of some rows, two DELETEs, a finished ERASE and a pending one. */
+    @Test
+    @Timeout(600)
+    void aBackupOfLevelFiveInFormatTwoHasItsKeysDeletesAndErases() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 3, Map.of())) {
+            restore(cluster, "level-5");
+
+            for (Map.Entry<String, String> table : Map.of(
+                            "keyed", "[[14,144,21,14,14]]", "plain", "[[21,183,28,21,21]]")
+                    .entrySet()) {
+                String token =
+                        Files.readString(directory.resolve("backup/tokens/" + table.getKey() + ".pending_erase"));
+                assertThat(cluster.sql("""
+                        SELECT count(*), sum(id), sum(v), (SELECT sum(n) FROM @_daily), (SELECT count(*) FROM @ WHERE matches(note, 'any'))
+                        FROM @""".replace("@", table.getKey()), token).get("rows"))
+                        .hasToString(table.getValue());
+            }
+        }
+    }
+
+    private void restore(TestCluster cluster, String release) throws IOException {
+        Path backup = directory.resolve("backup");
+        unpack(Path.of("src/test/released", release + "-backup.zip"), backup);
+        LocalCluster processes = cluster.processes();
+        processes.plan().nodeIds().forEach(processes::wipe);
+        String config = directory.resolve("cluster/conf/n1.properties").toString();
+        assertThat(TestCluster.run("restore", backup.toString(), "--config", config, "--set", "store.prefix=new")
+                        .err())
+                .isEmpty();
+        processes.replan(3, Map.of("store.prefix", "new"));
+        cluster.up();
     }
 
     private static int countAt(TestCluster cluster, Cut cut) throws IOException {

@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A backup on disk: {@code backup.json}, and under {@code tables/} the objects that it names. Any thread may fetch. */
 record BackupFolder(Path root) {
-    static final int FORMAT = 2;
+    /** Release 0.4.0 reads format 2, which has the same layout, and would drop the primary keys and DELETEs from it. */
+    static final int FORMAT = 3;
 
     /** Releases before 0.4.0 wrote it. Its index has no checksum. */
     private static final int UNCHECKED_FORMAT = 1;

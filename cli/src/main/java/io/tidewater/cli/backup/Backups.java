@@ -159,7 +159,7 @@ public final class Backups implements AutoCloseable {
         }
     }
 
-    /** The earlier backup may be the only place left that has the rows which an old copy of the store lacks. */
+    /** The earlier backup may be the only place left that has the rows, DELETEs or ERASEs which an old copy of the store lacks. */
     private void requireNothingLost(BackupContents selection, List<Root> replaced, Path directory) {
         Map<Long, TableImages.Image> chosen =
                 selection.images().stream().collect(Collectors.toMap(TableImages.Image::tableId, image -> image));
@@ -169,13 +169,24 @@ public final class Backups implements AutoCloseable {
             boolean isLost = image != null
                     ? images.lacksRecordsOf(image, earlier)
                     : !selection.record().droppedTables().contains(tableId) && !images.isPurged(tableId);
-            if (isLost) {
+            if (isLost
+                    || selection.record().tables().stream()
+                            .anyMatch(table -> table.id() == tableId && lacksRemovalsOf(earlier.table(), table))) {
                 throw new TidewaterException(
                         ErrorCode.INVALID_REQUEST,
-                        "%s lacks rows of table %s that the backup in %s has, so that is kept. Is the store an old copy? To back it up as it is, name another folder"
-                                .formatted(store.address(), earlier.table().name(), directory));
+                        "%s lacks %s of table %s that the backup in %s has, so that is kept. Is the store an old copy? To back it up as it is, name another folder"
+                                .formatted(
+                                        store.address(),
+                                        isLost ? "rows" : "a DELETE or ERASE",
+                                        earlier.table().name(),
+                                        directory));
             }
         }
+    }
+
+    private static boolean lacksRemovalsOf(TableDefinition earlier, TableDefinition table) {
+        return table.deletions().size() < earlier.deletions().size()
+                || table.erasures().latest() < earlier.erasures().latest();
     }
 
     private Summary copy(BackupFolder folder, Map<String, Long> held, List<Root> replaced) throws IOException {

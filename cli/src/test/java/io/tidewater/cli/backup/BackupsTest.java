@@ -42,6 +42,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,11 +60,15 @@ class BackupsTest {
     private Path index;
 
     @BeforeEach
-    void unpack() throws IOException {
+    void start() throws IOException {
         store = StoreServer.start(StoreServer.Options.onLoopback(directory.resolve("store"), 0, "access", "secret"));
         folder = directory.resolve("backup");
         index = folder.resolve("backup.json");
-        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/released/0.3.0-backup.zip"));
+        unpack("0.3.0");
+    }
+
+    private void unpack(String release) throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/released", release + "-backup.zip"));
                 Stream<Path> entries = Files.walk(zip.getPath("/"))) {
             for (Path entry : entries.toList()) {
                 Files.copy(entry, Path.of(folder.toString(), entry.toString()));
@@ -184,6 +189,27 @@ class BackupsTest {
 
         assertThat(index).hasBinaryContent(before);
         restore("second");
+    }
+
+    @Test
+    void aBackupHasAFormatThatRelease040Refuses() throws IOException {
+        restore("first");
+        take("first");
+
+        assertThat(new BackupFolder(folder).index().orElseThrow().format()).isGreaterThan(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"deletions", "erasures"})
+    void aStoreThatLacksADeleteOrAnEraseOfTheEarlierBackupDoesNotReplaceIt(String lost) throws IOException {
+        PathUtils.deleteDirectory(folder);
+        unpack("level-5");
+        restore("first");
+        try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
+            editRecord(client, record -> record.withObject("/tables/0").remove(lost));
+        }
+
+        assertThatThrownBy(() -> take("first")).hasMessageContaining("lacks a DELETE or ERASE");
     }
 
     @Test
