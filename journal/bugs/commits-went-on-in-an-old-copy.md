@@ -41,4 +41,4 @@ No rule gives both. Take two groups of nodes, each with a quorum of some partiti
 
 It must commit in the one and must not in the other. Only forbidding commits without the controller's quorum would tell them apart, and partitions must work through its loss. Lost disks defeat that too.
 
-**Test.** `OldCopyTest`. Its `showsTheLimitOf` method shows what is left. That is a stated limit: a commit that nobody recalls looks like one never made.
+**Test.** `OldCopyTest`. Its `expectedFailure` method shows what is left. That is a known issue without a fix: a commit that nobody recalls looks like one never made.

@@ -8,4 +8,4 @@
 
 **Fix.** None was built. Asking all nodes would only move the line, and requiring all to agree would let one misled node stop every commit.
 
-**Test.** `CurrentCopyTest.showsTheLimitOfMostVotersOnOneCopy`.
+**Test.** `CurrentCopyTest.expectedFailureOfMostVotersOnOneCopy`.

@@ -22,4 +22,4 @@ where rows must become durable. If most voters reach the copy, [it counts as the
 A gateway that sends only some requests to the copy can pass every look and still take the PUT there. Asking the voters about the pointer after the PUT would not close that, since the node's
 own next read can take the version from the copy. It was not built.
 
-**Test.** `CurrentCopyTest`, whose `showsTheLimitOf` methods show what is left, and `CopiedStoreTest`. That is a stated limit: two stores with the same bytes under one name cannot be told apart.
+**Test.** `CurrentCopyTest`, whose `expectedFailure` methods show what is left, and `CopiedStoreTest`. That is a known issue without a fix: two stores with the same bytes under one name cannot be told apart.

@@ -160,9 +160,9 @@ class CurrentCopyTest {
         assertWaitsForTheRightStore();
     }
 
-    /** A limit of the guarantees: the row does not wait, since the store that most voters reach counts as the cluster's. */
+    /** A known issue: the row does not wait, since the store that most voters reach counts as the cluster's. */
     @Test
-    void showsTheLimitOfMostVotersOnOneCopy() {
+    void expectedFailureOfMostVotersOnOneCopy() {
         byte[] before = cluster.store.bytes(POINTER);
         cluster.route = (node, _) -> node == 2 ? cluster.store : copy;
 
@@ -182,9 +182,9 @@ class CurrentCopyTest {
         cluster.assertAllDurable();
     }
 
-    /** A limit of the guarantees: the row does not wait, since to this node all is as if it had the right store and the others could not reach it. */
+    /** A known issue: the row does not wait, since to this node all is as if it had the right store and the others could not reach it. */
     @Test
-    void showsTheLimitOfACommitterOnTheCopyWhileNoOtherNodeReachesTheStore() {
+    void expectedFailureOfACommitterOnTheCopyWhileNoOtherNodeReachesTheStore() {
         byte[] before = cluster.store.bytes(POINTER);
         cluster.store.setDown(true);
         mislead(0);
@@ -195,9 +195,9 @@ class CurrentCopyTest {
         assertThat(cluster.store.bytes(POINTER)).isEqualTo(before);
     }
 
-    /** A limit of the guarantees: the row does not wait, since each look goes to the right store. */
+    /** A known issue: the row does not wait, since each look goes to the right store. */
     @Test
-    void showsTheLimitOfAGatewayThatSendsOnlySomeRequestsToTheCopy() {
+    void expectedFailureOfAGatewayThatSendsOnlySomeRequestsToTheCopy() {
         byte[] before = cluster.store.bytes(POINTER);
         cluster.route = (node, call) -> node == 0 && call.equals("putIf") ? copy : cluster.store;
 

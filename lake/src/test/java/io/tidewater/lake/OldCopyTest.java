@@ -208,9 +208,9 @@ class OldCopyTest {
                 .hasMessageContaining("old copy");
     }
 
-    /** A limit of the guarantees: the row does not wait for the right store, since no running node knows that this one has gone back. */
+    /** A known issue: the row does not wait for the right store, since no running node knows that this one has gone back. */
     @Test
-    void showsTheLimitOfACommitterWhileAllThatSawTheLostRowsAreDown() throws IOException {
+    void expectedFailureOfACommitterWhileAllThatSawTheLostRowsAreDown() throws IOException {
         cluster.store.put(POINTER, old, deadline());
         cluster.kill(0);
         cluster.kill(1);

@@ -1,6 +1,7 @@
 package io.tidewater.scan.split;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
@@ -134,9 +135,9 @@ public final class SplitResult implements BatchStream {
     private synchronized void failed(String node, RemotePart part, TidewaterException cause) {
         running.remove(part);
         reruns++;
-        if (!(part.isTooLarge()
-                ? queue.halve(node)
-                : cause.code().isTransient() && !deadline.hasPassed() && queue.lost(node))) {
+        // The coordinator has found the tables, so a node that lacks one may only be behind.
+        boolean isNodesFault = cause.code().isTransient() || cause.code() == ErrorCode.NOT_FOUND;
+        if (!(part.isTooLarge() ? queue.halve(node) : isNodesFault && !deadline.hasPassed() && queue.lost(node))) {
             fail(cause);
         }
         notifyAll();

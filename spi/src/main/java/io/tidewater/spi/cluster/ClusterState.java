@@ -81,7 +81,7 @@ public record ClusterState(
         return findLiveTable(tableId).orElseThrow(() -> noSuchTable(tableId));
     }
 
-    /** Fails with NOT_FOUND if the table has been erased. */
+    /** Fails with NOT_FOUND if the table has been erased, and with UNAVAILABLE while the state is {@link #UNKNOWN}. */
     public TablePlacement table(long tableId) {
         TablePlacement table = tables.get(tableId);
         if (table == null) {
@@ -90,7 +90,10 @@ public record ClusterState(
         return table;
     }
 
-    private static TidewaterException noSuchTable(long tableId) {
+    private TidewaterException noSuchTable(long tableId) {
+        if (incarnation == UNKNOWN.incarnation) {
+            return new TidewaterException(ErrorCode.UNAVAILABLE, "This node has not yet heard of the cluster's tables");
+        }
         return new TidewaterException(
                 ErrorCode.NOT_FOUND, "No table has ID %d; it may have been dropped".formatted(tableId));
     }
