@@ -53,6 +53,7 @@ public final class Stages implements Cuts {
     private final FloorsInForce floors;
     private final StartRecords starts;
     private final ResolvedDeletes resolvedDeletes;
+    private final ExpiringRows expiringRows;
     private final Catalog catalog;
     private final Executor executor;
     private final Map<Long, TableCutState> memories = new ConcurrentHashMap<>();
@@ -73,6 +74,7 @@ public final class Stages implements Cuts {
         this.floors = new FloorsInForce(cluster, catalog);
         this.starts = new StartRecords(fanout, cluster, sources.hotTier(), catalog);
         this.resolvedDeletes = new ResolvedDeletes(cluster, sources.derived(), timer);
+        this.expiringRows = new ExpiringRows(cluster, catalog, timer);
         this.chooser = new CutChooser(
                 fanout,
                 router,
@@ -107,11 +109,18 @@ public final class Stages implements Cuts {
         fanout.serve(StageProtocol.VOUCH, (led, _, _) -> figures.vouched(led.tableId(), led.leaderId()));
         fanout.serve(
                 StageProtocol.FIGURES,
-                (tableId, _, _) -> figures.all(known(tableId), waits.changeCount(tableId), timer));
+                (tableId, _, _) -> expiringRows
+                        .whenAllInLog(known(tableId), Deadline.afterMillis(CHECK_MILLIS))
+                        .thenCompose(_ -> figures.all(known(tableId), waits.changeCount(tableId), timer)));
         fanout.serve(
                 StageProtocol.CHANGE,
                 (change, seenChangeCount, _) -> waits.awaitChange(
                         known(change.tableId()).id(), seenChangeCount, Deadline.afterMillis(change.timeoutMillis())));
+    }
+
+    /** Every write must reach this node's logs through it. */
+    public ExpiringRows expiringRows() {
+        return expiringRows;
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.tidewater.lake.catalog.ErasureConditions;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PinnedVersion;
+import io.tidewater.lake.format.Root;
 import io.tidewater.lake.seal.TableSealer;
 import io.tidewater.lake.upkeep.ReadSamples;
 import io.tidewater.spi.cluster.Cluster;
@@ -143,6 +144,15 @@ final class LakeCatalog implements Catalog {
     @Override
     public @Nullable Floors knownFloors(TableDefinition table) {
         return cluster.isFloorDue(table) ? null : Catalog.super.knownFloors(table);
+    }
+
+    @Override
+    public OptionalLong dueFloorMicros(TableDefinition table) {
+        KnownVersion known = versions.newest(table.id());
+        Root.Proposal proposal = known == null || known.root().table().revision() < table.revision()
+                ? null
+                : known.root().proposal();
+        return proposal == null ? OptionalLong.empty() : OptionalLong.of(proposal.micros());
     }
 
     /** Blocks for the current version, but makes do with the known one while the store is down. */

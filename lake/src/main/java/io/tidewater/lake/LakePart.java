@@ -43,6 +43,7 @@ import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.sql.SystemTable;
+import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.task.Threads;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -151,6 +152,11 @@ public final class LakePart implements AutoCloseable {
             part.durableTables.update(state);
         });
         return part;
+    }
+
+    /** Retention in a table with a primary key waits for this, since it must ask the partitions' leaders. */
+    public void useCuts(Cuts cuts) {
+        roles.useCuts(cuts);
     }
 
     /** Begins to publish the tables that have dead rows and this node as their committer. The caller closes the result. */

@@ -19,6 +19,7 @@ import io.tidewater.lake.upkeep.TableMaintenance;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.stage.Cuts;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +48,7 @@ final class TableRoles implements AutoCloseable {
     private final NodeContext node;
     private final Map<Long, FollowerRole> tables = new ConcurrentHashMap<>();
     private final Map<Long, CommitterRole> committerRoles = new ConcurrentHashMap<>();
+    private final CompletableFuture<Cuts> cuts = new CompletableFuture<>();
     private boolean closed;
 
     TableRoles(TableSealer.Services services) {
@@ -88,6 +90,10 @@ final class TableRoles implements AutoCloseable {
                 "lake_garbage_objects",
                 "Objects of those tables that wait to be deleted",
                 TableMaintenance::garbageObjects);
+    }
+
+    void useCuts(Cuts given) {
+        cuts.complete(given);
     }
 
     void withSealer(long tableId, Consumer<TableSealer> action) {
@@ -204,7 +210,7 @@ final class TableRoles implements AutoCloseable {
                 settings,
                 services.threads());
         CommitterTerm duty = new CommitterTerm(
-                tableId, node, services.cluster(), services.catalog(), committer, settings, services.threads());
+                tableId, node, services.cluster(), services.catalog(), cuts, committer, settings, services.threads());
         return new CommitterRole(placement.committerTerm(), committer, new TableMaintenance(duty, garbage));
     }
 

@@ -8,8 +8,10 @@ import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 
 /** What the upkeep of one table works with, during one term as its committer. */
@@ -18,6 +20,7 @@ public record CommitterTerm(
         NodeContext node,
         Cluster cluster,
         NodeCatalog catalog,
+        CompletableFuture<Cuts> cuts,
         Committer committer,
         LakeSettings settings,
         Threads threads) {

@@ -38,6 +38,11 @@ public interface Catalog {
         return null;
     }
 
+    /** The time of the floor that is due under this definition, if this node knows it. It never blocks. */
+    default OptionalLong dueFloorMicros(TableDefinition table) {
+        return OptionalLong.empty();
+    }
+
     /** Whether this node's recent requests to the store have all failed. */
     default boolean isStoreDown() {
         return false;
