@@ -20,6 +20,9 @@ public final class SqlPrinter {
     private final StringBuilder out = new StringBuilder();
     private final boolean forDisplay;
 
+    /** Whether the block that is being printed {@linkplain #needsSort needs a sort}. */
+    private boolean sorts;
+
     private SqlPrinter(boolean forDisplay) {
         this.forDisplay = forDisplay;
     }
@@ -37,7 +40,21 @@ public final class SqlPrinter {
         return new SqlPrinter(true).expr(expr).out.toString();
     }
 
+    /**
+     * DuckDB's RIGHT and FULL ASOF joins stall if they run as one task. They do so when their rows flow straight into the result, or
+     * into a window over all rows, but not into a sort.
+     */
+    private static boolean needsSort(Query query) {
+        return query.body() instanceof Select select
+                && select.from()
+                        .nodes(Relation.Join.class)
+                        .anyMatch(join -> join.match() == Relation.Join.Match.ASOF
+                                && (join.type() == Relation.Join.Type.RIGHT || join.type() == Relation.Join.Type.FULL));
+    }
+
     private SqlPrinter query(Query query) {
+        boolean outerSorts = sorts;
+        sorts = !forDisplay && needsSort(query);
         if (!query.ctes().isEmpty()) {
             text(query.ctes().stream().anyMatch(Query.Cte::recursive) ? "WITH RECURSIVE " : "WITH ");
             list(query.ctes(), this::cte).text(" ");
@@ -47,7 +64,8 @@ public final class SqlPrinter {
             case Query.SetOperation(String operator, List<Query> parts) ->
                 separated(parts, " " + operator + " ", this::nested);
         }
-        orderBy(query.orderBy());
+        orderBy(query.orderBy()).text(sorts && query.orderBy().isEmpty() ? " ORDER BY 1" : "");
+        sorts = outerSorts;
         Query.Limit limit = query.limit();
         if (limit.count() != null) {
             text(" LIMIT (").expr(limit.count()).text(limit.percent() ? ")%" : ")");
@@ -289,6 +307,8 @@ public final class SqlPrinter {
     private SqlPrinter window(Expr.Window window) {
         call(window.call(), window.nulls()).text(" OVER (");
         text(window.partitionBy().isEmpty() ? "" : "PARTITION BY ").list(window.partitionBy(), this::expr);
+        // The optimizer would take a constant away.
+        text(sorts && window.partitionBy().isEmpty() ? "PARTITION BY (SELECT 1)" : "");
         orderBy(window.orderBy());
         Expr.Frame frame = window.frame();
         if (!frame.equals(Expr.Frame.DEFAULT)) {
