@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Reads {@link RowList}s in place. Those in the store are mapped from the file cache until this is closed. One thread uses it. */
+/** Reads {@link RowList}s in place. Those in the store are mapped from the file cache until this is closed, and a damaged copy is given up. One thread uses it. */
 public final class OpenLists implements AutoCloseable {
     private final FileCache cache;
     private final Deadline deadline;
@@ -43,8 +43,10 @@ public final class OpenLists implements AutoCloseable {
             leases.add(cache.open(key, list.sizeBytes(), deadline));
             arena = arena == null ? Arena.ofConfined() : arena;
             try (FileChannel file = FileChannel.open(leases.getLast().path())) {
-                return new PositionSet(file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena)
-                        .asByteBuffer());
+                return new PositionSet(
+                        file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena)
+                                .asByteBuffer(),
+                        () -> cache.forget(key, list.sizeBytes()));
             }
         } catch (IOException | TidewaterException e) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "Cannot read %s: %s".formatted(key, e.getMessage()), e);

@@ -26,9 +26,11 @@ public final class PositionSet {
 
     private final ByteBuffer bytes;
     private final int count;
+    private final Runnable onDamage;
 
     /** Damaged bytes fail with UNAVAILABLE, here or when they are first read. */
-    public PositionSet(ByteBuffer bytes) {
+    public PositionSet(ByteBuffer bytes, Runnable onDamage) {
+        this.onDamage = onDamage;
         this.bytes = bytes;
         requireWhole(bytes.limit() >= 2 * Integer.BYTES);
         count = bytes.getInt(0);
@@ -37,7 +39,7 @@ public final class PositionSet {
     }
 
     public static PositionSet of(byte[] bytes) {
-        return new PositionSet(ByteBuffer.wrap(bytes));
+        return new PositionSet(ByteBuffer.wrap(bytes), () -> {});
     }
 
     /** For one that was built, or made {@link #of} an array. They must not be changed. */
@@ -84,8 +86,9 @@ public final class PositionSet {
         return Integer.BYTES + ENTRY_BYTES * index;
     }
 
-    private static void requireWhole(boolean isWhole) {
+    private void requireWhole(boolean isWhole) {
         if (!isWhole) {
+            onDamage.run();
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "A list of dead rows is damaged");
         }
     }
