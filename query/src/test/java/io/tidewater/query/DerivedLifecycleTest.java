@@ -119,6 +119,23 @@ class DerivedLifecycleTest {
     }
 
     @Test
+    void othersReadThePiecesThatTheirWritersFullDiskCannotTake() {
+        start(List.of(PER_MINUTE), List.of());
+        write(6, 10);
+        cluster.awaitSaved(ViewKind.storageId(PER_MINUTE));
+
+        for (String full : StageCluster.NODES) {
+            cluster.kill(full);
+            cluster.start(full);
+            cluster.node(full).cache().isFull().set(true);
+            cluster.awaitCaughtUp(PER_MINUTE.id());
+
+            assertAnswersFromPiecesAlone(PER_MINUTE);
+            cluster.node(full).cache().isFull().set(false);
+        }
+    }
+
+    @Test
     void onlyTheRowsOfALostNodeAreReadAgain() {
         start(List.of(PER_MINUTE), List.of());
         write(6, 10);

@@ -1,6 +1,7 @@
 package io.tidewater.query;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
@@ -12,11 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A file cache that never evicts. */
-record FolderCache(Path folder, ObjectStore store, Map<String, Path> files) implements FileCache {
+record FolderCache(Path folder, ObjectStore store, Map<String, Path> files, AtomicBoolean isFull) implements FileCache {
     FolderCache(Path folder, ObjectStore store) {
-        this(folder, store, new ConcurrentHashMap<>());
+        this(folder, store, new ConcurrentHashMap<>(), new AtomicBoolean());
     }
 
     private record Copy(Path path, long fetchedBytes) implements Lease {
@@ -26,6 +28,9 @@ record FolderCache(Path folder, ObjectStore store, Map<String, Path> files) impl
 
     @Override
     public Lease open(String key, long sizeBytes, Deadline deadline) {
+        if (isFull.get()) {
+            throw QueryErrors.overloaded("The file cache has no room");
+        }
         long fetchedBytes = files.containsKey(key) ? 0 : sizeBytes;
         Path path = files.computeIfAbsent(key, _ -> {
             try {

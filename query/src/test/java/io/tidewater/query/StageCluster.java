@@ -27,7 +27,8 @@ final class StageCluster implements AutoCloseable {
     private static final Map<String, String> SETTINGS = Map.of(
             "view.step", "2ms", "view.save_interval", "20ms", "view.delete_after", "200ms", "query.threads", "1");
 
-    record Node(LoopbackNode loopback, DuckEngine engine, ViewCompiler compiler, DerivedPart derived) {}
+    record Node(
+            LoopbackNode loopback, DuckEngine engine, ViewCompiler compiler, DerivedPart derived, FolderCache cache) {}
 
     final MemoryObjectStore store;
     final TableModel table;
@@ -57,6 +58,7 @@ final class StageCluster implements AutoCloseable {
         LoopbackNode loopback = new LoopbackNode(id, home, SETTINGS);
         DuckEngine engine = new DuckEngine(loopback.context());
         ViewCompiler compiler = new ViewCompiler(engine);
+        FolderCache cache = new FolderCache(home.resolve("cache-" + ++runs), store);
         StageDependencies parts = new StageDependencies(
                 loopback.context(),
                 table.cluster(),
@@ -64,13 +66,13 @@ final class StageCluster implements AutoCloseable {
                 table.hotTier(id),
                 table.catalog(),
                 store,
-                new FolderCache(home.resolve("cache-" + ++runs), store),
+                cache,
                 engine,
                 table.scans(engine));
         List<LoopbackNode> all = new ArrayList<>(List.of(loopback));
         nodes.values().forEach(node -> all.add(node.loopback));
         LoopbackNode.introduce(all);
-        nodes.put(id, new Node(loopback, engine, compiler, DerivedPart.start(parts, compiler, () -> null)));
+        nodes.put(id, new Node(loopback, engine, compiler, DerivedPart.start(parts, compiler, () -> null), cache));
         table.setMember(id, Member.State.UP);
     }
 

@@ -190,6 +190,10 @@ final class PieceCursor implements AutoCloseable {
         try {
             return saved.open(entry, deadline, beforeWaiting);
         } catch (TidewaterException e) {
+            if (e.code() == ErrorCode.OVERLOADED) {
+                // Its cache has no room. A coordinator would take that code for a busy node, and ask no other.
+                throw new TidewaterException(ErrorCode.UNAVAILABLE, e.problem().message(), e);
+            }
             if (e.code() != ErrorCode.NOT_FOUND) {
                 throw e;
             }
