@@ -71,12 +71,7 @@ class LeastNodeTest {
 
     @Test
     void heavyRequestsEndNoNodeLoseNoRowAndLeaveNothingHeld(@TempDir Path directory) throws IOException {
-        cluster = TestCluster.start(
-                directory,
-                NODES.size(),
-                Map.of("node.memory", "512MiB", "node.cores", "2", "query.long_concurrency", "64"));
-        client =
-                TidewaterClient.builder(cluster.nativeAddresses().subList(0, 1)).build();
+        start(directory);
         create("tall", "id BIGINT");
         create("sparse", join(400, "c%d TEXT"::formatted, ","));
         create("skewed", "id BIGINT, note TEXT");
@@ -126,6 +121,51 @@ class LeastNodeTest {
         assertThat(Stream.of("tall", "sparse", "skewed", "huge").map(table -> rowsOf("SELECT 1 FROM " + table)))
                 .containsExactly(3L * tallRows, 3L * sparseRows, 3L * skewedRows, 3L);
         assertThat(rowsOf("FROM huge WHERE length(note) = " + hugeChars)).isEqualTo(3);
+        assertAllRunAndHoldNothing();
+    }
+
+    @Test
+    void floodsOfReadsOfCorrectedViewsEndNoNode(@TempDir Path directory) throws IOException {
+        start(directory);
+        int meters = 20_000;
+        List<Runnable> requests = new ArrayList<>();
+        for (String table : List.of("keyed", "plain")) {
+            rowsOf("CREATE TABLE IF NOT EXISTS %s (meter BIGINT, hour INTEGER, wh BIGINT%s) WITH (partitions = 1)"
+                    .formatted(table, table.equals("keyed") ? ", PRIMARY KEY (meter, hour)" : ""));
+            rowsOf("""
+                    CREATE MATERIALIZED VIEW IF NOT EXISTS %1$s_sums AS
+                    SELECT meter, count(*) AS n, sum(wh) AS wh, sum(hour) AS hours, avg(wh + hour) AS mean FROM %1$s GROUP BY 1""".formatted(table));
+            IntFunction<String> hour =
+                    number -> "meter,hour,wh\n" + join(meters, meter -> meter + "," + number + ",5", "\n");
+            IntStream.of(0, 1, 1).forEach(number -> write(table, hour.apply(number)));
+            rowsOf("DELETE FROM %s WHERE hour = 1".formatted(table));
+            requests.addAll(Collections.nCopies(4, () -> write(table, hour.apply(2))));
+            requests.addAll(Collections.nCopies(
+                    16,
+                    () -> assertThat(rowsOf("FROM %s_sums WHERE hours %% 2 = 0".formatted(table)))
+                            .isEqualTo(meters)));
+            requests.addAll(Collections.nCopies(
+                    4,
+                    () -> assertThat(rowsOf("FROM %s WHERE hour < 2".formatted(table)))
+                            .isEqualTo(meters)));
+        }
+
+        together(requests);
+        together(requests);
+
+        assertAllRunAndHoldNothing();
+    }
+
+    private void start(Path directory) throws IOException {
+        cluster = TestCluster.start(
+                directory,
+                NODES.size(),
+                Map.of("node.memory", "512MiB", "node.cores", "2", "query.long_concurrency", "64"));
+        client =
+                TidewaterClient.builder(cluster.nativeAddresses().subList(0, 1)).build();
+    }
+
+    private void assertAllRunAndHoldNothing() {
         Waiting.await(
                 "every budget is free",
                 Deadline.afterMillis(TIMEOUT.toMillis()),

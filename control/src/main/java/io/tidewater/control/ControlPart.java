@@ -1,5 +1,6 @@
 package io.tidewater.control;
 
+import io.tidewater.control.leader.ClusterCapacity;
 import io.tidewater.control.link.ControllerLink;
 import io.tidewater.control.plan.Duties;
 import io.tidewater.control.plan.LeaderLoad;
@@ -19,6 +20,8 @@ import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.task.Background;
+import io.tidewater.spi.task.Task;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
@@ -168,9 +171,19 @@ public final class ControlPart implements AutoCloseable {
         }
         link.awaitProof(joinCheck::waitingFor);
         link.reportMemory(context.memoryBytes());
+        Task weighing = context.background()
+                .task("Weighing the definitions", Background.NO_TABLE, Thread::startVirtualThread, () -> {
+                    context.definitionBytes()
+                            .set(link.state().tables().values().stream()
+                                    .mapToLong(table -> ClusterCapacity.heapBytes(table.definition()))
+                                    .sum());
+                    return Task.SLEEP;
+                })
+                .atMostEvery(1_000);
         link.reportCold(self.cold());
         // Subscribed first, so that the folder records the cluster's ID before any log takes a row.
         link.subscribe(state -> joinCheck.joined(link.clusterId(), link.requiredLevel(), state));
+        link.subscribe(_ -> weighing.wake());
         // A voter registers only once it can vote, so a rolling restart that waits for that keeps the quorum.
         link.start(seated, joinCheck.folder());
         joinCheck.disproved().thenRun(link::abandon);

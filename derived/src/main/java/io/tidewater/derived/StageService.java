@@ -3,6 +3,7 @@ package io.tidewater.derived;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
+import io.tidewater.derived.build.DeadRowCheck;
 import io.tidewater.derived.build.Derivation;
 import io.tidewater.derived.build.Handoff;
 import io.tidewater.derived.build.PieceMaintenance;
@@ -57,6 +58,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
     private final StageDependencies parts;
     private final Function<TableDefinition, List<PieceKind.Binding>> bindings;
     private final Function<TableDefinition, StageId> otherFolder;
+    private final DeadRowCheck deadRows;
     private final StageThreads workers;
     private final PieceMaintenance.Shared shared;
     private final PieceReader reader;
@@ -83,7 +85,9 @@ public final class StageService implements DerivedStages, AutoCloseable {
     public StageService(
             StageDependencies parts,
             Function<TableDefinition, List<PieceKind.Binding>> bindings,
-            Function<TableDefinition, StageId> otherFolder) {
+            Function<TableDefinition, StageId> otherFolder,
+            DeadRowCheck deadRows) {
+        this.deadRows = deadRows;
         this.otherFolder = otherFolder;
         this.parts = parts;
         this.bindings = bindings;
@@ -226,7 +230,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
                     trimming.wake();
                     listeners.forEach(listener -> listener.accept(table.id()));
                 };
-                stage = new Derivation(table.id(), binding, reached, shared, workers, announce, () -> {
+                stage = new Derivation(table.id(), binding, reached, shared, workers, deadRows, announce, () -> {
                     keepUnsavedRows(table.id());
                     copying.wake();
                 });

@@ -38,7 +38,7 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
         this.engine = engine;
         this.finishers = Threads.platform("short-finish", sources.node().cores());
         this.finishing =
-                new Semaphore(Math.clamp(sources.node().bytesFor(MemoryShare.MIRRORS) / 4, 1, Integer.MAX_VALUE));
+                new Semaphore(Math.clamp(sources.node().bytesFor(MemoryShare.MIRRORED_ROWS), 1, Integer.MAX_VALUE));
         this.mirrors = new MirrorService(sources);
         Metrics metrics = sources.node().metrics();
         this.counters = new Counters(

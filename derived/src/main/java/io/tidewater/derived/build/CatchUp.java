@@ -1,11 +1,16 @@
 package io.tidewater.derived.build;
 
+import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Floors;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.schema.Column;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceKind;
+import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
 import java.io.IOException;
@@ -24,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatchUp implements Task.Step {
 
-    private static final long WAIT_FOR_STORE_MILLIS = 500;
+    private static final long POLL_MILLIS = 500;
     private static final int MAX_UNSAVED_PIECES = 4;
 
     /** Nothing tells how large a piece some rows will make, so steps start small and grow. */
@@ -42,6 +47,8 @@ final class CatchUp implements Task.Step {
     private final PieceMaker maker;
     private final HistoricalRows history;
     private final PieceKind.Limits limits;
+    private final PieceKind kind;
+    private final RowFilter.Positions dispensable;
     private final Listener listener;
     private final PartitionBackoff failures = new PartitionBackoff();
 
@@ -57,12 +64,15 @@ final class CatchUp implements Task.Step {
             DerivationState state,
             PieceMaker maker,
             HistoricalRows history,
-            PieceKind.Limits limits,
+            PieceKind kind,
+            RowFilter.Positions dispensable,
             Listener listener) {
         this.state = state;
         this.maker = maker;
         this.history = history;
-        this.limits = limits;
+        this.kind = kind;
+        this.dispensable = dispensable;
+        this.limits = kind.limits();
         this.stepRows = Math.max(1, limits.backfillStepRows() / FIRST_STEP_DIVISOR);
         this.listener = listener;
     }
@@ -86,7 +96,7 @@ final class CatchUp implements Task.Step {
             parked = Set.of();
             doneRows = 0;
             progress = "";
-            return failures.reason().isEmpty() ? Task.SLEEP : PartitionBackoff.RETRY_MILLIS;
+            return failures.reason().isEmpty() ? Task.SLEEP : POLL_MILLIS;
         }
         List<UnsavedChain.Link> links = state.links();
         long readyBytes = UnsavedChain.sizeBytes(
@@ -100,7 +110,7 @@ final class CatchUp implements Task.Step {
             noteProgress(CatchUpRanges.rowsAtLeast(state.gaps()));
         } else if (readyBytes > MAX_UNSAVED_PIECES * limits.fullBytes()) {
             progress = ": waiting for the store to take its pieces";
-            return WAIT_FOR_STORE_MILLIS;
+            return POLL_MILLIS;
         } else {
             fillFromFiles();
         }
@@ -158,12 +168,7 @@ final class CatchUp implements Task.Step {
             if (2 * rows >= stepRows) {
                 stepRows = Math.clamp(Math.min(4 * stepRows, fittingRows), 1, limits.backfillStepRows());
             }
-            listener.fill(piece);
-            doneRows += rows;
-            backlog = backlog.minus(step);
-            Set<Integer> finished = partitionsOf(step);
-            finished.removeAll(partitionsOf(backlog.ranges()));
-            failures.succeeded(finished);
+            finish(step, piece);
         } catch (TidewaterException e) {
             if (e.code() == ErrorCode.TOO_LARGE && rows > step.size()) {
                 stepRows = Math.max(1, rows / 4);
@@ -179,16 +184,45 @@ final class CatchUp implements Task.Step {
         }
     }
 
-    /** A leader has no watermark before its start record, so a row after that must not hold back those before it. */
+    private void finish(PositionRanges step, Piece piece) {
+        listener.fill(piece);
+        doneRows += backlog.only(step).rowCount();
+        backlog = backlog.minus(step);
+        Set<Integer> finished = partitionsOf(step);
+        finished.removeAll(partitionsOf(backlog.ranges()));
+        failures.succeeded(finished);
+    }
+
+    /**
+     * A leader has no watermark before its start record, so a row after that must not hold back those before it. Nor may a dead
+     * row stop a view, so the rows that fail are singled out.
+     */
     private void narrowOrSetAside(PositionRanges failed, TidewaterException cause) throws IOException {
         int partition = failed.partition(0);
+        CatchUpRanges rows = backlog.only(failed);
         long start = Position.of(Position.epoch(failed.through(0)), 0);
         if (failed.after(0) < start && start < failed.through(0)) {
             build(PositionRanges.of(partition, failed.after(0), start));
             build(PositionRanges.of(partition, start, failed.through(0)));
+        } else if (!QueryErrors.isDueToSql(cause) || !mayLeaveOutRows()) {
+            setAside(partition, failed.after(0), cause);
+        } else if (rows.rowCount() > 1) {
+            PositionRanges first = rows.nextStep(rows.rowCount() / 2);
+            build(first);
+            build(failed.minus(first));
+        } else if (rows.rowCount() == 1
+                && dispensable.contains(partition, rows.rows().through(0))) {
+            finish(failed, maker.build(null, failed, Floors.NO_TIME, maker.table()));
         } else {
             setAside(partition, failed.after(0), cause);
         }
+    }
+
+    /** Pieces that name their rows, as an index's do, also serve cuts at which a dead row lives. */
+    private boolean mayLeaveOutRows() {
+        TableDefinition table = maker.table();
+        return (table.primaryKey() != null || !table.deletions().isEmpty())
+                && !kind.pieceColumns(table).contains(Column.POSITION);
     }
 
     private void setAside(int partition, long after, TidewaterException cause) {

@@ -21,18 +21,12 @@ public final class SlabAllocator implements AutoCloseable {
     private final Deque<Slab> free = new ArrayDeque<>();
     private long maxSlabs;
     private long slabCount;
-    private long asideSlabs;
 
     /** The fewest that were free at any time since the last {@link #trim}. */
     private int unused;
 
     public SlabAllocator(long maxBytes) {
         this.maxSlabs = maxBytes / SLAB_BYTES;
-    }
-
-    /** Leaves this much of the budget to others, as far as it is not in use. */
-    public synchronized void setAside(long bytes) {
-        asideSlabs = bytes / SLAB_BYTES;
     }
 
     /** Null if the budget is spent. */
@@ -42,7 +36,7 @@ public final class SlabAllocator implements AutoCloseable {
         synchronized (this) {
             Slab slab = free.pollLast();
             unused = Math.min(unused, free.size());
-            if (slab != null || slabCount >= maxSlabs - asideSlabs) {
+            if (slab != null || slabCount >= maxSlabs) {
                 return slab;
             }
             slabCount++;

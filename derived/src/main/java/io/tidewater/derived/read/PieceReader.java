@@ -15,6 +15,7 @@ import io.tidewater.derived.piece.RangeFilter;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.StageId;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.spi.node.SpareMemory;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -48,10 +49,12 @@ public final class PieceReader {
     private final StageDependencies parts;
     private final Function<StageId, @Nullable Derivation> stages;
     private final LongAdder replans;
+    private final SpareMemory heldBack;
 
     public PieceReader(StageDependencies parts, Function<StageId, @Nullable Derivation> stages) {
         this.parts = parts;
         this.stages = stages;
+        this.heldBack = parts.node().memory().newSpare(parts.node().memory().stepBytes());
         this.replans = parts.node()
                 .metrics()
                 .counter("piece_read_replans_total", "Reads of views and search indexes that were planned again");
@@ -103,7 +106,7 @@ public final class PieceReader {
         List<Handoff> handoffs = stage.heardHandoffs();
         PieceReadDispatcher.Tails tails = dispatcher.divide(tail, handoffs);
         List<PieceReadDispatcher.Asked> all = dispatcher.ask(tails, saved, version);
-        PieceRows rows = new PieceRows(request.columns, dispatcher, tails.unassigned(), request.rest);
+        PieceRows rows = new PieceRows(request.columns, dispatcher, tails.unassigned(), request.rest, heldBack);
         all.forEach(asked -> rows.add(asked.node(), asked.share(), asked.firstPage()));
         boolean holds = false;
         try {

@@ -6,6 +6,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.spi.node.SpareMemory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 final class PieceRows implements BatchStream {
     private static final Logger LOG = LoggerFactory.getLogger(PieceRows.class);
 
-    /** Of the rows of unfinished unsaved pieces. Beyond it they are passed on, and their node must not fail. */
+    /** Of the rows of unfinished unsaved pieces. Beyond it, or without spare heap, they are passed on, and their node must not fail. */
     private static final long MAX_HELD_BYTES = 64 << 20;
 
     /** A share on its way. */
@@ -50,6 +51,7 @@ final class PieceRows implements BatchStream {
     private final List<ResultColumn> columns;
     private final PieceReadDispatcher dispatcher;
     private final PieceReader.Rest computeRest;
+    private final SpareMemory.Loan heap;
     private final Deque<Flow> flows = new ArrayDeque<>();
     private final Deque<ColumnBatch> ready = new ArrayDeque<>();
     private final Map<Flow, Long> openCursors = new ConcurrentHashMap<>();
@@ -63,7 +65,9 @@ final class PieceRows implements BatchStream {
             List<ResultColumn> columns,
             PieceReadDispatcher dispatcher,
             PositionRanges unassigned,
-            PieceReader.Rest computeRest) {
+            PieceReader.Rest computeRest,
+            SpareMemory spare) {
+        this.heap = spare.newLoan();
         this.columns = columns;
         this.dispatcher = dispatcher;
         this.uncovered = unassigned;
@@ -112,7 +116,7 @@ final class PieceRows implements BatchStream {
         flow.heldBack.addAll(page.rows());
         page.rows().forEach(batch -> heldBytes += batch.sizeBytes());
         ReadProtocol.Progress progress = page.progress();
-        if (progress != null || heldBytes > MAX_HELD_BYTES) {
+        if (progress != null || heldBytes > MAX_HELD_BYTES || !heap.tryResize(heldBytes)) {
             ready.addAll(flow.heldBack);
             dropHeldBack(flow);
             flow.rest = progress == null ? null : flow.share.after(progress);
@@ -129,6 +133,7 @@ final class PieceRows implements BatchStream {
     private void dropHeldBack(Flow flow) {
         flow.heldBack.forEach(batch -> heldBytes -= batch.sizeBytes());
         flow.heldBack.clear();
+        heap.tryResize(heldBytes);
     }
 
     private void moveElsewhere(Flow flow, TidewaterException failure) {
@@ -168,6 +173,7 @@ final class PieceRows implements BatchStream {
 
     @Override
     public void close() {
+        heap.close();
         cancelled.completeExceptionally(new TidewaterException(ErrorCode.UNAVAILABLE, "The read was cancelled"));
         openCursors.keySet().forEach(this::endCursor);
         BatchStream rows = computed;

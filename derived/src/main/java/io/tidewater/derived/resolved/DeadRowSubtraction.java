@@ -9,6 +9,7 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.node.SpareMemory;
 import io.tidewater.sql.plan.StateKind;
 import io.tidewater.sql.plan.ViewPlan;
 import io.tidewater.sql.resolve.ValueBounds;
@@ -30,10 +31,17 @@ import org.jspecify.annotations.Nullable;
  * none, if its states allow that, and is otherwise computed again from its live rows. One thread reads it.
  */
 final class DeadRowSubtraction implements BatchStream {
-    /** Beyond this many bytes of the dead rows' partials, or this many of their groups, the whole view is computed from rows. */
-    static final long MAX_DEAD_BYTES = 24 << 20;
-
+    /** Beyond this many groups with dead rows, the whole view is computed from rows. */
     private static final int MAX_GROUPS = 100_000;
+
+    /** A group's entry in the map, and each of its keys and states, which are boxed and kept twice. */
+    private static final long GROUP_BYTES = 192;
+
+    private static final long VALUE_BYTES = 128;
+
+    /** A read of a few groups takes less than its plan does, and must not be sent to the table's rows by the large ones. */
+    private static final long FREE_BYTES = 64 << 10;
+
     private static final int BATCH_ROWS = 4_096;
 
     private final List<Column> columns;
@@ -42,6 +50,7 @@ final class DeadRowSubtraction implements BatchStream {
     private final Supplier<BatchStream> written;
     private final Function<List<ColumnFilter>, BatchStream> live;
     private final LongAdder recomputed;
+    private final SpareMemory.Loan heap;
     /** By their keys. Once the written rows have ended, only those that must be computed again are left. */
     private final Map<List<@Nullable Object>, GroupDifference> groups = new HashMap<>();
 
@@ -59,7 +68,9 @@ final class DeadRowSubtraction implements BatchStream {
             ViewPlan plan,
             Supplier<BatchStream> written,
             Function<List<ColumnFilter>, BatchStream> live,
-            LongAdder recomputed) {
+            LongAdder recomputed,
+            SpareMemory spare) {
+        this.heap = spare.newLoan();
         this.columns = plan.partialColumns();
         this.keyCount = plan.keyCount();
         this.states = plan.states();
@@ -77,19 +88,33 @@ final class DeadRowSubtraction implements BatchStream {
                 .noneMatch(List.of(ColumnType.REAL, ColumnType.DOUBLE, ColumnType.BLOB)::contains);
     }
 
-    /** Reads the partial rows of the dead, before anything else. False if they are too many. */
-    boolean takeAway(BatchStream dead) {
+    /** Whether the node has heap for so many bytes in all. It never waits. */
+    boolean tryHold(long bytes) {
+        return heap.tryResize(Math.max(0, bytes - FREE_BYTES));
+    }
+
+    /**
+     * Reads the partial rows of the dead, before anything else. False if they are too many, or other reads have the heap.
+     *
+     * @param heldBytes what of them is on the heap already
+     */
+    boolean takeAway(BatchStream dead, long heldBytes) {
         long bytes = 0;
         for (ColumnBatch batch = dead.next(); batch != null; batch = dead.next()) {
             bytes += batch.sizeBytes();
+            long groupCount = Math.min((long) groups.size() + batch.rowCount(), MAX_GROUPS + 1L);
+            if (!tryHold(
+                    Math.max(heldBytes, bytes) + bytes + groupCount * (GROUP_BYTES + VALUE_BYTES * columns.size()))) {
+                return false;
+            }
             ColumnVector[] vectors = vectorsOf(batch);
             for (int row = 0; row < batch.rowCount(); row++) {
                 int first = row;
                 groups.computeIfAbsent(keyOf(vectors, row), _ -> new GroupDifference(states, vectors, first))
                         .addDead(vectors, row);
-            }
-            if (groups.size() > MAX_GROUPS || bytes > 2 * MAX_DEAD_BYTES) {
-                return false;
+                if (groups.size() > MAX_GROUPS) {
+                    return false;
+                }
             }
         }
         return true;
@@ -118,6 +143,10 @@ final class DeadRowSubtraction implements BatchStream {
             if (out.rowCount() > 0) {
                 ready.add(out.build());
             }
+        }
+        if (ready.isEmpty()) {
+            groups.clear();
+            heap.close();
         }
         return ready.poll();
     }
@@ -176,6 +205,7 @@ final class DeadRowSubtraction implements BatchStream {
 
     @Override
     public void close() {
+        heap.close();
         BatchStream open = source;
         if (open != null) {
             open.close();

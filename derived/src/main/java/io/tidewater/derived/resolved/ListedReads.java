@@ -30,6 +30,7 @@ import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.Footprints;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Peers;
+import io.tidewater.spi.node.SpareMemory;
 import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
@@ -66,6 +67,8 @@ public final class ListedReads implements DeadLists {
     /** By table, about how many rows its resolver has gone through. */
     private final Cache<Long, Long> sizes = Caches.ofCount(10_000);
 
+    private final SpareMemory subtracting;
+    private final ListKeeper keeper;
     private final Semaphore resolving;
     private final Semaphore lookingUp;
     private final LongAdder answered;
@@ -76,6 +79,8 @@ public final class ListedReads implements DeadLists {
     public ListedReads(StageDependencies parts, ViewReads views) {
         this.parts = parts;
         this.views = views;
+        subtracting = parts.node().memory().newSpare(parts.node().memory().stepBytes());
+        keeper = new ListKeeper(parts.node());
         resolving = new Semaphore(Math.max(2, parts.node().cores() / 2), true);
         lookingUp = new Semaphore(Math.max(2, parts.node().cores() / 2), true);
         Metrics metrics = parts.node().metrics();
@@ -136,15 +141,40 @@ public final class ListedReads implements DeadLists {
         if (answer == null || answer.partials() == null) {
             return null;
         }
+        DeadRowSubtraction result = new DeadRowSubtraction(
+                read.plan(), written, keys -> live.apply(buckets.rowFilters(keys)), recomputed, subtracting);
+        boolean isReady = false;
+        try {
+            isReady = takeAway(result, read, buckets, answer, stored, deadline);
+            return isReady ? result : null;
+        } finally {
+            if (!isReady) {
+                result.close();
+            }
+        }
+    }
+
+    /** False if the view must be computed from rows, which the engine can spill. */
+    private boolean takeAway(
+            DeadRowSubtraction result,
+            Views.Read read,
+            Buckets buckets,
+            ResolverProtocol.Answer answer,
+            Scans stored,
+            Deadline deadline) {
+        TableDefinition table = read.table();
+        OldRows old = buckets.beforeFloor();
+        List<ColumnBatch> listed = Objects.requireNonNull(answer.partials());
+        long listedBytes = listed.stream().mapToLong(ColumnBatch::sizeBytes).sum();
+        if (!result.tryHold(listedBytes)) {
+            return false;
+        }
         UnlistedRows unlisted = lookUp(table, read.cut(), read.rowFilters(), answer, false, stored, deadline);
         RowMask mask = unlisted == null ? null : usable(unlisted.liveRows(answer.lists()));
         if (unlisted == null || mask == null) {
-            return null;
+            return false;
         }
-        DeadRowSubtraction result =
-                new DeadRowSubtraction(read.plan(), written, keys -> live.apply(buckets.rowFilters(keys)), recomputed);
         List<ResultColumn> columns = Results.columnsOf(read.plan().partialColumns());
-        List<ColumnBatch> listed = answer.partials();
         RowMask onlyUnlisted = unlisted.deadRowsBeyond(answer.lists());
         // The pieces have left out the buckets that start before a retention floor.
         try (BatchStream dead = new Concatenation(columns)
@@ -159,11 +189,11 @@ public final class ListedReads implements DeadLists {
                         ? null
                         : stored.scan(
                                 buckets.scan(true, old.ranges(), old.filters()).with(mask.inverted()), deadline))) {
-            return result.takeAway(dead) ? result : null;
+            return result.takeAway(dead, listedBytes);
         } catch (TidewaterException e) {
             // The view may fail on a dead row, and on no live one.
             if (QueryErrors.isDueToSql(e) || (e.code() == ErrorCode.UNAVAILABLE && mask.needsStore())) {
-                return null;
+                return false;
             }
             throw e;
         }
@@ -207,6 +237,11 @@ public final class ListedReads implements DeadLists {
                                         mask.listed().stream()
                                                 .flatMap(list -> Stream.ofNullable(list.key()))
                                                 .toList())));
+    }
+
+    @Override
+    public Runnable keep(Runnable doubtAll) {
+        return keeper.keep(doubtAll);
     }
 
     private ResolverProtocol.@Nullable Answer ask(

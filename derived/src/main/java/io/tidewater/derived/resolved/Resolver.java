@@ -30,11 +30,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -63,11 +63,14 @@ final class Resolver implements AutoCloseable {
 
     private static final long MIN_STEP_ROWS = 1 << 10;
 
+    /** Beyond this many bytes of the dead rows' partials, or fewer on a small node, a view is computed from rows. */
+    private static final long MAX_PARTIALS_BYTES = 24 << 20;
+
     /**
      * What a node's resolvers share.
      *
      * @param answering they are few, since an answer can take much heap, and a late step ends the waits of hundreds of reads
-     * @param holders how many of them have winners in memory
+     * @param holders the tasks of those that have winners in memory
      */
     record Shared(
             StageDependencies parts,
@@ -79,10 +82,10 @@ final class Resolver implements AutoCloseable {
             Threads answering,
             SavedPieces saved,
             ViewPartials partials,
-            AtomicInteger holders,
+            Set<Task> holders,
             LongAdder saves) {
         ResolverBudget budget() {
-            return ResolverBudget.of(parts.node().bytesFor(MemoryShare.RESOLVERS) / Math.max(1, holders.get()));
+            return ResolverBudget.of(parts.node().bytesFor(MemoryShare.RESOLVERS) / Math.max(1, holders.size()));
         }
 
         long maxListBytes() {
@@ -101,7 +104,6 @@ final class Resolver implements AutoCloseable {
     private final Task stepping;
     private final long stepMillis;
     private final Queue<Waiting> waiting = new ConcurrentLinkedQueue<>();
-    private final AtomicBoolean isHolder = new AtomicBoolean();
     private final AtomicBoolean isAsked = new AtomicBoolean(true);
     private volatile @Nullable Loaded loaded;
     private volatile boolean hasLostPieces;
@@ -215,7 +217,7 @@ final class Resolver implements AutoCloseable {
                     question.wantsLists() || dead.gap() != null ? dead.lists() : List.of(),
                     dead.gap(),
                     dead.floorMicros(),
-                    question.selection() == null
+                    question.selection() == null || !hasPartials(held.pieces, question)
                             ? null
                             : partialsOf(
                                     dead,
@@ -230,6 +232,13 @@ final class Resolver implements AutoCloseable {
         }
     }
 
+    /** Pieces beyond the cut count too: a view leaves out a row on which it fails once that is dead, though it lives at the cut. */
+    private static boolean hasPartials(List<ResolvedPiece> chain, ResolverProtocol.Question question) {
+        return chain.stream()
+                .allMatch(piece -> piece.hasPartialsOf(question.viewId())
+                        || !piece.summary().deadTimes().overlaps(question.times()));
+    }
+
     private @Nullable List<ColumnBatch> partialsOf(
             DeadAtCut dead,
             @Nullable RowPacker packer,
@@ -240,10 +249,12 @@ final class Resolver implements AutoCloseable {
             throws IOException {
         TableDefinition table = table();
         PieceKind view = shared.partials().viewsOf(table).get(viewId);
-        if (view == null || !dead.pieces().stream().allMatch(piece -> piece.hasPartialsOf(viewId))) {
+        if (view == null) {
             return null;
         }
-        ViewPartials.Selected selected = shared.partials().new Selected(selection, DeadRowSubtraction.MAX_DEAD_BYTES);
+        ViewPartials.Selected selected = shared.partials()
+        .new Selected(
+                selection, Math.min(MAX_PARTIALS_BYTES, parts.node().memory().stepBytes() / 8));
         for (ResolvedPiece each : dead.pieces()) {
             try (Piece piece =
                     maintenance.open(Objects.requireNonNull(each.partials().get(viewId)), deadline)) {
@@ -300,6 +311,9 @@ final class Resolver implements AutoCloseable {
             countAsHolder(false);
             return Task.SLEEP;
         }
+        if (stepper != null) {
+            stepper.fit(shared.budget());
+        }
         return idleFrom.remainingMillis();
     }
 
@@ -314,8 +328,11 @@ final class Resolver implements AutoCloseable {
         replace(null);
         TableDefinition table = table();
         SavedChain store = new SavedChain(id, parts, shared.saved());
-        ResolvedChain chain = new ResolvedChain(ResolvedBoundary.startOf(table), store.load(table));
-        known = new Loaded(chain, new ResolverMaintenance(id.tableId(), shared, chain, store, this::startAgain));
+        boolean isProvisional = parts.store().isKnownDown();
+        ResolvedChain chain =
+                new ResolvedChain(ResolvedBoundary.startOf(table), isProvisional ? List.of() : store.load(table));
+        known = new Loaded(
+                chain, new ResolverMaintenance(id.tableId(), shared, chain, store, isProvisional, this::startAgain));
         replace(known);
         known.maintenance.wake();
         return known;
@@ -513,8 +530,11 @@ final class Resolver implements AutoCloseable {
     }
 
     private void countAsHolder(boolean holds) {
-        if (isHolder.getAndSet(holds) != holds) {
-            shared.holders().addAndGet(holds ? 1 : -1);
+        if (!holds) {
+            shared.holders().remove(stepping);
+        } else if (shared.holders().add(stepping)) {
+            // Those without new rows must make room too.
+            shared.holders().forEach(other -> other.wakeAfter(PATIENCE_MILLIS));
         }
     }
 

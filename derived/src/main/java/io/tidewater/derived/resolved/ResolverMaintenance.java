@@ -66,13 +66,27 @@ final class ResolverMaintenance implements AutoCloseable {
     private final Task saving;
     private final Task sweeping;
     private final Map<Long, Deadline> failedViews = new ConcurrentHashMap<>();
-    private final Set<String> doubtedLists = ConcurrentHashMap.newKeySet();
-    private final AtomicBoolean isManifestStale = new AtomicBoolean();
-    private volatile Deadline nextVerifying = Deadline.afterMillis(0);
 
-    /** @param startAgain runs when the store has lost one of the chain's objects */
+    /** By key, until when a list is kept for the read that has named it. */
+    private final Map<String, Deadline> doubtedLists = new ConcurrentHashMap<>();
+
+    private final AtomicBoolean isManifestStale = new AtomicBoolean();
+
+    /** Owned by the sweep. By key, when a list may be checked again. */
+    private final Map<String, Deadline> verifiedLists = new HashMap<>();
+
+    /** Whether the chain was begun without the store, whose own must then be neither overwritten nor swept unseen. */
+    private volatile boolean isProvisional;
+
+    /** @param startAgain runs when the store has lost one of the chain's objects, or has a better chain */
     ResolverMaintenance(
-            long tableId, Resolver.Shared shared, ResolvedChain chain, SavedChain store, Runnable startAgain) {
+            long tableId,
+            Resolver.Shared shared,
+            ResolvedChain chain,
+            SavedChain store,
+            boolean isProvisional,
+            Runnable startAgain) {
+        this.isProvisional = isProvisional;
         this.tableId = tableId;
         this.shared = shared;
         this.parts = shared.parts();
@@ -104,12 +118,9 @@ final class ResolverMaintenance implements AutoCloseable {
         return lookingUpRecent.error().isEmpty() ? lookingUp.error() : lookingUpRecent.error();
     }
 
-    /** Has the store's copies of these lists checked. */
+    /** Has the store's copies of these lists checked, and kept for a while. */
     void doubt(List<String> keys) {
-        if (nextVerifying.hasPassed()) {
-            nextVerifying = Deadline.afterMillis(VERIFY_MILLIS);
-            doubtedLists.addAll(keys);
-        }
+        keys.forEach(key -> doubtedLists.put(key, Deadline.afterMillis(deleteMillis)));
         sweeping.wake();
     }
 
@@ -196,6 +207,13 @@ final class ResolverMaintenance implements AutoCloseable {
         if (parts.store().isKnownDown()) {
             return saveMillis;
         }
+        if (isProvisional) {
+            if (!store.load(table()).isEmpty()) {
+                startAgain.run();
+                return Task.SLEEP;
+            }
+            isProvisional = false;
+        }
         long[] durable = parts.catalog().knownBoundary(tableId);
         ResolvedBoundary savedEnd = chain.pieces().stream()
                 .filter(piece -> !piece.isSaved())
@@ -263,11 +281,20 @@ final class ResolverMaintenance implements AutoCloseable {
     }
 
     private long sweep() {
-        for (String key : List.copyOf(doubtedLists)) {
-            store.verifyList(key);
-            doubtedLists.remove(key);
+        if (isProvisional) {
+            return Task.SLEEP;
         }
-        SavedChain.Sweep outcome = store.sweep(chain);
+        verifiedLists.values().removeIf(Deadline::hasPassed);
+        for (String key : doubtedLists.keySet()) {
+            if (!verifiedLists.containsKey(key)) {
+                store.verifyList(key);
+                verifiedLists.put(key, Deadline.afterMillis(VERIFY_MILLIS));
+            }
+        }
+        doubtedLists
+                .entrySet()
+                .removeIf(each -> each.getValue().hasPassed() && verifiedLists.containsKey(each.getKey()));
+        SavedChain.Sweep outcome = store.sweep(chain, doubtedLists.keySet());
         if (outcome == SavedChain.Sweep.OBJECTS_MISSING) {
             startAgain.run();
         }

@@ -9,7 +9,6 @@ import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.store.StageId;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
-import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.stage.DerivedStages;
@@ -24,7 +23,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +55,7 @@ public final class ResolverService implements DerivedStages, AutoCloseable {
                 Threads.platform("resolver-answer", Math.min(4, quarter)),
                 pieces.saved(),
                 new ViewPartials(parts, views.reader(), pieces.saved()),
-                new AtomicInteger(),
+                ConcurrentHashMap.newKeySet(),
                 parts.node()
                         .metrics()
                         .counter("resolver_saves_total", "Manifests of dead rows that this node has written"));
@@ -130,14 +128,12 @@ public final class ResolverService implements DerivedStages, AutoCloseable {
                         .filter(table -> isResolved(table.definition()))
                         .toList();
         Set<StageId> own = new HashSet<>();
-        Set<Long> keyed = new HashSet<>();
         for (TablePlacement placement : tables) {
             TableDefinition table = placement.definition();
             if (parts.node().nodeId().equals(placement.committer())) {
                 own.add(idOf(table));
             }
             if (table.primaryKey() != null) {
-                keyed.add(table.id());
                 watermarks
                         .computeIfAbsent(
                                 table.id(),
@@ -166,11 +162,6 @@ public final class ResolverService implements DerivedStages, AutoCloseable {
         own.forEach(id -> resolvers
                 .computeIfAbsent(id, _ -> new Resolver(id, shared))
                 .follow(state.table(id.tableId()).definition()));
-        pieces.slabs()
-                .setAside((tables.isEmpty() ? 0 : parts.node().bytesFor(MemoryShare.DELETION_VECTORS))
-                        + (own.stream().anyMatch(id -> keyed.contains(id.tableId()))
-                                ? parts.node().bytesFor(MemoryShare.RESOLVERS)
-                                : 0));
     }
 
     static boolean isResolved(TableDefinition table) {

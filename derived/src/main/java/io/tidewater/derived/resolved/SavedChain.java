@@ -103,8 +103,8 @@ final class SavedChain {
         OBJECTS_MISSING
     }
 
-    /** Deletes the objects that the chain names neither now nor at the last sweep. */
-    synchronized Sweep sweep(ResolvedChain chain) {
+    /** Deletes the objects that the chain names neither now nor at the last sweep, unless reads have named them since. */
+    synchronized Sweep sweep(ResolvedChain chain, Set<String> inUse) {
         Set<String> before = manifestOf(chain).keys();
         Set<String> stored = storedKeys();
         if (!stored.containsAll(before)) {
@@ -112,7 +112,9 @@ final class SavedChain {
         }
         stored.removeAll(manifestOf(chain).keys());
         stored.remove(id.manifestKey());
-        List<String> stale = stored.stream().filter(unnamed::contains).toList();
+        List<String> stale = stored.stream()
+                .filter(key -> unnamed.contains(key) && !inUse.contains(key))
+                .toList();
         new StageObjects(store).delete(stale).requireNone();
         stale.forEach(stored::remove);
         unnamed = stored;

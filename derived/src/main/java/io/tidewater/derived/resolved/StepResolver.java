@@ -223,6 +223,13 @@ final class StepResolver {
         return shard.holds(rows.time(row)) ? shard : null;
     }
 
+    /** Forgets the winners that no longer fit. */
+    void fit(ResolverBudget budget) {
+        for (WinnerIndex shard : shards) {
+            shard.makeRoom(0, budget.indexBytes() >>> SHARD_BITS);
+        }
+    }
+
     private TimeRange held() {
         return Arrays.stream(shards).map(WinnerIndex::held).reduce(TimeRange.NONE, TimeRange::span);
     }

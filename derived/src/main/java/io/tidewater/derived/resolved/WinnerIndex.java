@@ -54,9 +54,7 @@ final class WinnerIndex {
         if (old != ABSENT) {
             rows.words[old + PackedRows.POSITION] = Position.NONE;
         } else if (++count > slots.length / 4 * 3) {
-            long[] full = slots;
-            slots = new long[2 * full.length];
-            Arrays.stream(full).filter(entry -> entry != 0).forEach(this::place);
+            resize(2 * slots.length);
         }
     }
 
@@ -70,6 +68,13 @@ final class WinnerIndex {
 
     /** Makes sure that a row of so many words fits within the limit, unless the index then holds no time at all. */
     void makeRoom(int length, long maxBytes) {
+        // Only after the limit has fallen.
+        while (slots.length > SAMPLED_TIMES && 2L * Long.BYTES * slots.length > maxBytes) {
+            while (count > slots.length / 8 * 3) {
+                forgetEarliest();
+            }
+            resize(slots.length / 2);
+        }
         int maxWords = Math.clamp(maxBytes / Long.BYTES - slots.length, 0, Integer.MAX_VALUE / 2);
         while (rows.end + length > maxWords && !held.isEmpty()) {
             forgetEarliest();
@@ -77,6 +82,12 @@ final class WinnerIndex {
         if (rows.words.length > maxWords || (rows.end + length > rows.words.length && !held.isEmpty())) {
             rows.words = Arrays.copyOf(rows.words, Math.min(maxWords, 2 * (rows.end + length)));
         }
+    }
+
+    private void resize(int slotCount) {
+        long[] old = slots;
+        slots = new long[slotCount];
+        Arrays.stream(old).filter(entry -> entry != 0).forEach(this::place);
     }
 
     /** About a third of the rows go. */

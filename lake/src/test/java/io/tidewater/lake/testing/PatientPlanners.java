@@ -6,6 +6,7 @@ import io.tidewater.spi.node.Peers;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Has a node wait long for another to prune a manifest, so that who reads it does not depend on the machine's speed. */
 final class PatientPlanners {
@@ -40,6 +41,7 @@ final class PatientPlanners {
                 node.metrics(),
                 (Peers) Proxy.newProxyInstance(Peers.class.getClassLoader(), new Class<?>[] {Peers.class}, patient),
                 node.background(),
-                node.memory());
+                node.memory(),
+                new AtomicLong());
     }
 }

@@ -16,6 +16,7 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -36,7 +37,8 @@ class PullServerTest {
             return ClusterState.UNKNOWN;
         });
         PartitionLogs logs = answering(PartitionLogs.class, () -> CompletableFuture.completedFuture(new long[1]));
-        NodeContext node = new NodeContext("n1", 1, null, 1, 0, null, null, null, null, MemoryPool.ofNode(1L << 30));
+        NodeContext node = new NodeContext(
+                "n1", 1, null, 1, 0, null, null, null, null, MemoryPool.ofNode(1L << 30), new AtomicLong());
         EncodedSubject encodedSubject = EncodedSubject.of(
                 new Subject(1, 1, 0, null, List.of(new Column(3, "k", ColumnType.BIGINT, true)), 0, -1, 0, 1));
         try {

@@ -12,6 +12,7 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.PartitionsByLeader;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.HedgeDelay;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.stage.Cuts;
 import java.util.HashMap;
@@ -39,9 +40,6 @@ public final class BatchScheduler implements AutoCloseable {
     private static final int SMALL_CLUSTER_NODES = 24;
 
     private static final int QUEUES_AT_ONCE = 4;
-
-    /** The reads that wait for one table's batches may take this part of the node's memory. */
-    private static final int MEMORY_DIVISOR = 128;
 
     private static final int MAX_FETCHING_READS = 2 * ReadBatcher.MAX_BATCH_SIZE;
     private static final int REMEMBERED_QUEUES = 256;
@@ -87,7 +85,9 @@ public final class BatchScheduler implements AutoCloseable {
         Object queueKey = request.queueKey();
         long tableId = request.open().tableId();
         loop.execute(() -> {
-            batchers.computeIfAbsent(tableId, _ -> new ReadBatcher<>(node.memoryBytes() / MEMORY_DIVISOR))
+            batchers.computeIfAbsent(
+                            tableId,
+                            _ -> new ReadBatcher<>(node.bytesFor(MemoryShare.WAITING_READS), batchers.values()))
                     .add(queueKey, read, Deadline.nowMillis());
             startBatches(tableId);
         });

@@ -2,6 +2,7 @@ package io.tidewater.scan.batch;
 
 import io.tidewater.scan.ReadQueue;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -85,6 +86,7 @@ final class ReadBatcher<R extends ReadBatcher.Read> {
     }
 
     private final long maxBytes;
+    private final Collection<ReadBatcher<R>> all;
 
     /** The one that has gone longest without a batch comes first. */
     private final SequencedMap<Object, Queue<R>> queues = new LinkedHashMap<>();
@@ -92,8 +94,9 @@ final class ReadBatcher<R extends ReadBatcher.Read> {
     private final List<Batch<R>> running = new ArrayList<>();
     private long waitingBytes;
 
-    /** @param maxBytes for the reads that wait */
-    ReadBatcher(long maxBytes) {
+    /** @param maxBytes for the reads that wait in all of a node's batchers, of which this is one */
+    ReadBatcher(long maxBytes, Collection<ReadBatcher<R>> all) {
+        this.all = all;
         this.maxBytes = maxBytes;
     }
 
@@ -105,10 +108,23 @@ final class ReadBatcher<R extends ReadBatcher.Read> {
         } else {
             queue.refuse(read, nowMillis);
         }
-        while (waitingBytes > maxBytes) {
-            Queue<R> longest = Collections.max(queues.values(), Comparator.comparingInt(some -> some.waiting.size()));
-            longest.refuse(dequeued(longest.waiting.removeOldest()), nowMillis);
+        while (allWaitingBytes() > maxBytes) {
+            Collections.max(all, Comparator.comparingLong(some -> some.waitingBytes))
+                    .refuseOne(nowMillis);
         }
+    }
+
+    private long allWaitingBytes() {
+        long bytes = 0;
+        for (ReadBatcher<R> batcher : all) {
+            bytes += batcher.waitingBytes;
+        }
+        return bytes;
+    }
+
+    private void refuseOne(long nowMillis) {
+        Queue<R> longest = Collections.max(queues.values(), Comparator.comparingInt(some -> some.waiting.size()));
+        longest.refuse(dequeued(longest.waiting.removeOldest()), nowMillis);
     }
 
     /** Null if no batch may start now. Each that does must be {@link #ended}. */

@@ -27,10 +27,15 @@ public final class Caches {
                 .build();
     }
 
-    /** @param weightBytes of a key and its value together */
+    /**
+     * The collector empties it when the heap is short.
+     *
+     * @param weightBytes of a key and its value together
+     */
     public static <K, V> Cache<K, V> ofBytes(long maxBytes, Duration maxIdle, Weigher<K, V> weightBytes) {
         return Caffeine.newBuilder()
                 .executor(Runnable::run)
+                .softValues()
                 .expireAfterAccess(maxIdle)
                 .maximumWeight(maxBytes)
                 .weigher(weightBytes)

@@ -19,7 +19,8 @@ class ReadBatcherTest {
 
     private final List<Integer> refused = new ArrayList<>();
     private final List<Integer> declined = new ArrayList<>();
-    private final ReadBatcher<Read> batcher = new ReadBatcher<>(MAX_WAITING * 1_000);
+    private final List<ReadBatcher<Read>> batchers = new ArrayList<>();
+    private final ReadBatcher<Read> batcher = newBatcher();
 
     private final class Read implements ReadBatcher.Read {
         final int number;
@@ -108,6 +109,15 @@ class ReadBatcherTest {
     }
 
     @Test
+    void allTablesShareTheRoomAndTheFloodedOneGivesWay() {
+        IntStream.range(0, MAX_WAITING).forEach(read -> add("flood", read, 0));
+
+        newBatcher().add("quiet", new Read(-1, null, Long.MAX_VALUE), 0);
+
+        assertThat(refused).containsExactly(0);
+    }
+
+    @Test
     void readsWaitOutAFailoverBehindTheRunningBatchesAndNoneIsRunByItself() {
         IntStream.range(0, 100).forEach(read -> add("a", read, 0));
         Deque<ReadBatcher.Batch<Read>> running =
@@ -155,5 +165,10 @@ class ReadBatcherTest {
 
     private static List<Integer> numbers(ReadBatcher.Batch<Read> batch) {
         return batch.reads.stream().map(read -> read.number).toList();
+    }
+
+    private ReadBatcher<Read> newBatcher() {
+        batchers.add(new ReadBatcher<>(MAX_WAITING * 1_000, batchers));
+        return batchers.getLast();
     }
 }

@@ -11,7 +11,7 @@ public record MemoryPlan(long nodeBytes, long sqlBytes) {
     public static final Setting<Long> SQL_BYTES = Setting.bytes(
             "query.memory_bytes",
             "0",
-            "Memory for running SQL, beyond which it spills; 0 is a quarter of node.memory, or less on a node under 4.25 GiB");
+            "Memory for running SQL, beyond which it spills; 0 is a quarter of node.memory, or less on a node under 4 GiB");
 
     /** The engine's process takes about 60 MiB when idle, and more once it has compiled its code. */
     private static final long ENGINE_BASE_BYTES = 96 << 20;

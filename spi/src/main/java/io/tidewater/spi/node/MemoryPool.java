@@ -103,7 +103,11 @@ public final class MemoryPool {
 
     /** It may hold half a step. */
     public SpareMemory newSpare() {
-        return new SpareMemory(this, stepBytes() / 2);
+        return newSpare(stepBytes() / 2);
+    }
+
+    public SpareMemory newSpare(long maxBytes) {
+        return new SpareMemory(this, maxBytes);
     }
 
     /** Waits for room, ahead of all other background work. */

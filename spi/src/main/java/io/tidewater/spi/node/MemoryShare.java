@@ -8,32 +8,43 @@ public enum MemoryShare {
     HTTP_BODIES(16, Place.NATIVE),
     POSTGRES_MESSAGES(24, Place.NATIVE),
     WAITING_WRITES(32, Place.HEAP),
-    LOG_QUEUE(32, Place.HEAP),
-    /** Writes that have left the fair queue, and so are in the log's. */
-    WRITE_WINDOW(64, Place.COUNTED_ELSEWHERE),
-    LOG_INDEXES(20, Place.HEAP),
-    PRODUCERS(32, Place.HEAP),
+    /** Writes that have left the fair queue. */
+    WRITE_WINDOW(64, Place.HEAP),
+    /** All writes come to the log's queue through that window. */
+    LOG_QUEUE(32, Place.COUNTED_ELSEWHERE),
+    LOG_INDEXES(64, Place.HEAP),
+    PRODUCERS(64, Place.HEAP),
     MAPPED_LOG(1, Place.PAGE_CACHE),
     /** The part of the mapped log that one copy of a backlog reads at once. */
     BACKLOG_STRETCH(64, Place.COUNTED_ELSEWHERE),
-    FILE_FETCHES(48, Place.HEAP),
-    FILE_FOOTERS(64, Place.HEAP),
-    /** The thirds of the {@link MemoryPool}, which also lends to spools and to rows that wait for their readers. */
+    FILE_FETCHES(64, Place.HEAP),
+    FILE_FOOTERS(64, Place.SOFT),
+    /** The parsed manifests that stay with the tables' newest versions. */
+    MANIFESTS(128, Place.HEAP),
+    /** The thirds of the {@link MemoryPool}, which also lends to spools, to views' reads and to rows that wait for their readers. */
     POOL_FOR_BACKGROUND(32, Place.HEAP),
     POOL_FOR_REQUESTS(32, Place.HEAP),
     POOL_FOR_EITHER(32, Place.HEAP),
-    HOT_KEYS(32, Place.HEAP),
+    /** A quarter of one of those. See {@link RequestMemory}. */
+    SMALL_REQUESTS(128, Place.HEAP),
+    /** Those that wait for batches. */
+    WAITING_READS(128, Place.HEAP),
+    HOT_KEYS(64, Place.HEAP),
     MIRRORS(16, Place.HEAP),
-    KEPT_ROLLUPS(256, Place.HEAP),
-    REPEATED_ROLLUPS(512, Place.HEAP),
+    /** Rows that mirrors have found, on their way into answers. */
+    MIRRORED_ROWS(192, Place.HEAP),
+    KEPT_ROLLUPS(256, Place.SOFT),
+    REPEATED_ROLLUPS(512, Place.SOFT),
     UNSAVED_PIECES(8, Place.NATIVE),
-    /** On the heap, and only on a node that resolves a table's primary key. Its unsaved pieces then get that much less. */
-    RESOLVERS(16, Place.COUNTED_ELSEWHERE),
-    /** Likewise, on every node of a cluster that has a primary key or a DELETE. */
-    DELETION_VECTORS(128, Place.COUNTED_ELSEWHERE);
+    RESOLVERS(16, Place.HEAP),
+    DELETION_VECTORS(128, Place.SOFT),
+    /** Tables, partitions and stages. They may take up to an eighth, of which {@link #MIRRORS} and {@link #RESOLVERS} give up the rest. */
+    DEFINITIONS(64, Place.HEAP);
 
     enum Place {
         HEAP,
+        /** A cache of soft references, which the collector empties before the heap runs out. So it is left out of the sum. */
+        SOFT,
         /** Network buffers and arenas. */
         NATIVE,
         /** The system takes it back when it needs to, so it is left out of the sum. */
@@ -51,6 +62,14 @@ public enum MemoryShare {
 
     long of(long nodeBytes) {
         return nodeBytes / divisor;
+    }
+
+    /** A cluster whose nodes have lost memory can have more definitions than are allowed, and its shares then shrink no further. */
+    long of(long nodeBytes, long definitionBytes) {
+        long bytes = of(nodeBytes);
+        return this == MIRRORS || this == RESOLVERS
+                ? bytes - Math.clamp((definitionBytes - DEFINITIONS.of(nodeBytes)) / 2, 0, bytes / 8 * 7)
+                : bytes;
     }
 
     Place place() {

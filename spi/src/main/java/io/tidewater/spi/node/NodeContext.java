@@ -2,6 +2,7 @@ package io.tidewater.spi.node;
 
 import io.tidewater.spi.task.Background;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * What each part of a node starts with.
@@ -10,6 +11,7 @@ import java.nio.file.Path;
  * @param directory holds all the node's state; each part keeps to a folder of its own in it
  * @param cores what pools are sized from
  * @param memoryBytes the whole budget, with the heap and the SQL engine's process, which {@link MemoryPlan} divides
+ * @param definitionBytes what the cluster's tables take of the heap now. See {@link MemoryShare#DEFINITIONS}
  */
 public record NodeContext(
         String nodeId,
@@ -21,7 +23,8 @@ public record NodeContext(
         Metrics metrics,
         Peers peers,
         Background background,
-        MemoryPool memory) {
+        MemoryPool memory,
+        AtomicLong definitionBytes) {
     public NodeContext(
             String nodeId,
             long runId,
@@ -41,7 +44,8 @@ public record NodeContext(
                 metrics,
                 peers,
                 new Background(),
-                MemoryPool.ofNode(memoryBytes));
+                MemoryPool.ofNode(memoryBytes),
+                new AtomicLong());
         metrics.gauge(
                 "memory_reserved_bytes",
                 "Heap that steps of work, requests and unread rows have reserved",
@@ -55,6 +59,6 @@ public record NodeContext(
     }
 
     public long bytesFor(MemoryShare share) {
-        return share.of(memoryBytes);
+        return share.of(memoryBytes, definitionBytes.get());
     }
 }

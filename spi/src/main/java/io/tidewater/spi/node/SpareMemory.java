@@ -16,6 +16,36 @@ public final class SpareMemory {
         this.maxBytes = maxBytes;
     }
 
+    /** What one holder has taken. Any thread may close it, more than once, and then it takes no more. */
+    public final class Loan implements AutoCloseable {
+        // Guarded by this.
+        private long bytes;
+        private boolean isClosed;
+
+        /** Never waits. If there is no room, it keeps what it had. */
+        public synchronized boolean tryResize(long newBytes) {
+            if (newBytes > bytes && (isClosed || !tryTake(newBytes - bytes))) {
+                return false;
+            }
+            if (newBytes < bytes) {
+                giveBack(bytes - newBytes);
+            }
+            bytes = newBytes;
+            return true;
+        }
+
+        @Override
+        public synchronized void close() {
+            isClosed = true;
+            tryResize(0);
+        }
+    }
+
+    /** It starts empty. */
+    public Loan newLoan() {
+        return new Loan();
+    }
+
     /** Never waits. */
     public boolean tryTake(long bytes) {
         synchronized (pool) {

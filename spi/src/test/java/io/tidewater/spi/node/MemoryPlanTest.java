@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,15 +19,15 @@ class MemoryPlanTest {
         MemoryPlan plan = plan(mebibytes, "0");
 
         plan.checkFits(mebibytes * MIB / 8 * 3);
-        assertThat(plan.sqlBytes() == mebibytes * MIB / 4).isEqualTo(mebibytes > 4096);
+        assertThat(plan.sqlBytes() == mebibytes * MIB / 4).isEqualTo(mebibytes >= 4096);
     }
 
     @Test
     void aRefusalNamesASettingThatFits() {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> plan(4096, "2GiB").checkFits(1536 * MIB))
-                .withMessageEndingWith("lower query.memory_bytes to 1020MiB");
-        plan(4096, "1020MiB").checkFits(1536 * MIB);
+                .withMessageEndingWith("lower query.memory_bytes to 1024MiB");
+        plan(4096, "1024MiB").checkFits(1536 * MIB);
     }
 
     @Test
@@ -39,19 +40,21 @@ class MemoryPlanTest {
                 .withMessageEndingWith("Raise node.memory");
     }
 
-    @Test
-    void expectedFailureOfAHeapThatPassesWithoutRoomForDeadRows() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 64, 300, 512})
+    void theDefaultHeapHoldsDeadRowsManifestsAndAllTheDefinitionsThatAreAllowed(long definitionMebibytes) {
         long node = 4096 * MIB;
-        long heap = node / 8 * 3;
-        long mayBeKept = Arrays.stream(MemoryShare.values())
-                .filter(share -> share.place() == MemoryShare.Place.HEAP
-                        || share == MemoryShare.RESOLVERS
-                        || share == MemoryShare.DELETION_VECTORS)
-                .mapToLong(share -> share.of(node))
-                .sum();
+        long definitions = definitionMebibytes * MIB;
+        List<MemoryShare> others = Arrays.stream(MemoryShare.values())
+                .filter(share -> share.place() == MemoryShare.Place.HEAP && share != MemoryShare.DEFINITIONS)
+                .toList();
 
-        plan(4096, "0").checkFits(heap);
-        assertThat(mayBeKept).isGreaterThan(heap);
+        assertThat(others).contains(MemoryShare.RESOLVERS, MemoryShare.MANIFESTS);
+        assertThat(definitions
+                        + others.stream()
+                                .mapToLong(share -> share.of(node, definitions))
+                                .sum())
+                .isLessThanOrEqualTo(node / 8 * 3);
     }
 
     private static MemoryPlan plan(long mebibytes, String sql) {

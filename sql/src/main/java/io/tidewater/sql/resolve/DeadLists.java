@@ -41,6 +41,9 @@ public interface DeadLists {
     /** Says that a read with this mask has failed, perhaps because the store has lost or damaged a list. */
     void doubt(long tableId, RowMask mask);
 
+    /** Keeps a long statement's lists in the store, by having it {@link #doubt} them now and then. Run the result when it ends. */
+    Runnable keep(Runnable doubtAll);
+
     /**
      * A view's partial rows, less those of its dead rows.
      *

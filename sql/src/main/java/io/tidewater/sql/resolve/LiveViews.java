@@ -8,6 +8,7 @@ import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.extension.Views;
 import java.util.List;
 import java.util.Objects;
@@ -30,7 +31,11 @@ public final class LiveViews implements Views {
     @Override
     public BatchStream partials(Views.Read read, Deadline deadline) {
         List<Column> columns = read.plan().tableColumns();
-        if (scans.isAsStored(read.cut(), read.only(), columns, read.rowFilters())) {
+        // Pieces may lack a row that a later DELETE took, if the view fails on it.
+        TableDefinition table = scans.startOf(read.cut()).table();
+        boolean mayLackRows = read.only() == null
+                && table.deletionsAt(read.cut()).size() < table.deletions().size();
+        if (!mayLackRows && scans.isAsStored(read.cut(), read.only(), columns, read.rowFilters())) {
             return stored.partials(read, deadline);
         }
         ScanRequest.Fragment partials =
@@ -51,14 +56,14 @@ public final class LiveViews implements Views {
                 read.table(), read.view(), read.plan(), read.cut(), null, read.keyFilters(), read.rowFilters());
         return new LazyScan(
                 Results.columnsOf(read.plan().partialColumns()),
-                owner -> Objects.requireNonNullElseGet(
+                owner -> owner.own(Objects.requireNonNullElseGet(
                         scans.subtract(
                                 read,
                                 () -> owner.own(stored.partials(groups, deadline)),
                                 live.andThen(owner::own),
                                 owner,
                                 deadline),
-                        () -> owner.own(live.apply(List.of()))));
+                        () -> live.apply(List.of()))));
     }
 
     @Override

@@ -1,0 +1,118 @@
+package io.tidewater.server;
+
+import static io.tidewater.server.InProcessCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.client.Query;
+import io.tidewater.client.QueryResult;
+import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.Token;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the lists of dead rows and their readers do when something else has gone wrong. */
+@Timeout(120)
+class DeadRowFaultsTest {
+    @TempDir
+    private static Path directory;
+
+    private static InProcessCluster cluster;
+    private static TidewaterClient client;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = new InProcessCluster(directory, Map.of("view.save_interval", "200ms", "view.delete_after", "3s"));
+        client = cluster.client().build();
+    }
+
+    @AfterAll
+    static void stop() {
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void aViewPassesDeadRowsOnWhichItFailsAndCutsAtWhichTheyLivedStillFail() throws Exception {
+        Map<String, Token> poisoned = new HashMap<>();
+        for (String table : List.of("keyed", "plain")) {
+            boolean hasKey = table.equals("keyed");
+            client.query("CREATE TABLE %s (id BIGINT %s, wh INTEGER) WITH (partitions = 1)"
+                    .formatted(table, hasKey ? "PRIMARY KEY" : ""));
+            client.query("INSERT INTO %s SELECT range, if(range IN (7, 8, 70), 2147483647, 1) FROM range(100)"
+                    .formatted(table));
+            poisoned.put(table, tokenOf(table));
+            client.query((hasKey
+                            ? "INSERT INTO %s VALUES (7, 0), (8, 0), (9, 0), (70, 0)"
+                            : "DELETE FROM %s WHERE id IN (7, 8, 9, 70)")
+                    .formatted(table));
+            await("durable", table);
+        }
+        awaitSavedLists();
+
+        for (String table : poisoned.keySet()) {
+            String view = table + "_joules";
+            client.query("CREATE MATERIALIZED VIEW %s AS SELECT count(*) AS n, sum(wh * 3600)::BIGINT AS joules FROM %s"
+                    .formatted(view, table));
+            await("view:" + view, table);
+            client.query("INSERT INTO %s VALUES (100, 1)".formatted(table));
+            await("view:" + view, table);
+
+            assertThat(client.query("SELECT joules FROM " + view)
+                            .toList()
+                            .getFirst()
+                            .get(0))
+                    .isEqualTo(97 * 3600L);
+            assertThatThrownBy(() -> client.query(Query.of("FROM " + view).at(poisoned.get(table)))
+                            .toList())
+                    .hasMessageContaining("Overflow");
+        }
+    }
+
+    @Test
+    void rowsAreResolvedAfterARestartInAnOutage() throws Exception {
+        client.query("CREATE TABLE restarted (id BIGINT PRIMARY KEY) WITH (partitions = 1)");
+        IntStream.range(0, InProcessCluster.NODES).forEach(node -> cluster.sql(node, "FROM restarted"));
+        cluster.setStoreFaults("{\"down\": true}");
+        try {
+            client.query("INSERT INTO restarted VALUES (1), (1), (2)");
+            IntStream.range(0, InProcessCluster.NODES).forEach(cluster::stop);
+            IntStream.range(0, InProcessCluster.NODES).forEach(cluster::start);
+            IntStream.range(0, InProcessCluster.NODES).forEach(cluster::awaitServing);
+            client.query("INSERT INTO restarted VALUES (2), (3)");
+
+            await("resolved", "restarted");
+        } finally {
+            cluster.setStoreFaults("{}");
+        }
+        await("durable", "restarted");
+        awaitSavedLists();
+        assertThat(client.query("FROM restarted").toList()).hasSize(3);
+    }
+
+    private static void awaitSavedLists() {
+        eventually(() -> IntStream.range(0, InProcessCluster.NODES)
+                .allMatch(node -> cluster.metric(node, "resolver_unsaved_pieces") == 0));
+    }
+
+    private static void await(String stage, String table) throws Exception {
+        client.whenReached(stage, List.of(tokenOf(table))).get(45, TimeUnit.SECONDS);
+    }
+
+    private static Token tokenOf(String table) {
+        try (QueryResult result = client.query("SELECT count(*) FROM " + table)) {
+            result.toList();
+            return result.cut();
+        }
+    }
+}
