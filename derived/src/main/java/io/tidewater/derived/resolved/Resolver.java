@@ -162,7 +162,10 @@ final class Resolver implements AutoCloseable {
         }
     }
 
-    /** How far every dead row is listed. Whoever asks has rows beyond that, so a step follows. */
+    /**
+     * How far every dead row is listed. It has no positions while a DELETE's rows are not, since those can lie anywhere. Whoever asks
+     * waits for more, so a step follows.
+     */
     DerivedStages.Progress progress() {
         isAsked.set(true);
         stepping.wakeAfter(stepMillis);
@@ -171,14 +174,16 @@ final class Resolver implements AutoCloseable {
             return new DerivedStages.Progress(new long[0], stepping.error());
         }
         ResolvedBoundary watermark = known.chain.watermark().orElseGet(() -> ResolvedBoundary.startOf(table()));
+        boolean lacksDelete = watermark.deletions() < table().deletions().size();
         String reason = Stream.of(
                         stepping.error(),
                         known.maintenance.error(),
+                        lacksDelete ? "it is listing the rows of a DELETE" : "",
                         watermark.covers(known.chain.end()) ? "" : "it is looking up the keys of late rows")
                 .filter(text -> !text.isEmpty())
                 .findFirst()
                 .orElse("");
-        return new DerivedStages.Progress(watermark.positions(), reason);
+        return new DerivedStages.Progress(lacksDelete ? new long[0] : watermark.positions(), reason);
     }
 
     /** It waits for a step to reach the cut, unless steps are failing or slow. */

@@ -1,5 +1,6 @@
 package io.tidewater.derived.resolved;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
@@ -103,6 +104,19 @@ public final class ResolverService implements DerivedStages, AutoCloseable {
         }
         LeaderWatermark watermark = watermarks.get(tableId);
         return watermark == null ? null : watermark.progress();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasListedDeletes(long tableId, Deadline deadline) {
+        TablePlacement table = parts.cluster().state().table(tableId);
+        return parts.node()
+                .peers()
+                .call(
+                        table.committer(),
+                        ResolverProtocol.PROGRESS,
+                        idOf(table.definition()),
+                        deadline.remainingMillis())
+                .handle((told, failure) -> failure == null && told.positions().length > 0);
     }
 
     @Override
