@@ -1,5 +1,6 @@
 package io.tidewater.query;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
@@ -33,6 +34,7 @@ import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.stage.DerivedStages;
+import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.run.BatchedReads;
@@ -165,6 +167,11 @@ public final class QueryPart implements AutoCloseable {
     /** See {@link Coordinator#forgetStatements}. */
     public void forgetStatements(long tableId) {
         coordinator.forgetStatements(tableId);
+    }
+
+    /** See {@link Coordinator#fenceAfter}. */
+    public CompletableFuture<Erasures.Fence> fenceAfter(long tableId, int erasure, Deadline deadline) {
+        return coordinator.fenceAfter(tableId, erasure, deadline);
     }
 
     public ShortReads shortReads() {

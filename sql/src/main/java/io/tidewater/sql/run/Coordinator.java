@@ -23,6 +23,7 @@ import io.tidewater.spi.sql.SqlResult;
 import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.sql.Untyped;
+import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.statement.CommandParser;
@@ -309,6 +310,11 @@ public final class Coordinator implements SqlService, AutoCloseable {
     /** Drops the recent statements whose text or error could hold a value of this table. */
     public void forgetStatements(long tableId) {
         log.forget(tableId);
+    }
+
+    /** The table's present positions, as the fence of an ERASE that is in force on every node. */
+    public CompletableFuture<Erasures.Fence> fenceAfter(long tableId, int erasure, Deadline deadline) {
+        return ddl.fenceAfter(tableId, erasure, deadline);
     }
 
     /** {@code system.queries}. */

@@ -135,14 +135,10 @@ final class Ddl {
                 .orElse(scanned);
     }
 
-    /** Notes which writes come after the ERASE that made this cut. If that fails it still holds, and their tokens count as earlier. */
+    /** Notes which writes come after the ERASE that made this cut. If that fails it still holds, and the rewrite begins by noting them. */
     private void fenceErasures(Cut erased, RunningQuery query) {
         try {
-            Cut now = query.await(cuts.get().choose(erased.tableId(), List.of(), List.of(), false, query.deadline()))
-                    .cut();
-            Erasures.Fence fence = new Erasures.Fence(
-                    erased.schemaVersion(),
-                    LongStream.of(now.positions()).boxed().toList());
+            Erasures.Fence fence = query.await(fenceAfter(erased.tableId(), erased.schemaVersion(), query.deadline()));
             runUntilJudged(
                     () -> {
                         TableDefinition table =
@@ -155,6 +151,13 @@ final class Ddl {
         } catch (TidewaterException e) {
             FailureTracker.report("Noting the positions at which an ERASE came in force", e);
         }
+    }
+
+    CompletableFuture<Erasures.Fence> fenceAfter(long tableId, int erasure, Deadline deadline) {
+        return cuts.get()
+                .choose(tableId, List.of(), List.of(), false, deadline)
+                .thenApply(now -> new Erasures.Fence(
+                        erasure, LongStream.of(now.cut().positions()).boxed().toList()));
     }
 
     private static <T> T withoutEffect(Supplier<T> preparation, RunningQuery query) {
