@@ -40,6 +40,7 @@ import io.tidewater.sql.plan.StateKind;
 import io.tidewater.sql.plan.TextParameters;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.plan.ViewPlan;
+import io.tidewater.sql.resolve.DeadLists;
 import io.tidewater.sql.resolve.DeadRows;
 import io.tidewater.sql.resolve.LiveScans;
 import io.tidewater.sql.resolve.LiveSearches;
@@ -177,6 +178,10 @@ final class Selects {
                     used.doubtLists();
                 }
             });
+            DeadLists lists = readers.deadLists();
+            if (lists != null) {
+                query.hold(lists.keep(scans::doubtLists), Runnable::run);
+            }
             inputs = new Inputs(engine, ofLiveRows(), unerased, systemTables, query, snapshot, arguments);
             plan = planner.plan(
                     statement, sources, statement.hasJoins() ? snapshot.smallTables() : Set.of(), arguments, deadline);
