@@ -236,8 +236,10 @@ public final class Node implements AutoCloseable {
                 store::isKnownDown);
         Stages stages = new Stages(context, cluster, tables, router, sources, timer);
         laterStages.complete(stages);
+        lake.useCuts(stages);
         FairLogs fairLogs = own(new FairLogs(context, log.logs()));
-        WriteGateway writes = new WriteGateway(context, cluster, fairLogs, lake.catalog(), router, stages);
+        WriteGateway writes =
+                new WriteGateway(context, cluster, fairLogs, lake.catalog(), router, stages, stages.expiringRows());
         laterWrites.complete(writes);
 
         own(lake.startPublishing(query.positionDeletes()));

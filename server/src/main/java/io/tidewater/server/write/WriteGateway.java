@@ -18,6 +18,7 @@ import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.core.wire.Method;
+import io.tidewater.cuts.ExpiringRows;
 import io.tidewater.cuts.Stages;
 import io.tidewater.cuts.route.LeaderRouter;
 import io.tidewater.spi.cluster.Cluster;
@@ -78,6 +79,7 @@ public final class WriteGateway implements RowWriter {
     private final Catalog catalog;
     private final LeaderRouter router;
     private final Stages stages;
+    private final ExpiringRows expiringRows;
     private final WriteTimes times;
 
     public WriteGateway(
@@ -86,13 +88,15 @@ public final class WriteGateway implements RowWriter {
             PartitionLogs logs,
             Catalog catalog,
             LeaderRouter router,
-            Stages stages) {
+            Stages stages,
+            ExpiringRows expiringRows) {
         this.node = node;
         this.cluster = cluster;
         this.logs = logs;
         this.catalog = catalog;
         this.router = router;
         this.stages = stages;
+        this.expiringRows = expiringRows;
         this.times = new WriteTimes(node.metrics());
         node.peers().serve(FORWARD, (write, _) -> appendForwarded(write));
         node.peers().serve(FORWARD_STATUS, (request, _) -> {
@@ -251,7 +255,7 @@ public final class WriteGateway implements RowWriter {
                     .withRetryAfterMillis(OLD_STORE_HINT_MILLIS)
                     .toException());
         }
-        return logs.append(request);
+        return expiringRows.append(request, logs::append);
     }
 
     /** The latest with this fingerprint. */

@@ -13,6 +13,7 @@ import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
+import io.tidewater.cuts.ExpiringRows;
 import io.tidewater.cuts.route.LeaderRouter;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.spi.cluster.Assignment;
@@ -111,7 +112,14 @@ class WriteGatewayTest {
                         ? InvocationHandler.invokeDefault(self, method, arguments)
                         : method.getName().equals("state") ? STATE : null);
         Catalog catalog = fake(Catalog.class, InvocationHandler::invokeDefault);
-        return new WriteGateway(node.context(), cluster, logs, catalog, new LeaderRouter(cluster, timer), null)
+        return new WriteGateway(
+                        node.context(),
+                        cluster,
+                        logs,
+                        catalog,
+                        new LeaderRouter(cluster, timer),
+                        null,
+                        new ExpiringRows(cluster, catalog, timer))
                 .write(
                         table,
                         new BatchBuilder(COLUMNS).addRow(1L).build(),
