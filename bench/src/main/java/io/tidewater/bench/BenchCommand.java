@@ -194,7 +194,7 @@ public abstract class BenchCommand implements Callable<Integer> {
             long free = system.getMaxFileDescriptorCount() - system.getOpenFileDescriptorCount() - SPARE_FILES;
             require(
                     workload.connections() <= free,
-                    "The producers need %d connections, and this process may open %d; raise 'ulimit -n', or use --scale or --shard"
+                    "The producers need %s connections, and this process may open %s; raise 'ulimit -n', or use --scale or --shard"
                             .formatted(workload.connections(), free));
         }
     }
@@ -215,7 +215,7 @@ public abstract class BenchCommand implements Callable<Integer> {
         String pace =
                 isClosedLoop() ? "closed-loop" : String.format(Locale.ROOT, "%,.0f rows/s", workload.rowsPerSecond());
         return String.format(
-                Locale.ROOT, "%s with seed %d: %,d producers, %s.", workloadName, runSeed, workload.producers(), pace);
+                Locale.ROOT, "%s with seed %s: %,d producers, %s.", workloadName, runSeed, workload.producers(), pace);
     }
 
     private static void require(boolean holds, String otherwise) {

@@ -62,7 +62,7 @@ public final class Demo {
                     "Created %s, %s and %s, with two views and a search index.",
                     tables.stream().map(TableSpec::name).toArray());
             say(
-                    "Streaming %,.0f rows/s from %d producers for %d s, while dashboards query them.",
+                    "Streaming %,.0f rows/s from %s producers for %s s, while dashboards query them.",
                     wanted.rowsPerSecond(), wanted.producers(), SECONDS);
             FutureTask<Figures> load = new FutureTask<>(() -> run.load(SECONDS, false, _ -> {}));
             Thread.ofPlatform().daemon().start(load);
@@ -79,7 +79,7 @@ public final class Demo {
 
     private void followReading(TidewaterClient client, TableSpec meters) {
         String view = requireNonNull(meters.view());
-        say("%nFollow one write. Meter %d reports %d Wh:", METER, ENERGY_WH);
+        say("%nFollow one write. Meter %s reports %s Wh:", METER, ENERGY_WH);
         Table table = client.table(meters.name());
         try (Producer producer = table.producer(ProducerOptions.named("demo").level(Level.ACCEPTED))) {
             ColumnBatch reading = table.newBatch()
@@ -97,7 +97,7 @@ public final class Demo {
             stage(
                     acceptedNanos - startNanos,
                     "accepted",
-                    "the leader of partition %d gave it a position".formatted(ack.partition()));
+                    "the leader of partition %s gave it a position".formatted(ack.partition()));
             stage(replicatedNanos - startNanos, "replicated", "it is on the disks of two nodes");
             stage(queryable.join() - startNanos, "queryable", "SQL on any node sees it");
             stage(inView.join() - startNanos, "view", view + " has added it up");
@@ -107,9 +107,9 @@ public final class Demo {
             ask(
                     client,
                     token,
-                    "SELECT energy_wh FROM %s WHERE meter_id = %d".formatted(meters.name(), METER),
+                    "SELECT energy_wh FROM %s WHERE meter_id = %s".formatted(meters.name(), METER),
                     ENERGY_WH);
-            ask(client, token, "SELECT total FROM %s WHERE feeder_id = %d".formatted(view, FEEDER), ENERGY_WH);
+            ask(client, token, "SELECT total FROM %s WHERE feeder_id = %s".formatted(view, FEEDER), ENERGY_WH);
         }
     }
 
@@ -155,7 +155,7 @@ public final class Demo {
                 requireNonNull(figures.board().latencies().get(Scoreboard.ACK)).millisAt(50));
         if (wrong + failures + verdict.uncheckedAnswers() > 0 || !figures.drained()) {
             say(
-                    "Something is amiss: %d answers were wrong, %d could not be checked and %d calls failed.",
+                    "Something is amiss: %s answers were wrong, %s could not be checked and %s calls failed.",
                     wrong, verdict.uncheckedAnswers(), failures);
             return 1;
         }

@@ -61,7 +61,7 @@ final class Monitor {
             double cpu = usage.cpuSeconds();
             StringBuilder line = new StringBuilder(String.format(
                     Locale.ROOT,
-                    "%4d s %,10.0f rows/s %5.1f cores %d wrong, stall %d ms | p99 ms:",
+                    "%4d s %,10.0f rows/s %5.1f cores %s wrong, stall %s ms | p99 ms:",
                     (nanos - board.startNanos) / Timeline.SECOND_NANOS,
                     (rows - rowsBefore) / seconds,
                     (cpu - cpuBefore) / seconds,

@@ -75,7 +75,7 @@ final class StoreFaults implements AutoCloseable {
         try (HttpClient http = HttpClient.newHttpClient()) {
             HttpResponse<String> response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
             if (response.statusCode() / 100 != 2) {
-                throw new IOException("%s answered %d: %s".formatted(url, response.statusCode(), response.body()));
+                throw new IOException("%s answered %s: %s".formatted(url, response.statusCode(), response.body()));
             }
             return JSON.readTree(response.body());
         } catch (InterruptedException e) {

@@ -50,7 +50,7 @@ final class Tables {
     /** Returns when every shard has called this as often. */
     void meetOtherShards() throws InterruptedException {
         if (shard.count() > 1) {
-            execute("INSERT INTO %s VALUES (%d)".formatted(rollCall, shard.index()));
+            execute("INSERT INTO %s VALUES (%s)".formatted(rollCall, shard.index()));
             long expected = (long) shard.count() * ++meetings;
             String count = "SELECT count(*) FROM " + rollCall;
             await(() -> client.query(count).toList().getFirst().getLong(0) >= expected, "Not all shards have started");

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -64,7 +65,7 @@ record CheckRun(
         SplittableRandom seeds = new SplittableRandom(options.seed);
         Consumer<Event> events = event -> {
             history.record(event);
-            out.printf("%7.1f s  %s%n", history.nowMicros() / 1e6, describe(event, history.nowMicros()));
+            out.printf(Locale.ROOT, "%7.1f s  %s%n", history.nowMicros() / 1e6, describe(event, history.nowMicros()));
         };
         CheckWorkload workload =
                 new CheckWorkload(testbed, http, history, options.partitions, options.keyType(), seeds.split());
@@ -109,7 +110,7 @@ record CheckRun(
         return switch (event) {
             case Event.Fault fault -> "%s: %.150s".formatted(fault.name(), fault.detail());
             case Event.Recovered recovered ->
-                "  recovered in %.1f s".formatted((nowMicros - recovered.healedMicros()) / 1e6);
+                String.format(Locale.ROOT, "  recovered in %.1f s", (nowMicros - recovered.healedMicros()) / 1e6);
             case Event.Stalled stalled -> "STALLED, waiting for " + stalled.waitingFor();
             case Event.Exited exited -> "EXITED: " + exited.process();
             default -> event.toString();

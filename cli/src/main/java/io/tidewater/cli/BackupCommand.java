@@ -5,6 +5,7 @@ import io.tidewater.server.Node;
 import io.tidewater.spi.node.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -23,8 +24,12 @@ class BackupCommand extends Subcommand {
         @Override
         String run(Backups backups, Path directory) throws IOException {
             Backups.Summary done = backups.restore(directory);
-            return "Restored %d tables in %,d files, as of %s. Now start the nodes, with empty folders."
-                    .formatted(done.tables(), done.files(), done.takenAt());
+            return String.format(
+                    Locale.ROOT,
+                    "Restored %s tables in %,d files, as of %s. Now start the nodes, with empty folders.",
+                    done.tables(),
+                    done.files(),
+                    done.takenAt());
         }
     }
 
@@ -46,7 +51,12 @@ class BackupCommand extends Subcommand {
 
     String run(Backups backups, Path directory) throws IOException {
         Backups.Summary done = backups.take(directory);
-        return "Backed up %d tables in %,d files, of which %,d were new, as of %s."
-                .formatted(done.tables(), done.files(), done.copiedFiles(), done.takenAt());
+        return String.format(
+                Locale.ROOT,
+                "Backed up %s tables in %,d files, of which %,d were new, as of %s.",
+                done.tables(),
+                done.files(),
+                done.copiedFiles(),
+                done.takenAt());
     }
 }

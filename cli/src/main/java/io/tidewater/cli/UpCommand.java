@@ -88,7 +88,7 @@ final class UpCommand extends Subcommand {
         ClusterSpec plan = cluster.plan();
         if (port != null && port != plan.port()) {
             throw new IllegalArgumentException(
-                    "The cluster in %s keeps its ports from %d on. For others, use a new --dir"
+                    "The cluster in %s keeps its ports from %s on. For others, use a new --dir"
                             .formatted(directory, plan.port()));
         }
         Map<String, String> settings = new HashMap<>(plan.settings());

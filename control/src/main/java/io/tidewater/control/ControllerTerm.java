@@ -354,7 +354,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
 
     private static String describeRoles(ControlState state) {
         ReadPlacement reads = state.cluster().reads();
-        return "%d nodes with logs, %s readers and %d hubs"
+        return "%s nodes with logs, %s readers and %s hubs"
                         .formatted(
                                 state.ring().size(),
                                 reads.readers().isEmpty()
@@ -362,7 +362,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                                         : reads.readers().size(),
                                 reads.hubs().size())
                 + reads.tables().stream()
-                        .map(table -> "; table %d has %d shards"
+                        .map(table -> "; table %s has %s shards"
                                 .formatted(table.tableId(), table.owners().size()))
                         .collect(Collectors.joining());
     }

@@ -15,6 +15,7 @@ import io.tidewater.spi.task.Task;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
@@ -129,8 +130,10 @@ final class StoreIdentityMonitor implements AutoCloseable {
             if (!discardProbe() && !record.isCopy()) {
                 return;
             }
-            String key =
-                    "cluster/probes/%016x".formatted(ThreadLocalRandom.current().nextLong());
+            String key = String.format(
+                    Locale.ROOT,
+                    "cluster/probes/%016x",
+                    ThreadLocalRandom.current().nextLong());
             probe = key;
             store.put(key, new byte[1], Deadline.afterMillis(LOOK_MILLIS));
             StorePoll poll = StorePoll.ofUpload(context, cluster, key);

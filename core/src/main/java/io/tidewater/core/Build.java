@@ -30,7 +30,7 @@ public record Build(String release, int newestLevel) {
         if (level > newestLevel) {
             throw new TidewaterException(
                     ErrorCode.INVALID_REQUEST,
-                    "%s is at feature level %d, and release %s knows levels up to %d. Run a later release"
+                    "%s is at feature level %s, and release %s knows levels up to %s. Run a later release"
                             .formatted(holder, level, release, newestLevel));
         }
     }

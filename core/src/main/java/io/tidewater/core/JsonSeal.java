@@ -5,12 +5,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Locale;
 
 /** A checksum that leaves a JSON object readable: a first field with the CRC-32C of all bytes after it. */
 public final class JsonSeal {
     private static final String START = "{\"crc32c\":\"";
     private static final String SEAL = START + "%08x\",";
-    private static final int SEAL_BYTES = SEAL.formatted(0).length();
+    private static final int SEAL_BYTES = String.format(Locale.ROOT, SEAL, 0).length();
 
     private JsonSeal() {}
 
@@ -33,7 +34,7 @@ public final class JsonSeal {
     private static byte[] sealed(byte[] json, int replacedBytes) {
         byte[] rest = Arrays.copyOfRange(json, Math.min(replacedBytes, json.length), json.length);
         return ByteBuffer.allocate(SEAL_BYTES + rest.length)
-                .put(SEAL.formatted(Checksums.crc32c(rest)).getBytes(US_ASCII))
+                .put(String.format(Locale.ROOT, SEAL, Checksums.crc32c(rest)).getBytes(US_ASCII))
                 .put(rest)
                 .array();
     }

@@ -14,7 +14,7 @@ public final class Position {
 
     public static long of(int epoch, long index) {
         if (epoch < 0 || index >>> 32 != 0) {
-            throw new IllegalArgumentException("No position has epoch %d and index %d".formatted(epoch, index));
+            throw new IllegalArgumentException("No position has epoch %s and index %s".formatted(epoch, index));
         }
         return (long) epoch << 32 | index;
     }
@@ -41,6 +41,6 @@ public final class Position {
     }
 
     public static String describe(long position) {
-        return "%d (epoch %d, index %d)".formatted(position, epoch(position), index(position));
+        return "%s (epoch %s, index %s)".formatted(position, epoch(position), index(position));
     }
 }

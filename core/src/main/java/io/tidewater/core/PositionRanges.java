@@ -198,8 +198,8 @@ public final class PositionRanges {
     @Override
     public String toString() {
         return IntStream.range(0, Math.min(size(), 8))
-                .mapToObj(range -> "%d:(%d, %d]".formatted(partition(range), after(range), through(range)))
-                .collect(Collectors.joining(", ", "{", size() > 8 ? ", and %d more}".formatted(size() - 8) : "}"));
+                .mapToObj(range -> "%s:(%s, %s]".formatted(partition(range), after(range), through(range)))
+                .collect(Collectors.joining(", ", "{", size() > 8 ? ", and %s more}".formatted(size() - 8) : "}"));
     }
 
     /** Takes ranges in order of partition and position. */
@@ -221,7 +221,7 @@ public final class PositionRanges {
             }
             if (length > 0 && triples[length - 3] >= partition) {
                 if (triples[length - 3] > partition || triples[length - 1] > after) {
-                    throw new IllegalStateException("Range %d:(%d, %d] overlaps or precedes one that ends at %d:%d"
+                    throw new IllegalStateException("Range %s:(%s, %s] overlaps or precedes one that ends at %s:%s"
                             .formatted(partition, after, through, triples[length - 3], triples[length - 1]));
                 }
                 if (triples[length - 1] == after) {

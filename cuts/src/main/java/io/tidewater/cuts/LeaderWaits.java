@@ -125,7 +125,7 @@ final class LeaderWaits {
             unissued(fresh, tableId, marks).ifPresent(mark -> {
                 throw new TidewaterException(
                         ErrorCode.POSITION_LOST,
-                        "Position %s of partition %d is lost: it is not in the backup that this cluster was restored from"
+                        "Position %s of partition %s is lost: it is not in the backup that this cluster was restored from"
                                 .formatted(Position.describe(mark.position()), mark.partition()));
             });
             return null;

@@ -193,7 +193,7 @@ final class QueuedLogs implements PartitionLogs {
                 || !Utf8.canEncode(producer)) {
             return refusal(
                     ErrorCode.INVALID_REQUEST,
-                    "A producer's name must be Unicode text of at most %d bytes"
+                    "A producer's name must be Unicode text of at most %s bytes"
                             .formatted(WriteRequest.MAX_PRODUCER_BYTES));
         }
         if (!thread.isRunning()) {

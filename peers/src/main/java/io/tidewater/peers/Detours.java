@@ -165,7 +165,7 @@ final class Detours {
         if (handler == null) {
             throw Problem.of(
                             ErrorCode.UNAVAILABLE,
-                            "This node does not serve method %d now".formatted(relayedCall.methodId))
+                            "This node does not serve method %s now".formatted(relayedCall.methodId))
                     .withOutcome(Outcome.NOT_WRITTEN)
                     .toException();
         }

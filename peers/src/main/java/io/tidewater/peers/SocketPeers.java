@@ -22,6 +22,7 @@ import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -203,8 +204,13 @@ public final class SocketPeers implements Peers, AutoCloseable {
             return;
         }
         if (own != null) {
-            throw refusal("Node %s belongs to cluster %016x, and node %s to %016x"
-                    .formatted(self.nodeId(), own, caller.nodeId(), theirs));
+            throw refusal(String.format(
+                    Locale.ROOT,
+                    "Node %s belongs to cluster %016x, and node %s to %016x",
+                    self.nodeId(),
+                    own,
+                    caller.nodeId(),
+                    theirs));
         }
         // The receiver would not learn the sender's cluster.
         if (method.id() == Detours.RELAY.id()) {

@@ -40,7 +40,7 @@ record Request(String method, String path, Map<String, String> query, Headers he
         if (text.matches("\\d{1,10}") && Long.parseLong(text) >= lowest && Long.parseLong(text) <= highest) {
             return Integer.parseInt(text);
         }
-        throw S3Error.invalid("%s must be between %d and %d".formatted(name, lowest, highest));
+        throw S3Error.invalid("%s must be between %s and %s".formatted(name, lowest, highest));
     }
 
     String bucket() {

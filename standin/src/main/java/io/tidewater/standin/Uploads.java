@@ -69,7 +69,7 @@ final class Uploads {
             MessageDigest md5 = DigestUtils.getDigest("MD5");
             parts.forEach(part ->
                     md5.update(HexFormat.of().parseHex(part.object().etag().replace("\"", ""))));
-            String etag = "\"%s-%d\"".formatted(Hex.encodeHexString(md5.digest()), parts.size());
+            String etag = "\"%s-%s\"".formatted(Hex.encodeHexString(md5.digest()), parts.size());
             try (Staged whole = bucket.stage(key, etag, out -> {
                 for (Staged part : parts) {
                     try (InputStream in = Files.newInputStream(part.path())) {

@@ -107,7 +107,7 @@ public final class Audit {
                 runner,
                 "table %s, by partition".formatted(table.name()),
                 Query.of("""
-                        SELECT _partition, count(*), sum("%s" + "%s" + epoch_us(ts) %% %d + %s)
+                        SELECT _partition, count(*), sum("%s" + "%s" + epoch_us(ts) %% %s + %s)
                         FROM "%s" WHERE %s GROUP BY 1""".formatted(key, group, TIME_MODULUS, Pool.fingerprintSql(table), table.name(), ours)),
                 totalsOf(partitionRows, partitionSums, 0));
         if (table.view() != null) {
@@ -115,7 +115,7 @@ public final class Audit {
                     runner,
                     "view %s, by %s".formatted(table.view(), group),
                     Query.of("""
-                            SELECT "%s", sum(n), sum(coalesce(total, 0) + n * (epoch_us(minute) // %d %% %d))
+                            SELECT "%s", sum(n), sum(coalesce(total, 0) + n * (epoch_us(minute) // %s %% %s))
                             FROM "%s" WHERE %s GROUP BY 1""".formatted(group, MINUTE_MICROS, MINUTE_MODULUS, table.view(), ours)),
                     totalsOf(groupRows, groupSums, shard.firstGroup(table)));
         }

@@ -68,7 +68,7 @@ public final class StageLags {
             long before = known.raise(partition, positions[partition]);
             if (positions[partition] != Watermarks.UNPROVEN && positions[partition] < before) {
                 ledger.verdict()
-                        .wrong("the %s watermark of partition %d of %s fell from %d to %d"
+                        .wrong("the %s watermark of partition %s of %s fell from %s to %s"
                                 .formatted(stage, partition, table.name(), before, positions[partition]));
             }
         }

@@ -10,6 +10,6 @@ record Total(long rows, long sum) {
 
     @Override
     public String toString() {
-        return "%d rows with sum %d".formatted(rows, sum);
+        return "%s rows with sum %s".formatted(rows, sum);
     }
 }

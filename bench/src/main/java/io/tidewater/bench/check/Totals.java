@@ -47,7 +47,7 @@ final class Totals {
         return all.stream()
                 .filter(bucket -> !at(buckets, bucket).equals(at(answer.buckets, bucket)))
                 .findFirst()
-                .map(bucket -> "at %d it has %s instead of %s"
+                .map(bucket -> "at %s it has %s instead of %s"
                         .formatted(bucket, at(answer.buckets, bucket), at(buckets, bucket)));
     }
 

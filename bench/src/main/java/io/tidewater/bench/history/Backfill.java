@@ -77,7 +77,7 @@ final class Backfill {
                 }
             });
             if (10 * (round + 1) / rounds > 10 * round / rounds) {
-                log.accept("Sent %d%% of the rows.".formatted(100 * (round + 1) / rounds));
+                log.accept("Sent %s%% of the rows.".formatted(100 * (round + 1) / rounds));
             }
         }
     }

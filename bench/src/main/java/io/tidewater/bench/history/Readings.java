@@ -70,6 +70,6 @@ record Readings(String table, int meters, int days) {
         return """
                 CREATE TABLE IF NOT EXISTS %s (meter_id BIGINT NOT NULL, ts TIMESTAMP NOT NULL, feeder_id INTEGER,
                   energy_wh BIGINT, voltage REAL, current REAL, quality INTEGER)
-                WITH (partitions = %d, time = 'ts', key = 'meter_id')""".formatted(table, partitions);
+                WITH (partitions = %s, time = 'ts', key = 'meter_id')""".formatted(table, partitions);
     }
 }

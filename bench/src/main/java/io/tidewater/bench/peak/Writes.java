@@ -28,7 +28,7 @@ final class Writes implements AutoCloseable {
         this.table = table;
         client.query("""
                 CREATE TABLE %s (meter BIGINT NOT NULL, ts TIMESTAMP NOT NULL, gateway INTEGER, wh BIGINT)
-                WITH (partitions = %d, time = 'ts', key = 'meter')""".formatted(table, count));
+                WITH (partitions = %s, time = 'ts', key = 'meter')""".formatted(table, count));
         client.query("""
                 CREATE MATERIALIZED VIEW %s_minutes AS
                 SELECT date_trunc('minute', ts) AS minute, gateway, sum(wh) AS wh, count(*) AS n FROM %<s GROUP BY 1, 2""".formatted(table));

@@ -11,6 +11,7 @@ import io.tidewater.core.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -58,7 +59,7 @@ public final class Pool {
     /** The SQL that gives one row's share of {@link #fingerprint}. */
     public static String fingerprintSql(TableSpec table) {
         return IntStream.range(0, table.columns().size())
-                .mapToObj(index -> "%d * coalesce(%s, -1)"
+                .mapToObj(index -> "%s * coalesce(%s, -1)"
                         .formatted(weight(index), unitsSql(table.columns().get(index))))
                 .collect(Collectors.joining(" + "));
     }
@@ -105,8 +106,12 @@ public final class Pool {
             largestBatch = Math.max(largestBatch, stream.rowsPerBatch(stream.producerRates()[0]));
         }
         if (largestBatch > MAX_BATCH_ROWS) {
-            throw new IllegalArgumentException("A batch for %s would have %,.0f rows, and the limit is %,d"
-                    .formatted(table.name(), largestBatch, MAX_BATCH_ROWS));
+            throw new IllegalArgumentException(String.format(
+                    Locale.ROOT,
+                    "A batch for %s would have %,.0f rows, and the limit is %,d",
+                    table.name(),
+                    largestBatch,
+                    MAX_BATCH_ROWS));
         }
         boolean hasText = table.columns().stream().anyMatch(column -> column.type() == ColumnType.Kind.TEXT);
         double wanted = Math.min(table.rowsPerSecond() * SECONDS_OF_ROWS, hasText ? MAX_ROWS_WITH_TEXT : MAX_ROWS);
@@ -188,7 +193,7 @@ public final class Pool {
     private static String unitsSql(ColumnSpec column) {
         return switch (column.type()) {
             case TEXT -> "length(\"%s\")".formatted(column.name());
-            case REAL, DOUBLE -> "(\"%s\"::DOUBLE * %d)::BIGINT".formatted(column.name(), column.unitsPerOne());
+            case REAL, DOUBLE -> "(\"%s\"::DOUBLE * %s)::BIGINT".formatted(column.name(), column.unitsPerOne());
             default -> "\"%s\"::BIGINT".formatted(column.name());
         };
     }

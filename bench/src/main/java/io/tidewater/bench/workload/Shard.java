@@ -26,7 +26,7 @@ public record Shard(int index, int count, boolean shared) {
     public String condition(TableSpec table) {
         int first = firstGroup(table);
         return shared
-                ? "\"%s\" BETWEEN %d AND %d"
+                ? "\"%s\" BETWEEN %s AND %s"
                         .formatted(
                                 table.group().name(),
                                 first,

@@ -107,7 +107,7 @@ public record TableSpec(
         List<String> statements = new ArrayList<>();
         statements.add("""
                 CREATE TABLE "%s" ("%s" BIGINT NOT NULL, ts TIMESTAMP NOT NULL, "%s" INTEGER, %s)
-                WITH (partitions = %d, time = 'ts', key = '%s'%s)""".formatted(
+                WITH (partitions = %s, time = 'ts', key = '%s'%s)""".formatted(
                         name,
                         key.name(),
                         group.name(),

@@ -88,7 +88,7 @@ public final class WorkloadFile {
     private static String describe(IOException failure) {
         if (!(failure instanceof JsonMappingException mapping)) {
             return failure instanceof JsonProcessingException syntax
-                    ? "line %d: %s".formatted(syntax.getLocation().getLineNr(), syntax.getOriginalMessage())
+                    ? "line %s: %s".formatted(syntax.getLocation().getLineNr(), syntax.getOriginalMessage())
                     : String.valueOf(failure.getMessage());
         }
         String where = mapping.getPath().stream()

@@ -28,8 +28,8 @@ import org.postgresql.PGConnection;
 
 /** One thread's pgJDBC connections, one to each node. A connection is given up after any failure. */
 public final class Postgres implements Sql, AutoCloseable {
-    private static final String URL = "jdbc:postgresql://%s:%d/tidewater?sslmode=disable"
-            + "&connectTimeout=%3$d&socketTimeout=%3$d&options=-c%%20statement_timeout%%3D" + TIMEOUT_MILLIS;
+    private static final String URL = "jdbc:postgresql://%s:%s/tidewater?sslmode=disable"
+            + "&connectTimeout=%3$s&socketTimeout=%3$s&options=-c%%20statement_timeout%%3D" + TIMEOUT_MILLIS;
     private static final long PATIENCE_SECONDS = (TIMEOUT_MILLIS + HttpCalls.SLACK_MILLIS) / 1_000;
 
     /** @param token empty if the write failed, or if its node went before it could be asked */

@@ -89,14 +89,14 @@ public final class NetworkFaults {
 
     private void drop(String opener, String portField, String listener) throws IOException {
         int port = testbed.urlOf(listener).getPort();
-        nft("add rule inet tidewater_check cuts ct mark %d tcp %s %d-%d drop"
+        nft("add rule inet tidewater_check cuts ct mark %s tcp %s %s-%s drop"
                 .formatted(groupOf(opener), portField, port, listener.equals(Testbed.STORE) ? port : port + 3));
     }
 
     private static String rulesFor(List<String> nodes) {
         return nodes.stream()
                 .map(node ->
-                        "add rule inet tidewater_check marks ct direction original meta skgid %1$d ct mark set %1$d\n"
+                        "add rule inet tidewater_check marks ct direction original meta skgid %1$s ct mark set %1$s\n"
                                 .formatted(groupOf(node)))
                 .collect(Collectors.joining("", TABLE, ""));
     }

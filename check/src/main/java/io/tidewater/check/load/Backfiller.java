@@ -43,7 +43,7 @@ final class Backfiller {
         String table = "aged_" + tables++;
         boolean known = define(table, SHORT_DAYS, """
                         CREATE TABLE %s (n BIGINT, ts TIMESTAMPTZ)
-                          WITH (partitions = 2, time = 'ts', key = 'n', retention = '%d days')""".formatted(table, SHORT_DAYS))
+                          WITH (partitions = 2, time = 'ts', key = 'n', retention = '%s days')""".formatted(table, SHORT_DAYS))
                 && define(
                         table,
                         SHORT_DAYS,
@@ -70,8 +70,8 @@ final class Backfiller {
 
     private void write(String table, int ageDays) {
         long number = nextNumber++;
-        String path = "/v1/tables/%s/rows?level=durable&timeout_ms=%d".formatted(table, Sql.TIMEOUT_MILLIS);
-        String csv = "n,ts\n%d,%s\n".formatted(number, Instant.now().minus(Duration.ofDays(ageDays)));
+        String path = "/v1/tables/%s/rows?level=durable&timeout_ms=%s".formatted(table, Sql.TIMEOUT_MILLIS);
+        String csv = "n,ts\n%s,%s\n".formatted(number, Instant.now().minus(Duration.ofDays(ageDays)));
         session.history.recordInAnyEra(() -> new AgedWrite(
                 session.http
                         .post(

@@ -29,7 +29,7 @@ public final class CheckSchema {
         return List.of(
                 """
                 CREATE TABLE facts (batch BIGINT NOT NULL, producer INTEGER, seq BIGINT, line INTEGER, amount BIGINT,
-                  ts TIMESTAMP NOT NULL, note TEXT, meter %s) WITH (partitions = %d, time = 'ts', key = 'meter')""".formatted(keys, partitions),
+                  ts TIMESTAMP NOT NULL, note TEXT, meter %s) WITH (partitions = %s, time = 'ts', key = 'meter')""".formatted(keys, partitions),
                 "CREATE MATERIALIZED VIEW totals AS SELECT _partition AS part, date_trunc('day', ts) AS day, "
                         + Digest.SQL + " FROM facts GROUP BY 1, 2",
                 """
@@ -42,7 +42,7 @@ public final class CheckSchema {
                 "CREATE TABLE held (producer TEXT, n BIGINT) WITH (partitions = 3)",
                 """
                 CREATE TABLE recent (n BIGINT NOT NULL, ts TIMESTAMPTZ NOT NULL)
-                  WITH (partitions = 1, time = 'ts', key = 'n', retention = '%d seconds')""".formatted(RETENTION.toSeconds()),
+                  WITH (partitions = 1, time = 'ts', key = 'n', retention = '%s seconds')""".formatted(RETENTION.toSeconds()),
                 """
                 CREATE MATERIALIZED VIEW parities AS
                   SELECT n % 2 AS parity, count(*) AS numbers, min(n) AS lowest, max(n) AS highest FROM recent GROUP BY 1""");
@@ -66,6 +66,6 @@ public final class CheckSchema {
         return """
                 SELECT batch, producer, seq, _partition, %s, _position - line AS first_position FROM facts
                 WHERE _position > (%s::BIGINT[])[_partition + 1]
-                GROUP BY 1, 2, 3, 4, 8 ORDER BY 4, 8 LIMIT %d""".formatted(Digest.SQL, Arrays.toString(beyond), limit);
+                GROUP BY 1, 2, 3, 4, 8 ORDER BY 4, 8 LIMIT %s""".formatted(Digest.SQL, Arrays.toString(beyond), limit);
     }
 }

@@ -103,7 +103,7 @@ final class Corrector {
     private boolean delete(String name) {
         int feeder = random.nextInt(ObservedRead.FEEDERS);
         Call call = remove(
-                "DELETE FROM %s WHERE feeder = %d".formatted(name, feeder),
+                "DELETE FROM %s WHERE feeder = %s".formatted(name, feeder),
                 (made, rows) -> new KeyedDelete(made, name, feeder, rows));
         deletes += call.succeeded() ? 1 : 0;
         return call.succeeded() || call.addedNothing();
@@ -113,7 +113,7 @@ final class Corrector {
     private boolean erase(String name) {
         int meter = random.nextInt(ObservedRead.METERS);
         Call call = remove(
-                "ERASE FROM %s WHERE meter = %d".formatted(name, meter),
+                "ERASE FROM %s WHERE meter = %s".formatted(name, meter),
                 (made, rows) -> new Event.KeyedErase(made, name, meter, rows));
         erases += call.succeeded() ? 1 : 0;
         return call.succeeded() || call.addedNothing();
@@ -154,10 +154,10 @@ final class Corrector {
     /** Each batch has a producer of its own, which spreads them over the partitions. */
     private boolean write(String name) {
         AckLevel level = random.nextInt(DURABLE_ONE_IN) == 0 ? AckLevel.DURABLE : AckLevel.REPLICATED;
-        String path = "/v1/tables/%s/rows?producer=batch%d&sequence=0&level=%s&timeout_ms=%d"
+        String path = "/v1/tables/%s/rows?producer=batch%s&sequence=0&level=%s&timeout_ms=%s"
                 .formatted(name, batches, level.text(), Sql.TIMEOUT_MILLIS);
         String csv = ObservedRead.ofBatch(batches).stream()
-                .map(row -> "%d,%d,%d,%d,%d,%s"
+                .map(row -> "%s,%s,%s,%s,%s,%s"
                         .formatted(
                                 row.meter(),
                                 row.slot(),

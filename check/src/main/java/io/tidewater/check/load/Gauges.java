@@ -46,7 +46,7 @@ final class Gauges {
                 .collect(joining(", "));
         return define(
                         random,
-                        "CREATE TABLE %s (n BIGINT, note TEXT, %s) WITH (partitions = %d, key = 'n')"
+                        "CREATE TABLE %s (n BIGINT, note TEXT, %s) WITH (partitions = %s, key = 'n')"
                                 .formatted(name, columns, partitions))
                 && define(random, "CREATE SEARCH INDEX %1$s_notes ON %1$s (note)".formatted(name));
     }
@@ -92,9 +92,9 @@ final class Gauges {
     /** Each row has a producer of its own, which spreads them over the partitions. */
     Optional<Kept> write(int era, String node, int column, boolean wide, AckLevel level) {
         Gauge gauge = Gauge.of(serials.incrementAndGet(), column, wide);
-        String path = "/v1/tables/%s/rows?producer=gauge%d&sequence=0&level=%s&timeout_ms=%d"
+        String path = "/v1/tables/%s/rows?producer=gauge%s&sequence=0&level=%s&timeout_ms=%s"
                 .formatted(name, gauge.number(), level.text(), Sql.TIMEOUT_MILLIS);
-        String csv = "n,note,%s\n%d,oil leak,%s\n"
+        String csv = "n,note,%s\n%s,oil leak,%s\n"
                 .formatted(Gauge.nameOf(column), gauge.number(), gauge.value().toPlainString());
         return session.history.during(era, () -> {
             Reply reply = session.http.post(node, path, "text/csv", csv, Sql.TIMEOUT_MILLIS + HttpCalls.SLACK_MILLIS);

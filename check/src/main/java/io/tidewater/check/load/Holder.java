@@ -83,7 +83,7 @@ final class Holder {
 
     /** @param patienceMillis after which it hangs up */
     Call send(int era, Row row, long patienceMillis) {
-        String path = "%s/rows?producer=%s&sequence=%d&generation=%d&timeout_ms=%d%s"
+        String path = "%s/rows?producer=%s&sequence=%s&generation=%s&timeout_ms=%s%s"
                 .formatted(
                         PATH,
                         producer,
@@ -91,7 +91,7 @@ final class Holder {
                         generation,
                         Sql.TIMEOUT_MILLIS,
                         incarnation == null ? "" : "&incarnation=" + incarnation);
-        String csv = "producer,n\n%s,%d\n".formatted(producer, row.number());
+        String csv = "producer,n\n%s,%s\n".formatted(producer, row.number());
         Supplier<HeldWrite> write = () -> new HeldWrite(
                 session.http
                         .post(session.anyNode(random), path, "text/csv", csv, patienceMillis)

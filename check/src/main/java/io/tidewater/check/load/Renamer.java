@@ -137,7 +137,7 @@ final class Renamer {
                 name,
                 null,
                 null,
-                "CREATE TABLE %s (k BIGINT, ts TIMESTAMP, c0 BIGINT, c1 BIGINT) WITH (partitions = %d, key = 'k', time = 'ts')"
+                "CREATE TABLE %s (k BIGINT, ts TIMESTAMP, c0 BIGINT, c1 BIGINT) WITH (partitions = %s, key = 'k', time = 'ts')"
                         .formatted(name, session.nodes.size()));
         tables.add(new Table(name));
     }
@@ -192,7 +192,7 @@ final class Renamer {
     }
 
     private NamedWrite insert(int node, String name, String column, long value) {
-        String sql = "INSERT INTO %s (k, ts, %s) VALUES (1, '2027-01-01', %d)".formatted(name, column, value);
+        String sql = "INSERT INTO %s (k, ts, %s) VALUES (1, '2027-01-01', %s)".formatted(name, column, value);
         Call call = connections
                 .get(node)
                 .insert(session.nodes.get(node), AckLevel.REPLICATED, sql)
@@ -226,9 +226,9 @@ final class Renamer {
     }
 
     private Reply post(String node, String name, String column, long value) {
-        String path = "/v1/tables/%s/rows?producer=once-%d&sequence=0&timeout_ms=%d"
+        String path = "/v1/tables/%s/rows?producer=once-%s&sequence=0&timeout_ms=%s"
                 .formatted(name, value, Sql.TIMEOUT_MILLIS);
-        String csv = "k,ts,%s\n1,2027-01-01T00:00:00,%d\n".formatted(column, value);
+        String csv = "k,ts,%s\n1,2027-01-01T00:00:00,%s\n".formatted(column, value);
         return session.http.post(node, path, "text/csv", csv, Sql.TIMEOUT_MILLIS + HttpCalls.SLACK_MILLIS);
     }
 }

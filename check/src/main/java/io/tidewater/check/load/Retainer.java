@@ -77,9 +77,9 @@ final class Retainer {
         if (times.size() == written) {
             times.add(Instant.now());
         }
-        String path = "/v1/tables/%s/rows?producer=clock&sequence=%d&level=durable&timeout_ms=%d"
+        String path = "/v1/tables/%s/rows?producer=clock&sequence=%s&level=durable&timeout_ms=%s"
                 .formatted(CheckSchema.RECENT, written, Sql.TIMEOUT_MILLIS);
-        String csv = "n,ts\n%d,%s\n".formatted(written, times.getLast());
+        String csv = "n,ts\n%s,%s\n".formatted(written, times.getLast());
         return new RecentWrite(session.http
                 .post(session.anyNode(random), path, "text/csv", csv, Sql.TIMEOUT_MILLIS)
                 .call());

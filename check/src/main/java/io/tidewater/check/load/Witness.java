@@ -54,7 +54,7 @@ final class Witness {
     }
 
     private void create() {
-        Gauges gauges = new Gauges(session, "witnessed_%s_%d".formatted(node, tables++));
+        Gauges gauges = new Gauges(session, "witnessed_%s_%s".formatted(node, tables++));
         if (gauges.create(1, random)) {
             table = gauges;
         } else {

@@ -55,7 +55,7 @@ final class CorrectionsExact implements Rule {
                         .filter(row -> row.reading.feeder() == delete.feeder())
                         .toList());
                 if (earlier.getLast().size() != delete.rows()) {
-                    violations.add("A DELETE of %d rows counts %d"
+                    violations.add("A DELETE of %s rows counts %s"
                             .formatted(earlier.getLast().size(), delete.rows()));
                 }
             }
@@ -65,7 +65,7 @@ final class CorrectionsExact implements Rule {
                 found.removeIf(row -> row.reading.meter() != erase.meter());
                 erases.computeIfAbsent(erase.table(), _ -> new ArrayList<>()).add(found);
                 if (found.size() != erase.rows()) {
-                    violations.add("An ERASE of %d rows counts %d".formatted(found.size(), erase.rows()));
+                    violations.add("An ERASE of %s rows counts %s".formatted(found.size(), erase.rows()));
                 }
             }
             case KeyedRead read when read.call().succeeded() -> judge(read, cutOf(read), violations);
@@ -112,7 +112,7 @@ final class CorrectionsExact implements Rule {
         List<List<Long>> owed = Stream.concat(linesOf(read, now, before, 1), linesOf(read, before, now, -1))
                 .toList();
         if (owed.size() != read.lines() || ObservedRead.hashOf(owed) != read.hash()) {
-            violations.add("By %s, its %d lines are not the %d that the winners give"
+            violations.add("By %s, its %s lines are not the %s that the winners give"
                     .formatted(read.form(), read.lines(), owed.size()));
         }
     }

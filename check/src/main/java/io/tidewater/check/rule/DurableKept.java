@@ -36,7 +36,7 @@ final class DurableKept implements Rule {
         durablePositions.forEach((partition, position) -> {
             if (!ledger.knows(partition, position)) {
                 violations.add(
-                        "The restore lost the durable position %d of partition %d".formatted(position, partition));
+                        "The restore lost the durable position %s of partition %s".formatted(position, partition));
             }
         });
         mustSurvive.clear();

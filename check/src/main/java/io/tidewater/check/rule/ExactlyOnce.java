@@ -16,7 +16,7 @@ final class ExactlyOnce implements Rule {
             if (!placed.equals(ledger.find(batch))) {
                 violations.add("A batch is there twice: %s and %s".formatted(ledger.find(batch), placed));
             } else if (!placed.digest().equals(batch.digest(placed.first(), Long.MAX_VALUE, false))) {
-                violations.add("These are not the %d rows that were sent: %s".formatted(batch.rows(), placed));
+                violations.add("These are not the %s rows that were sent: %s".formatted(batch.rows(), placed));
             } else if (batch.producer() != Batch.NO_PRODUCER
                     && (previous == null ? batch.sequence() != 0 : !follows(placed, previous))) {
                 violations.add(

@@ -58,7 +58,7 @@ final class HoldersApart implements Rule {
     private static void learn(Producer producer, long number, boolean written, Violations violations) {
         boolean news = (written ? producer.written : producer.notWritten).add(number);
         if (news && (written ? producer.notWritten : producer.written).contains(number)) {
-            violations.add("Row %d is both written and not written".formatted(number));
+            violations.add("Row %s is both written and not written".formatted(number));
         }
     }
 

@@ -56,14 +56,14 @@ final class IncrementsExact implements Rule {
         for (int partition = 0; partition < ledger.partitions(); partition++) {
             long since = read.since() == null ? 0 : read.since().positions()[partition];
             if (ledger.upTo(partition, since, false).last() > cut[partition]) {
-                violations.add("The cut of partition %d is short of since".formatted(partition));
+                violations.add("The cut of partition %s is short of since".formatted(partition));
                 return;
             }
             Digest found = read.digests().getOrDefault(partition, Digest.EMPTY);
             Digest before = ledger.upTo(partition, since, markedOnly);
             Digest expected = ledger.upTo(partition, cut[partition], markedOnly);
             if (!before.plus(found).equals(expected)) {
-                violations.add("Partition %d goes from %s to %s, but the read gave %s"
+                violations.add("Partition %s goes from %s to %s, but the read gave %s"
                         .formatted(partition, before, expected, found));
                 return;
             }

@@ -60,7 +60,7 @@ public final class Judge {
                 || !(ahead.next().event() instanceof Event.Began began)
                 || began.format() > Event.Began.FORMAT) {
             throw new IllegalArgumentException(
-                    "This is not a history of format %d or earlier".formatted(Event.Began.FORMAT));
+                    "This is not a history of format %s or earlier".formatted(Event.Began.FORMAT));
         }
         behind.next();
         for (int era = 0; ahead.hasNext(); era++) {

@@ -75,7 +75,7 @@ final class LookupsExact implements Rule {
             if (!proper.contains(lookup.found())) {
                 violations.add("At its cut, the answer is one of " + proper);
             } else if (lookup.lines() != null && lookup.lines() != lines) {
-                violations.add("At its cut, the answer has %d rows".formatted(lines));
+                violations.add("At its cut, the answer has %s rows".formatted(lines));
             }
         }
     }

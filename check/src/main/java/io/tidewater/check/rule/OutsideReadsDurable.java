@@ -22,7 +22,7 @@ final class OutsideReadsDurable implements Rule {
                         .last();
                 if (read.digests().getOrDefault(partition, Digest.EMPTY).last() < owed) {
                     violations.add(
-                            "Partition %d was durable up to %d before the read began".formatted(partition, owed));
+                            "Partition %s was durable up to %s before the read began".formatted(partition, owed));
                     return;
                 }
             }

@@ -43,7 +43,7 @@ final class PositionsUnique implements Rule {
         if (nearest == null || nearest.getValue().last() < holder.first()) {
             taken.put(holder.first(), holder);
         } else if (!nearest.getValue().equals(holder)) {
-            violations.add("In partition %d, %s overlaps %s".formatted(partition, holder, nearest.getValue()));
+            violations.add("In partition %s, %s overlaps %s".formatted(partition, holder, nearest.getValue()));
         }
     }
 }

@@ -34,7 +34,7 @@ final class ReadsExact implements Rule {
             }
             Digest expected = ledger.upTo(partition, end, read.source().isMarkedOnly());
             if (!found.equals(expected)) {
-                violations.add("Partition %d up to %d has %s, but the read gave %s"
+                violations.add("Partition %s up to %s has %s, but the read gave %s"
                         .formatted(partition, end, expected, found));
                 return;
             }

@@ -47,7 +47,7 @@ final class ReadsFresh implements Rule {
             long owed = ledger.upTo(partition, replicated.before(call.startMicros(), partition), false)
                     .last();
             if (fresh && cut[partition] < owed) {
-                violations.add("Partition %d had reached %d before the read began".formatted(partition, owed));
+                violations.add("Partition %s had reached %s before the read began".formatted(partition, owed));
                 return;
             }
             replicated.raise(entry, partition, cut[partition]);
@@ -61,7 +61,7 @@ final class ReadsFresh implements Rule {
                     ledger.upTo(partition, floor, read.source().isMarkedOnly()).last();
             if (!read.behind().contains(partition)
                     && read.digests().getOrDefault(partition, Digest.EMPTY).last() < owed) {
-                violations.add("Partition %d had reached %d before the read began".formatted(partition, owed));
+                violations.add("Partition %s had reached %s before the read began".formatted(partition, owed));
                 return;
             }
         }

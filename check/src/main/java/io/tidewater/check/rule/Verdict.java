@@ -6,6 +6,7 @@ import io.tidewater.check.history.Labels;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -36,17 +37,19 @@ public final class Verdict {
         counts.forEach((kind, outcomes) -> out.printf("%-24s %s%n", kind, outcomes));
         if (lookups > 0 && !counters.isEmpty()) {
             out.printf(
-                    "%nOf %,d lookups, mirrors answered about %d%% and trips %d%%. The nodes counted %s%n",
+                    Locale.ROOT,
+                    "%nOf %,d lookups, mirrors answered about %s%% and trips %s%%. The nodes counted %s%n",
                     lookups,
                     100 * counters.getOrDefault(Event.Counted.MIRRORED, 0L) / lookups,
                     100 * counters.getOrDefault(Event.Counted.BY_TRIP, 0L) / lookups,
                     counters);
         }
         examples.forEach((rule, lines) -> {
-            out.printf("%nVIOLATED: %s, %,d times%n", rule, violations.get(rule));
+            out.printf(Locale.ROOT, "%nVIOLATED: %s, %,d times%n", rule, violations.get(rule));
             lines.forEach(line -> out.println("  " + line));
         });
         out.printf(
+                Locale.ROOT,
                 "%n%,d s%s, %,d operations (%,d too close to an era's end to compare with the table), %,d violations%n",
                 lastMicros / 1_000_000,
                 finished ? "" : " of an unfinished run",

@@ -27,7 +27,7 @@ final class WatermarksRise implements Rule {
             if (entry.event() instanceof Watermarks watermarks) {
                 long floor = floors.before(watermarks.call().startMicros(), claim.partition());
                 if (claim.position() < floor) {
-                    violations.add("%s has gone back from %d".formatted(claim, floor));
+                    violations.add("%s has gone back from %s".formatted(claim, floor));
                 }
                 if (claim.isReplicated()
                         && ledger.covers(entry)

@@ -3,6 +3,7 @@ package io.tidewater.cli.api;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpTimeoutException;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.IOUtils;
@@ -41,7 +42,8 @@ final class WatchedBody extends ProxyInputStream {
     private void endWatch() throws HttpTimeoutException {
         reading.complete(null);
         if (reading.isCompletedExceptionally()) {
-            throw new HttpTimeoutException("The node sent nothing for %,d ms".formatted(silenceMillis));
+            throw new HttpTimeoutException(
+                    String.format(Locale.ROOT, "The node sent nothing for %,d ms", silenceMillis));
         }
     }
 }

@@ -48,7 +48,7 @@ public record ClusterSpec(
             throw new IllegalArgumentException("A cluster needs at least 3 nodes, so that it survives losing one");
         }
         if (port < 1 || port + (long) PORTS_PER_NODE * nodes > MAX_PORT) {
-            throw new IllegalArgumentException("The ports of %d nodes do not fit from port %d".formatted(nodes, port));
+            throw new IllegalArgumentException("The ports of %s nodes do not fit from port %s".formatted(nodes, port));
         }
         for (String key : settings.keySet()) {
             if (RESERVED.contains(key)) {
@@ -127,7 +127,7 @@ public record ClusterSpec(
     /** Leaves out the settings and keys, which hold secrets. */
     @Override
     public String toString() {
-        return "%d nodes from port %d".formatted(nodes, port);
+        return "%s nodes from port %s".formatted(nodes, port);
     }
 
     String storeUrl() {

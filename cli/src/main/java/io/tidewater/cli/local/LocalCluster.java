@@ -109,7 +109,7 @@ public final class LocalCluster {
         folder.locked(() -> {
             if (nodes < plan().nodes()) {
                 throw new IllegalArgumentException(
-                        "This cluster has %d nodes, and --nodes can only add to them".formatted(plan().nodes()));
+                        "This cluster has %s nodes, and --nodes can only add to them".formatted(plan().nodes()));
             }
             ClusterSpec changed = plan().with(nodes, settings);
             NodeSize.of(changed);

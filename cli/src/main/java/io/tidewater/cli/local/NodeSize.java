@@ -27,7 +27,7 @@ record NodeSize(int cores, long memoryBytes) {
         long shareBytes = Math.min(MAX_MEMORY_BYTES, machineBytes / 5 * 4 / plan.nodes());
         if (memoryBytes == 0 && shareBytes < MIN_MEMORY_BYTES) {
             throw new IllegalArgumentException(
-                    "%d nodes do not fit in %d MiB of memory. Start fewer, or set node.memory"
+                    "%s nodes do not fit in %s MiB of memory. Start fewer, or set node.memory"
                             .formatted(plan.nodes(), machineBytes >> 20));
         }
         return new NodeSize(

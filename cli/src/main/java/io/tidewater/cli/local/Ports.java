@@ -43,7 +43,7 @@ final class Ports {
     /** Waits, since a process that has just been killed keeps its ports for a moment. */
     static void requireFree(int first, int count, Deadline deadline) {
         if (!Polling.until(deadline, () -> firstBusy(first, count).isEmpty())) {
-            throw new LaunchException("Port %d is in use. Stop what listens there, or give a new cluster another --port"
+            throw new LaunchException("Port %s is in use. Stop what listens there, or give a new cluster another --port"
                     .formatted(firstBusy(first, count).orElse(first)));
         }
     }

@@ -4,6 +4,7 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jline.utils.WCWidth;
 
@@ -78,7 +79,9 @@ public final class TextTable {
                 : CONTROL.matcher(text).replaceAll(found -> switch (found.group()) {
                     case "\n" -> "\\\\n";
                     case "\t" -> "\\\\t";
-                    default -> "\\\\x%02X".formatted((int) found.group().charAt(0));
+                    default ->
+                        String.format(
+                                Locale.ROOT, "\\\\x%02X", (int) found.group().charAt(0));
                 });
     }
 

@@ -71,7 +71,7 @@ final class SortStaging {
             loader.load(fieldId, into, () -> {});
         }
         if (into.size != rowCount) {
-            throw new IllegalStateException("A slice of %d rows gave %d".formatted(rowCount, into.size));
+            throw new IllegalStateException("A slice of %s rows gave %s".formatted(rowCount, into.size));
         }
     }
 

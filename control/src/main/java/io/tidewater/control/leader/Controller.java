@@ -208,7 +208,7 @@ public final class Controller {
         // The sender's cluster may have been restored from a copy of the store, and so be another one with the same ID.
         if (request.incarnation() > state.incarnation()) {
             return CompletableFuture.completedFuture(
-                    VoterResponse.waiting("a controller of incarnation %d, while this one is of %d"
+                    VoterResponse.waiting("a controller of incarnation %s, while this one is of %s"
                             .formatted(request.incarnation(), state.incarnation())));
         }
         planWanted = true;
@@ -268,7 +268,7 @@ public final class Controller {
     public CompletableFuture<ControlState> adopt(ClusterRecord record, int epochFloor, boolean newerThanState) {
         latest = record;
         adoption = new Adoption(record, epochFloor, newerThanState, new CompletableFuture<>());
-        waitingFor = "%d ingest nodes to restore the tables on".formatted(PlacementPlanner.REPLICAS);
+        waitingFor = "%s ingest nodes to restore the tables on".formatted(PlacementPlanner.REPLICAS);
         planWanted = true;
         return adoption.done();
     }

@@ -12,6 +12,7 @@ import io.tidewater.control.store.ListenerIdentity;
 import io.tidewater.spi.cluster.Member;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -86,19 +87,23 @@ final class NodeRegistrations {
         String nodeId = registration.member().id();
         ClusterIdentity identity = registration.identity();
         if (identity.isOfAnotherCluster(metadata.clusterId())) {
-            return "an operator to empty the folder of node %s, which belongs to cluster %016x while this is %016x"
-                    .formatted(nodeId, identity.clusterId(), metadata.clusterId());
+            return String.format(
+                    Locale.ROOT,
+                    "an operator to empty the folder of node %s, which belongs to cluster %016x while this is %016x",
+                    nodeId,
+                    identity.clusterId(),
+                    metadata.clusterId());
         }
         if (registration.member().build().newestLevel() < metadata.requiredLevel()) {
-            return "an operator to start node %s on a release that has feature level %d"
+            return "an operator to start node %s on a release that has feature level %s"
                     .formatted(nodeId, metadata.requiredLevel());
         }
         if (identity.incarnation() > incarnation) {
-            return "a controller of incarnation %d, which has replaced this one of incarnation %d"
+            return "a controller of incarnation %s, which has replaced this one of incarnation %s"
                     .formatted(identity.incarnation(), incarnation);
         }
         if (identity.livedIn() != 0 && identity.livedIn() != incarnation) {
-            return "node %s to start afresh, since it has run in incarnation %d while the cluster is at %d"
+            return "node %s to start afresh, since it has run in incarnation %s while the cluster is at %s"
                     .formatted(nodeId, identity.livedIn(), incarnation);
         }
         if (isDisplaced(registration, metadata)) {
@@ -106,7 +111,7 @@ final class NodeRegistrations {
         }
         long logIncarnation = registration.logIncarnation();
         if (logIncarnation != 0 && logIncarnation != incarnation && !metadata.logsDiscarded()) {
-            return "an operator to discard the logs on node %s, which are of incarnation %d while the cluster is at %d. Empty its folder, or run %s"
+            return "an operator to discard the logs on node %s, which are of incarnation %s while the cluster is at %s. Empty its folder, or run %s"
                     .formatted(nodeId, logIncarnation, incarnation, OperatorAdvice.DISCARD_LOGS);
         }
         return null;
@@ -159,7 +164,7 @@ final class NodeRegistrations {
                 .filter(registration -> !registration.identity().isOfAnotherCluster(record.clusterId()))
                 .map(ControlProtocol.Registration::member));
         if (!record.tables().isEmpty() && ingestNodes < PlacementPlanner.REPLICAS) {
-            return "%d ingest nodes to restore the tables on; %d are up"
+            return "%s ingest nodes to restore the tables on; %s are up"
                     .formatted(PlacementPlanner.REPLICAS, ingestNodes);
         }
         return null;

@@ -7,6 +7,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.spi.cluster.Member;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,7 @@ record OperatorCommands(StateDraft draft, HeartbeatManager heartbeats, List<Stri
                 .filter(id -> !id.equals(nodeId) && !draft.metadata().draining().contains(id))
                 .count();
         if (draining && draft.ring().contains(nodeId) && others < PlacementPlanner.REPLICAS) {
-            return invalid("Draining %s would leave %d ingest nodes for %d replicas. Add a node first"
+            return invalid("Draining %s would leave %s ingest nodes for %s replicas. Add a node first"
                     .formatted(nodeId, others, PlacementPlanner.REPLICAS));
         }
         draft.setMetadata(draft.metadata().withDraining(nodeId, draining));
@@ -62,8 +63,11 @@ record OperatorCommands(StateDraft draft, HeartbeatManager heartbeats, List<Stri
                         || assignment.activeReplicas().contains(nodeId))
                 .count();
         if (replicas > 0) {
-            return invalid("Node %s still holds %,d replicas. Drain it, or declare it gone, and wait for them to move"
-                    .formatted(nodeId, replicas));
+            return invalid(String.format(
+                    Locale.ROOT,
+                    "Node %s still holds %,d replicas. Drain it, or declare it gone, and wait for them to move",
+                    nodeId,
+                    replicas));
         }
         if (draft.ring().contains(nodeId)) {
             return invalid("Node %s is still due to get replicas. Drain it, or declare it gone".formatted(nodeId));

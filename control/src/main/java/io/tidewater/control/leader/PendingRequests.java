@@ -236,7 +236,7 @@ final class PendingRequests {
                 return VoterResponse.waiting("every voter to register");
             }
             if (!planner.ensureRing()) {
-                return VoterResponse.waiting("%d ingest nodes to be up".formatted(PlacementPlanner.REPLICAS));
+                return VoterResponse.waiting("%s ingest nodes to be up".formatted(PlacementPlanner.REPLICAS));
             }
         }
         // An edit that has started will finish whenever the store is back, so none is started while it is known down.

@@ -104,7 +104,7 @@ final class CommandSender {
         if (!await(() -> published.get().metadata().hasSettled(version), deadline)) {
             throw Problem.of(
                             ErrorCode.UNAVAILABLE,
-                            "The change is made, but a node that does not answer may go on without it for up to %d s"
+                            "The change is made, but a node that does not answer may go on without it for up to %s s"
                                     .formatted(DefinitionsLease.WAIT_OUT_MILLIS / 1_000))
                     .withOutcome(Outcome.UNKNOWN)
                     .withRetryAfterMillis(1_000)

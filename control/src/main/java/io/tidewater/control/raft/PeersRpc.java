@@ -167,7 +167,7 @@ final class PeersRpc implements RaftServerRpc {
     /** Ratis itself refuses a leader of an earlier term than its own, and its answer makes that leader give way. */
     private void requireMayFollow(long term, long ownTerm) throws IOException {
         if (!gate.mayFollow(term) && !(gate.isOpen() && term < ownTerm)) {
-            throw new IOException("This voter has restarted, and cannot follow term %d yet".formatted(term));
+            throw new IOException("This voter has restarted, and cannot follow term %s yet".formatted(term));
         }
     }
 

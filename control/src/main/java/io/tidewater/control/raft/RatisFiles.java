@@ -73,7 +73,7 @@ record RatisFiles(Path directory, Path current) {
         Properties kept = new Properties();
         kept.load(new StringReader(Files.readString(file)));
         if (Files.size(file) == 0 || Long.parseLong(kept.getProperty("term")) < term) {
-            ChecksummedFile.replace(file, "term=%d\nvotedFor=\n".formatted(term).getBytes(UTF_8));
+            ChecksummedFile.replace(file, "term=%s\nvotedFor=\n".formatted(term).getBytes(UTF_8));
         }
     }
 

@@ -43,6 +43,6 @@ public record ControlState(
 
     @Override
     public String toString() {
-        return "ControlState[incarnation %d, version %d]".formatted(incarnation(), version());
+        return "ControlState[incarnation %s, version %s]".formatted(incarnation(), version());
     }
 }

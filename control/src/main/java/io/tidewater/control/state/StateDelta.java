@@ -154,7 +154,7 @@ public record StateDelta(
     public ControlState applyTo(ControlState base) {
         if (base.version() != baseVersion) {
             throw new IllegalStateException(
-                    "A change to version %d cannot apply to version %d".formatted(baseVersion, base.version()));
+                    "A change to version %s cannot apply to version %s".formatted(baseVersion, base.version()));
         }
         Map<String, Member> newMembers = new HashMap<>();
         members.forEach(member -> newMembers.put(member.id(), member));

@@ -373,6 +373,6 @@ public record ClusterRecord(
 
     @Override
     public String toString() {
-        return "ClusterRecord[incarnation %d, version %d]".formatted(incarnation, version);
+        return "ClusterRecord[incarnation %s, version %s]".formatted(incarnation, version);
     }
 }

@@ -15,6 +15,7 @@ import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.objects.ObjectStore;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -286,8 +287,12 @@ public final class JoinCheck implements Voter.Voucher, AutoCloseable {
         if (kept.clusterId() != 0 && record.clusterId() != kept.clusterId() && !silent) {
             throw new TidewaterException(
                     ErrorCode.INVALID_REQUEST,
-                    "its folder belongs to cluster %016x, which it joined at %s, but %s does not hold that cluster; correct the store's settings, or empty node.dir"
-                            .formatted(kept.clusterId(), kept.storeAddress(), store.address()));
+                    String.format(
+                            Locale.ROOT,
+                            "its folder belongs to cluster %016x, which it joined at %s, but %s does not hold that cluster; correct the store's settings, or empty node.dir",
+                            kept.clusterId(),
+                            kept.storeAddress(),
+                            store.address()));
         }
         if (!hasProof) {
             // A copy of the store has the cluster's ID too, however old it is.

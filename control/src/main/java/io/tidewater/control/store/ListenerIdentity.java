@@ -19,7 +19,7 @@ public final class ListenerIdentity {
     /** The caller must be listening on the address. It is empty on a system other than Linux. */
     public static String of(InetSocketAddress listening) {
         try {
-            return "%s %s %s:%d"
+            return "%s %s %s:%s"
                     .formatted(
                             Files.readString(Path.of("/proc/sys/kernel/random/boot_id"))
                                     .strip(),

@@ -227,7 +227,7 @@ public final class RecordKeeper {
                     dependencies,
                     read,
                     nonce,
-                    needsOperator("these nodes of incarnation %d have been replaced by incarnation %d"
+                    needsOperator("these nodes of incarnation %s have been replaced by incarnation %s"
                             .formatted(state.incarnation(), record.incarnation())));
         } else if (record.version() > state.version()) {
             leap(read, record, state, true);

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -307,7 +308,7 @@ final class StoreProof {
     }
 
     private static String keyOf(long nonce) {
-        return "cluster/probes/%016x".formatted(nonce);
+        return String.format(Locale.ROOT, "cluster/probes/%016x", nonce);
     }
 
     private static Deadline soon() {

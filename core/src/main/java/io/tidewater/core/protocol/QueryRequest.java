@@ -100,7 +100,7 @@ public record QueryRequest(
         BigDecimal shortest = digitsOf(number) > MAX_DECIMAL_DIGITS ? number.stripTrailingZeros() : number;
         if (digitsOf(shortest) > MAX_DECIMAL_DIGITS) {
             throw new IllegalArgumentException(
-                    "a DECIMAL has at most %d digits; round it, or pass a double".formatted(MAX_DECIMAL_DIGITS));
+                    "a DECIMAL has at most %s digits; round it, or pass a double".formatted(MAX_DECIMAL_DIGITS));
         }
         return shortest.setScale(Math.max(0, shortest.scale()));
     }

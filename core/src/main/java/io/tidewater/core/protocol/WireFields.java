@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -57,14 +58,14 @@ final class WireFields {
     static void requireFew(int count) {
         if (count > MAX_ITEMS) {
             throw new IllegalArgumentException(
-                    "a list has %,d items, and the limit is %,d".formatted(count, MAX_ITEMS));
+                    String.format(Locale.ROOT, "a list has %,d items, and the limit is %,d", count, MAX_ITEMS));
         }
     }
 
     private static int readCount(ByteBuf in) {
         int count = in.readInt();
         if (count < 0 || count > in.readableBytes()) {
-            throw new IllegalArgumentException("a length of %d does not fit the message".formatted(count));
+            throw new IllegalArgumentException("a length of %s does not fit the message".formatted(count));
         }
         return count;
     }

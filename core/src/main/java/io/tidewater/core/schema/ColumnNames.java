@@ -27,7 +27,7 @@ public final class ColumnNames {
     /** Why no table can have just these columns, if none can. */
     public static Optional<String> refusal(List<String> columns) {
         if (columns.isEmpty() || columns.size() > MAX_COLUMNS) {
-            return Optional.of("A table has from 1 to %d columns".formatted(MAX_COLUMNS));
+            return Optional.of("A table has from 1 to %s columns".formatted(MAX_COLUMNS));
         }
         Set<String> seen = new HashSet<>();
         for (String column : columns) {

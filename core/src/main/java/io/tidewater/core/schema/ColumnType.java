@@ -38,7 +38,7 @@ public record ColumnType(Kind kind, int precision, int scale) {
                 : precision == 0 && scale == 0;
         if (!valid) {
             throw new IllegalArgumentException(
-                    "%s cannot have precision %d and scale %d".formatted(kind, precision, scale));
+                    "%s cannot have precision %s and scale %s".formatted(kind, precision, scale));
         }
     }
 
@@ -75,6 +75,6 @@ public record ColumnType(Kind kind, int precision, int scale) {
     /** The name in SQL. */
     @Override
     public String toString() {
-        return kind == Kind.DECIMAL ? "DECIMAL(%d,%d)".formatted(precision, scale) : kind.name();
+        return kind == Kind.DECIMAL ? "DECIMAL(%s,%s)".formatted(precision, scale) : kind.name();
     }
 }

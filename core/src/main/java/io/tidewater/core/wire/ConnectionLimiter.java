@@ -7,6 +7,7 @@ import io.netty.util.AttributeKey;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import java.util.LinkedHashSet;
+import java.util.Locale;
 import java.util.SequencedSet;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -88,8 +89,10 @@ public final class ConnectionLimiter {
         if (!limiter.places.tryAcquire()) {
             throw new TidewaterException(
                     ErrorCode.OVERLOADED,
-                    "This node already has %,d clients on this port (node.max_connections)"
-                            .formatted(limiter.maxClients));
+                    String.format(
+                            Locale.ROOT,
+                            "This node already has %,d clients on this port (node.max_connections)",
+                            limiter.maxClients));
         }
         channel.closeFuture().addListener(_ -> limiter.places.release());
         welcomeNode(channel);

@@ -91,7 +91,7 @@ public final class Dispatcher<C> {
     private void add(Route<?, ?, C> route) {
         Method<?, ?> method = route.method();
         if (routes.putIfAbsent(method.id(), route) != null) {
-            throw new IllegalStateException("Method ID %d of %s is taken".formatted(method.id(), method.name()));
+            throw new IllegalStateException("Method ID %s of %s is taken".formatted(method.id(), method.name()));
         }
     }
 
@@ -125,7 +125,7 @@ public final class Dispatcher<C> {
     private Route<?, ?, C> route(int methodId) {
         Route<?, ?, C> route = routes.get(methodId);
         if (route == null) {
-            throw Problem.of(ErrorCode.UNAVAILABLE, "This node does not serve method %d now".formatted(methodId))
+            throw Problem.of(ErrorCode.UNAVAILABLE, "This node does not serve method %s now".formatted(methodId))
                     .withOutcome(Outcome.NOT_WRITTEN)
                     .toException();
         }
@@ -167,7 +167,7 @@ public final class Dispatcher<C> {
             }
             try {
                 if (methodId >= Method.FIRST_PEER_ID && node == null) {
-                    throw new TidewaterException(ErrorCode.FORBIDDEN, "Method %d is for nodes".formatted(methodId));
+                    throw new TidewaterException(ErrorCode.FORBIDDEN, "Method %s is for nodes".formatted(methodId));
                 }
                 Route<?, ?, C> route = route(methodId);
                 if (node != null) {

@@ -164,7 +164,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
         }
         int length = bytes.getInt(bytes.readerIndex());
         if (length < Frames.MIN_BYTES || length > maxBytes) {
-            throw damage("its length is %d, outside %d to %d".formatted(length, Frames.MIN_BYTES, maxBytes));
+            throw damage("its length is %s, outside %s to %s".formatted(length, Frames.MIN_BYTES, maxBytes));
         }
         return LENGTH_BYTES + length;
     }

@@ -6,6 +6,7 @@ import io.tidewater.core.Checksums;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
+import java.util.Locale;
 
 /**
  * The frame, in big-endian order.
@@ -40,7 +41,8 @@ final class Frames {
             if (length > MAX_BYTES) {
                 throw new TidewaterException(
                         ErrorCode.TOO_LARGE,
-                        "A message takes %,d bytes and the limit is %,d".formatted(length, MAX_BYTES));
+                        String.format(
+                                Locale.ROOT, "A message takes %,d bytes and the limit is %,d", length, MAX_BYTES));
             }
             return frame.setInt(0, length).setInt(4, checksum(frame, 8, length - 4));
         } catch (RuntimeException e) {

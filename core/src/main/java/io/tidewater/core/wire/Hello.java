@@ -57,14 +57,14 @@ public record Hello(
             throw new TidewaterException(
                     ErrorCode.INVALID_REQUEST,
                     nodeId == null
-                            ? "This node speaks protocol %d to clients, not %d".formatted(known, protocolVersion)
-                            : "This node speaks protocol %d to nodes, and node %s speaks %d. Run one release on all nodes"
+                            ? "This node speaks protocol %s to clients, not %s".formatted(known, protocolVersion)
+                            : "This node speaks protocol %s to nodes, and node %s speaks %s. Run one release on all nodes"
                                     .formatted(known, nodeId, protocolVersion));
         }
     }
 
     @Override
     public String toString() {
-        return "Hello[version %d, node %s]".formatted(protocolVersion, nodeId);
+        return "Hello[version %s, node %s]".formatted(protocolVersion, nodeId);
     }
 }

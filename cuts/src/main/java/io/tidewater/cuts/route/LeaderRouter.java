@@ -103,10 +103,10 @@ public final class LeaderRouter {
     public TidewaterException unreachable(long tableId, List<Integer> partitions) {
         TablePlacement table = cluster.state().table(tableId);
         int first = Collections.min(partitions);
-        String more = partitions.size() > 1 ? " (nor could %d more)".formatted(partitions.size() - 1) : "";
+        String more = partitions.size() > 1 ? " (nor could %s more)".formatted(partitions.size() - 1) : "";
         return new TidewaterException(
                 ErrorCode.UNAVAILABLE,
-                cluster.explain("Table %s, partition %d, led by %s, could not be reached in time%s"
+                cluster.explain("Table %s, partition %s, led by %s, could not be reached in time%s"
                         .formatted(table.definition().name(), first, table.leader(first), more)));
     }
 

@@ -63,10 +63,10 @@ final class PartitionBackoff {
         }
         return partitions.isEmpty()
                 ? ""
-                : "Fails on partition %d%s: %s"
+                : "Fails on partition %s%s: %s"
                         .formatted(
                                 partitions.firstKey(),
-                                partitions.size() > 1 ? " and %d more".formatted(partitions.size() - 1) : "",
+                                partitions.size() > 1 ? " and %s more".formatted(partitions.size() - 1) : "",
                                 partitions.firstEntry().getValue().message);
     }
 }

@@ -57,7 +57,7 @@ public record OldRows(Column time, PositionRanges ranges, List<ColumnFilter> fil
     /** SQL that is true where a column's time lies before the cut's highest floor. */
     public static String isBeforeFloor(Column column, Cut cut) {
         String make = column.type().equals(ColumnType.TIMESTAMPTZ) ? "make_timestamptz" : "make_timestamp";
-        return "%s < %s(CAST('%d' AS BIGINT))"
+        return "%s < %s(CAST('%s' AS BIGINT))"
                 .formatted(column.name(), make, cut.floors().highest());
     }
 }

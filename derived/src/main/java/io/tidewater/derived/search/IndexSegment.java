@@ -55,7 +55,7 @@ final class IndexSegment implements Closeable {
         try {
             DirectoryReader reader = DirectoryReader.open(new SectionDirectory(sections));
             if (reader.leaves().size() != 1 || reader.maxDoc() != piece.rowCount()) {
-                throw new IllegalStateException("A search index has %d documents in %d segments for %d rows"
+                throw new IllegalStateException("A search index has %s documents in %s segments for %s rows"
                         .formatted(reader.maxDoc(), reader.leaves().size(), piece.rowCount()));
             }
             return new IndexSegment(reader, reader.leaves().getFirst().reader(), lengths);

@@ -74,7 +74,7 @@ final class SearchParser {
             throw malformed(at, "expected a word, a phrase or (");
         }
         if (depth > MAX_DEPTH) {
-            throw malformed(at, "it is nested more than %d deep".formatted(MAX_DEPTH));
+            throw malformed(at, "it is nested more than %s deep".formatted(MAX_DEPTH));
         }
         int start = at;
         if (takeOperator("NOT") || takeSign('-')) {
@@ -119,7 +119,7 @@ final class SearchParser {
         int modifierAt = start + modifier.start();
         List<String> words = words(start, modifierAt);
         if (words.size() > 1 || words.getFirst().length() > MAX_PATTERN_LENGTH) {
-            throw malformed(start, "* and ~ apply to one word of at most %d characters".formatted(MAX_PATTERN_LENGTH));
+            throw malformed(start, "* and ~ apply to one word of at most %s characters".formatted(MAX_PATTERN_LENGTH));
         }
         String word = words.getFirst();
         return switch (term.substring(modifier.start())) {
@@ -138,7 +138,7 @@ final class SearchParser {
             throw malformed(from, "expected a letter or a digit");
         }
         if (wordCount > MAX_WORDS) {
-            throw malformed(from, "it has more than %d words".formatted(MAX_WORDS));
+            throw malformed(from, "it has more than %s words".formatted(MAX_WORDS));
         }
         return words;
     }
@@ -186,6 +186,6 @@ final class SearchParser {
     private TidewaterException malformed(int index, String problem) {
         return new TidewaterException(
                 ErrorCode.INVALID_SQL,
-                "The search is malformed at position %d: %s".formatted(text.codePointCount(0, index) + 1, problem));
+                "The search is malformed at position %s: %s".formatted(text.codePointCount(0, index) + 1, problem));
     }
 }

@@ -7,6 +7,7 @@ import io.tidewater.spi.objects.FailedDeletes;
 import io.tidewater.spi.task.Task;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 
@@ -44,7 +45,7 @@ public final class DroppedStageSweeper implements Task.Step {
 
     /** The same for one table, at once. Any thread may call. */
     public void sweep(long tableId) {
-        sweep("%s%x/".formatted(StageId.ROOT, tableId));
+        sweep(String.format(Locale.ROOT, "%s%x/", StageId.ROOT, tableId));
     }
 
     /** Returns whether it found any. */

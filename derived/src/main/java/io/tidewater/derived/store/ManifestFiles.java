@@ -10,6 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -68,6 +69,7 @@ public final class ManifestFiles {
     }
 
     private Path pathOf(StageId stage) {
-        return folder.resolve("%x-%x-%x".formatted(cluster.state().history().id(), stage.tableId(), stage.storageId()));
+        return folder.resolve(String.format(
+                Locale.ROOT, "%x-%x-%x", cluster.state().history().id(), stage.tableId(), stage.storageId()));
     }
 }

@@ -1,6 +1,7 @@
 package io.tidewater.derived.store;
 
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
@@ -28,7 +29,7 @@ public record StageId(long tableId, long storageId) {
     }
 
     String prefix() {
-        return "%s%x/%x/".formatted(ROOT, tableId, storageId);
+        return String.format(Locale.ROOT, "%s%x/%x/", ROOT, tableId, storageId);
     }
 
     public String manifestKey() {
@@ -37,8 +38,11 @@ public record StageId(long tableId, long storageId) {
 
     /** @param manifestVersion the newest that the writer knows; see {@link Manifest#oldestAdmitted} */
     public String newPieceKey(long manifestVersion) {
-        return "%sv%d-%016x.piece"
-                .formatted(
-                        prefix(), manifestVersion, ThreadLocalRandom.current().nextLong());
+        return String.format(
+                Locale.ROOT,
+                "%sv%s-%016x.piece",
+                prefix(),
+                manifestVersion,
+                ThreadLocalRandom.current().nextLong());
     }
 }

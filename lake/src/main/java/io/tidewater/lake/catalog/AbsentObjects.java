@@ -9,7 +9,7 @@ public final class AbsentObjects extends RuntimeException {
     private final transient List<String> keys;
 
     AbsentObjects(String storeAddress, List<String> keys) {
-        super("%s lacks %s (%d in all), which may have been uploaded to a copy of it"
+        super("%s lacks %s (%s in all), which may have been uploaded to a copy of it"
                 .formatted(storeAddress, keys.getFirst(), keys.size()));
         this.keys = keys;
     }

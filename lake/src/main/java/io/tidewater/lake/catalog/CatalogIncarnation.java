@@ -29,7 +29,7 @@ public record CatalogIncarnation(LongSupplier own, LongConsumer onReplaced) {
             onReplaced.accept(pointer.incarnation());
             throw new TidewaterException(
                     ErrorCode.UNAVAILABLE,
-                    "Table %d has been restored into incarnation %d, so incarnation %d may not use it"
+                    "Table %s has been restored into incarnation %s, so incarnation %s may not use it"
                             .formatted(tableId, pointer.incarnation(), number));
         }
     }

@@ -143,7 +143,7 @@ public final class StoredTables implements DurableTables {
                     .ifPresent(pointer -> {
                         throw new TidewaterException(
                                 ErrorCode.INVALID_REQUEST,
-                                "%s is an old copy: it has version %d of table %d, and this node has seen version %d; copy the store again, or correct its settings"
+                                "%s is an old copy: it has version %s of table %s, and this node has seen version %s; copy the store again, or correct its settings"
                                         .formatted(
                                                 store.objects().address(),
                                                 pointer.commit().version(),

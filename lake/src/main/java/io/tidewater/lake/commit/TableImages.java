@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -117,8 +118,10 @@ public final class TableImages {
                         .flatMap(ref -> entries(root, ref).stream())
                         .map(entry -> new Part(entry.key(), copy -> {
                             if (Files.size(copy) != entry.file().sizeBytes()) {
-                                throw CorruptObjects.of("It should have %,d bytes"
-                                        .formatted(entry.file().sizeBytes()));
+                                throw CorruptObjects.of(String.format(
+                                        Locale.ROOT,
+                                        "It should have %,d bytes",
+                                        entry.file().sizeBytes()));
                             }
                             ofContent.requireIntact(copy);
                         })));

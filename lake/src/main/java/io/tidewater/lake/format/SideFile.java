@@ -52,7 +52,7 @@ public enum SideFile {
         if (in.get(4) < 1 || in.get(4) > format) {
             throw new TidewaterException(
                     ErrorCode.INTERNAL,
-                    "Object %s has format %d, which this release cannot read".formatted(key, in.get(4)));
+                    "Object %s has format %s, which this release cannot read".formatted(key, in.get(4)));
         }
         return Arrays.copyOfRange(bytes, HEADER_BYTES, end);
     }

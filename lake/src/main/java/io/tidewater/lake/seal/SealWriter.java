@@ -141,7 +141,7 @@ public final class SealWriter implements AutoCloseable {
                 written.stream().mapToLong(ParquetFiles.Written::rowCount).sum();
         if (writtenRows != rowCount) {
             written.forEach(Uploader::discard);
-            throw new IllegalStateException("A seal of %d rows wrote %d".formatted(rowCount, writtenRows));
+            throw new IllegalStateException("A seal of %s rows wrote %s".formatted(rowCount, writtenRows));
         }
         return written;
     }

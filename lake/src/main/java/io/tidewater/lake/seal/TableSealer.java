@@ -321,7 +321,7 @@ public final class TableSealer implements AutoCloseable {
             uploading.failed(new TidewaterException(
                     ErrorCode.TIMEOUT,
                     reason.isEmpty()
-                            ? "A file has been on its way to the store for over %d s"
+                            ? "A file has been on its way to the store for over %s s"
                                     .formatted(SealQueue.OVERDUE_MILLIS / 1_000)
                             : reason));
         }
@@ -332,7 +332,7 @@ public final class TableSealer implements AutoCloseable {
             gap = span;
             matching.failed(new TidewaterException(
                     ErrorCode.UNAVAILABLE,
-                    "%s lacks rows that were durable in partition %d, up to position %s, so no later one can be. Is it an old copy?"
+                    "%s lacks rows that were durable in partition %s, up to position %s, so no later one can be. Is it an old copy?"
                             .formatted(
                                     services.catalog().store().objects().address(),
                                     span.partition(),

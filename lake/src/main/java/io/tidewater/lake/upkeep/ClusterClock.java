@@ -38,7 +38,7 @@ public final class ClusterClock {
         if (answers.size() <= asked.size() / 2) {
             throw new TidewaterException(
                     ErrorCode.UNAVAILABLE,
-                    "Retention needs the clocks of a majority, and only %d of %d nodes answer"
+                    "Retention needs the clocks of a majority, and only %s of %s nodes answer"
                             .formatted(answers.size(), asked.size()));
         }
         return Retention.agreedMillis(answers, asked.size());

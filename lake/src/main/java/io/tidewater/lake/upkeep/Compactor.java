@@ -184,7 +184,7 @@ final class Compactor implements AutoCloseable {
         } else {
             parking.failed(new TidewaterException(
                     ErrorCode.UNAVAILABLE,
-                    "Several nodes died or fell silent while merging these files, so they are left alone for a while: %s (%d in all)"
+                    "Several nodes died or fell silent while merging these files, so they are left alone for a while: %s (%s in all)"
                             .formatted(parked.stream().limit(NAMED_FILES).toList(), parked.size())));
         }
         return due.stream()

@@ -150,7 +150,7 @@ public final class MergeWorker implements AutoCloseable {
                             && job.floors().isEmpty()
                             && order.table().erasures().inRewrite().isEmpty())) {
                 throw new IllegalStateException(
-                        "A merge of %d rows wrote %d".formatted(job.rows(), job.rows() - lostRows));
+                        "A merge of %s rows wrote %s".formatted(job.rows(), job.rows() - lostRows));
             }
             List<ParquetFiles.Written> withRows =
                     written.stream().filter(file -> file.rowCount() > 0).toList();

@@ -11,6 +11,7 @@ import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.seal.PendingSeals;
 import java.util.HashSet;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -77,8 +78,10 @@ final class StoreScrub implements Supplier<String> {
         }
         return left.isEmpty()
                 ? ""
-                : "%,d replaced objects to be deleted, after gc.grace and once no query, node that is down, backup or outside reader may need them"
-                        .formatted(left.stream().filter(garbage::contains).count());
+                : String.format(
+                        Locale.ROOT,
+                        "%,d replaced objects to be deleted, after gc.grace and once no query, node that is down, backup or outside reader may need them",
+                        left.stream().filter(garbage::contains).count());
     }
 
     private Set<String> listCondemned() {

@@ -220,7 +220,7 @@ final class RecordIndex {
     private IndexPage pageOf(long number) {
         if (number <= base.recordNumber() || number > lastNumber) {
             throw new IllegalStateException(
-                    "Record %d is outside (%d, %d]".formatted(number, base.recordNumber(), lastNumber));
+                    "Record %s is outside (%s, %s]".formatted(number, base.recordNumber(), lastNumber));
         }
         IndexPage page = Objects.requireNonNull(tail);
         if (number >= page.firstNumber()) {

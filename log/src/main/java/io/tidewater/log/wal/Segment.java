@@ -70,7 +70,7 @@ public final class Segment {
     /** Throws if the disk has damaged this entry since it was written. */
     public void verify(long location) {
         if (validType(Wal.offsetOf(location)) == null) {
-            throw new IllegalStateException("The entry at offset %d of log segment %d fails its checksum"
+            throw new IllegalStateException("The entry at offset %s of log segment %s fails its checksum"
                     .formatted(Wal.offsetOf(location), number()));
         }
     }

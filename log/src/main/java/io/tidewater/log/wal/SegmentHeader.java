@@ -37,7 +37,7 @@ record SegmentHeader(int number, int salt, long incarnation, int previousEnd) {
         int version = in.getInt();
         if (version < 1 || version > VERSION) {
             throw new IllegalStateException(
-                    "The log has format %d, and this release reads formats up to %d".formatted(version, VERSION));
+                    "The log has format %s, and this release reads formats up to %s".formatted(version, VERSION));
         }
         return new SegmentHeader(in.getInt(), in.getInt(), in.getLong(), in.getInt());
     }

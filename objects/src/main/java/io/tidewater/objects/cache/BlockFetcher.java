@@ -136,7 +136,7 @@ final class BlockFetcher {
         if (!space.reserve(demand.slot(), bytes.length, demand.deadline().atMostMillis(ROOM_WAIT_MILLIS))) {
             throw transientFailure(
                     ErrorCode.OVERLOADED,
-                    "The file cache has no room for %s: its disk is full, or files in use fill cache.max_bytes (%d)"
+                    "The file cache has no room for %s: its disk is full, or files in use fill cache.max_bytes (%s)"
                             .formatted(demand.key(), space.maxBytes()));
         }
         try {

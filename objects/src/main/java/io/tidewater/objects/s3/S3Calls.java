@@ -254,7 +254,7 @@ final class S3Calls implements AutoCloseable {
             String detail =
                     e.awsErrorDetails() == null ? "" : e.awsErrorDetails().errorMessage();
             String source = e instanceof StsException ? "the token service answered " : "";
-            throw new AttemptFailure(kindOf(e), "%s%d %s: %s".formatted(source, e.statusCode(), codeOf(e), detail), e);
+            throw new AttemptFailure(kindOf(e), "%s%s %s: %s".formatted(source, e.statusCode(), codeOf(e), detail), e);
         } catch (SdkException | IllegalStateException e) {
             // The HTTP client throws IllegalStateException when its pool was closed or a lease was cancelled.
             throw new AttemptFailure(

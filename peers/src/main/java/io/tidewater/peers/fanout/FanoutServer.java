@@ -70,7 +70,7 @@ final class FanoutServer {
 
     <C, P, R> void serve(GroupMethod<C, P, R> method, Fanout.Handler<C, P, R> handler) {
         if (routes.putIfAbsent(method.id(), new Route<>(method, handler)) != null) {
-            throw new IllegalStateException("Method ID %d of %s is taken".formatted(method.id(), method.name()));
+            throw new IllegalStateException("Method ID %s of %s is taken".formatted(method.id(), method.name()));
         }
     }
 
@@ -162,7 +162,7 @@ final class FanoutServer {
         Route<?, ?, ?> route = routes.get(methodId);
         if (route == null) {
             throw new TidewaterException(
-                    ErrorCode.UNAVAILABLE, "Node %s does not serve method %d now".formatted(self, methodId));
+                    ErrorCode.UNAVAILABLE, "Node %s does not serve method %s now".formatted(self, methodId));
         }
         return route;
     }

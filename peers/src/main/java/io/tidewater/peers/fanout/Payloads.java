@@ -8,6 +8,7 @@ import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.peers.fanout.FanoutProtocol.Answer;
+import java.util.Locale;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +30,11 @@ final class Payloads {
             if (out.readableBytes() > MAX_BYTES) {
                 throw new TidewaterException(
                         ErrorCode.TOO_LARGE,
-                        "A message takes %,d bytes and the limit is %,d".formatted(out.readableBytes(), MAX_BYTES));
+                        String.format(
+                                Locale.ROOT,
+                                "A message takes %,d bytes and the limit is %,d",
+                                out.readableBytes(),
+                                MAX_BYTES));
             }
             return ByteBufUtil.getBytes(out);
         } finally {

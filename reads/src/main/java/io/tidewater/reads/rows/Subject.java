@@ -71,7 +71,7 @@ public record Subject(
     /** SQL for whether an INTEGER or BIGINT key is {@linkplain #shardOf of} one of these shards. */
     public String shardCondition(String keySql, List<Integer> shards) {
         String list = shards.stream().map(String::valueOf).collect(Collectors.joining(", "));
-        return "(%s %% %d + %<d) %% %<d %% %d IN (%s)".formatted(keySql, KeyOwners.SPREAD, shardCount, list);
+        return "(%s %% %s + %<s) %% %<s %% %s IN (%s)".formatted(keySql, KeyOwners.SPREAD, shardCount, list);
     }
 
     /** The least value of the time column that is not before this moment. */

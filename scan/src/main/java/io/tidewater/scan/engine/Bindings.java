@@ -132,7 +132,7 @@ final class Bindings {
     private String select(RowSource source) {
         sources.add(source);
         List<ResultColumn> columns = source.columns();
-        return "SELECT %s FROM %s(%d)"
+        return "SELECT %s FROM %s(%s)"
                 .formatted(
                         IntStream.range(0, columns.size())
                                 .mapToObj(index -> CarrierTypes.fromCarrier("c" + index, columns.get(index)) + " AS "
@@ -161,7 +161,7 @@ final class Bindings {
         if (files.only() != null) {
             ranges.add(new EngineRequest.Ranges(RANGE_HANDLES.incrementAndGet(), files.only()));
             read = with(with(columns, Column.PARTITION), Column.POSITION);
-            conditions.add("%s(%d, %s, %s)"
+            conditions.add("%s(%s, %s, %s)"
                     .formatted(
                             EngineRequest.RANGES_FUNCTION,
                             ranges.getLast().handle(),
@@ -169,7 +169,7 @@ final class Bindings {
                             inFile(Column.POSITION)));
         }
         if (files.rows() != null) {
-            conditions.add("file_row_number >= %d AND file_row_number < %d"
+            conditions.add("file_row_number >= %s AND file_row_number < %s"
                     .formatted(
                             files.rows().first(),
                             files.rows().first() + files.rows().count()));
@@ -204,7 +204,7 @@ final class Bindings {
     /** This serves any files, but DuckDB then expects a single row of them. */
     private static String byFieldId(List<Column> read) {
         return read.stream()
-                .map(column -> "%d: {name: '%s', type: '%s', default_value: NULL}"
+                .map(column -> "%s: {name: '%s', type: '%s', default_value: NULL}"
                         .formatted(column.fieldId(), inFile(column), column.type()))
                 .collect(joining(", ", ", schema = MAP {", "})"));
     }

@@ -49,7 +49,7 @@ public final class DuckLibrary {
     private static Path unpack(Path directory) throws IOException {
         URL resource = resource();
         JarEntry entry = ((JarURLConnection) resource.openConnection()).getJarEntry();
-        Path library = directory.resolve("libduckdb-%08x.so".formatted(entry.getCrc()));
+        Path library = directory.resolve(String.format(Locale.ROOT, "libduckdb-%08x.so", entry.getCrc()));
         // A damaged copy would crash the process, or compute wrong answers.
         if (Files.exists(library) && FileUtils.checksumCRC32(library.toFile()) == entry.getCrc()) {
             return library;

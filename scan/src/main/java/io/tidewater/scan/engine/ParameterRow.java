@@ -30,7 +30,7 @@ public final class ParameterRow {
                 row.column(index).add(values.get(index));
             } catch (IllegalArgumentException e) {
                 throw new TidewaterException(
-                        ErrorCode.INVALID_REQUEST, "Parameter $%d: %s".formatted(index + 1, e.getMessage()), e);
+                        ErrorCode.INVALID_REQUEST, "Parameter $%s: %s".formatted(index + 1, e.getMessage()), e);
             }
         }
         return row.build();

@@ -56,7 +56,7 @@ public final class RangeCoverage {
         if (!unread.isEmpty()) {
             throw QueryErrors.of(
                     ErrorCode.UNAVAILABLE,
-                    "Partition %d cannot be read now: no node or file has the rows in %s"
+                    "Partition %s cannot be read now: no node or file has the rows in %s"
                             .formatted(unread.partition(0), unread));
         }
     }

@@ -41,7 +41,7 @@ final class Cursors {
         if (result == null) {
             throw new TidewaterException(
                     ErrorCode.TIMEOUT,
-                    "The rest of this result was dropped, since its connection closed or it was not read for %d s"
+                    "The rest of this result was dropped, since its connection closed or it was not read for %s s"
                             .formatted(IDLE_SECONDS));
         }
         if (request.cancel()) {

@@ -121,7 +121,7 @@ final class CsvRows extends AbstractBaseCsvCallbackHandler<Boolean> {
     }
 
     private TidewaterException wrongFieldCount(String comparison) {
-        return rows.invalidRow("line %d: it has %s fields than the header's %d"
+        return rows.invalidRow("line %s: it has %s fields than the header's %s"
                 .formatted(getStartingLineNumber(), comparison, columns.size()));
     }
 }

@@ -63,14 +63,14 @@ final class JsonRows {
             }
         } catch (JsonProcessingException e) {
             int line = e.getLocation() == null ? 1 : e.getLocation().getLineNr();
-            throw rows.invalidRow("line %d: this is not valid JSON: %s"
+            throw rows.invalidRow("line %s: this is not valid JSON: %s"
                     .formatted(line, e.getOriginalMessage().replaceFirst(" \\(\\w+ [^(]*\\[Source: .*", "")));
         }
     }
 
     private void readRow() throws IOException {
         if (parser.currentToken() != JsonToken.START_OBJECT) {
-            throw rows.invalidRow("line %d: a row must be a JSON object"
+            throw rows.invalidRow("line %s: a row must be a JSON object"
                     .formatted(parser.currentLocation().getLineNr()));
         }
         first = nextField(first);

@@ -48,7 +48,7 @@ public final class Microseconds {
         if (!clock.find()) {
             return SECONDS.matcher(text).replaceAll(found -> {
                 long micros = Long.parseLong("0" + found.group(1)) * PER_SECOND + micros(found.group(2));
-                return String.format(Locale.ROOT, "%d.%06d", micros / PER_SECOND, micros % PER_SECOND);
+                return String.format(Locale.ROOT, "%s.%06d", micros / PER_SECOND, micros % PER_SECOND);
             });
         }
         long micros = micros(clock.group(4));

@@ -17,6 +17,7 @@ import java.io.InputStream;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -152,8 +153,11 @@ public final class RowAssembler {
         if (bytes > ColumnBatch.MAX_WRITE_BYTES) {
             throw new TidewaterException(
                     ErrorCode.TOO_LARGE,
-                    "The rows pass the limit of %,d bytes for one write at row %,d; split them"
-                            .formatted(ColumnBatch.MAX_WRITE_BYTES, rows + moreRows));
+                    String.format(
+                            Locale.ROOT,
+                            "The rows pass the limit of %,d bytes for one write at row %,d; split them",
+                            ColumnBatch.MAX_WRITE_BYTES,
+                            rows + moreRows));
         }
     }
 
@@ -181,6 +185,6 @@ public final class RowAssembler {
     }
 
     public TidewaterException invalidRow(String cause) {
-        return new TidewaterException(ErrorCode.INVALID_ROW, "Row %d, %s".formatted(rows + 1, cause));
+        return new TidewaterException(ErrorCode.INVALID_ROW, "Row %s, %s".formatted(rows + 1, cause));
     }
 }

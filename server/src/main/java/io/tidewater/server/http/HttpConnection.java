@@ -23,6 +23,7 @@ import io.tidewater.core.wire.ClientBuffers;
 import io.tidewater.core.wire.ReadStallTimer;
 import io.tidewater.spi.node.MemoryPool;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,7 +153,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private static TidewaterException tooLarge() {
         return new TidewaterException(
-                ErrorCode.TOO_LARGE, "A body has at most %,d bytes; split it".formatted(MAX_BODY_BYTES));
+                ErrorCode.TOO_LARGE,
+                String.format(Locale.ROOT, "A body has at most %,d bytes; split it", MAX_BODY_BYTES));
     }
 
     /** Leaves what follows an open request as bytes. */

@@ -13,6 +13,7 @@ import io.tidewater.core.batch.Utf8;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -70,7 +71,8 @@ public final class RequestArguments {
         long bytes = exchange.body().skip(MAX_JSON_BYTES + 1);
         if (bytes > MAX_JSON_BYTES) {
             throw new TidewaterException(
-                    ErrorCode.TOO_LARGE, "This request's body has at most %,d bytes".formatted(MAX_JSON_BYTES));
+                    ErrorCode.TOO_LARGE,
+                    String.format(Locale.ROOT, "This request's body has at most %,d bytes", MAX_JSON_BYTES));
         }
         long tokens = 0;
         try (JsonParser parser = Json.MAPPER.createParser(exchange.body())) {
@@ -78,7 +80,8 @@ public final class RequestArguments {
                 if (++tokens > MAX_JSON_TOKENS) {
                     throw new TidewaterException(
                             ErrorCode.TOO_LARGE,
-                            "This request's body has at most %,d JSON tokens".formatted(MAX_JSON_TOKENS));
+                            String.format(
+                                    Locale.ROOT, "This request's body has at most %,d JSON tokens", MAX_JSON_TOKENS));
                 }
             }
         }
@@ -114,7 +117,7 @@ public final class RequestArguments {
     public long number(String name, long max) {
         String text = required(name).asText();
         if (!WHOLE.matcher(text).matches() || Long.compareUnsigned(Long.parseUnsignedLong(text), max) > 0) {
-            throw invalid("'%s' must be a whole number from 0 to %d".formatted(name, max));
+            throw invalid("'%s' must be a whole number from 0 to %s".formatted(name, max));
         }
         return Long.parseLong(text);
     }

@@ -40,7 +40,7 @@ public record PartitionState(int partition, LogMark from, LogMark to, long[] epo
 
     public PartitionState followedBy(PartitionState delta) {
         if (delta.partition != partition || !delta.from.equals(to)) {
-            throw new IllegalStateException("Partition %d ends at %s, but the delta for %d starts at %s"
+            throw new IllegalStateException("Partition %s ends at %s, but the delta for %s starts at %s"
                     .formatted(partition, to, delta.partition, delta.from));
         }
         long[] ends = Arrays.copyOf(epochEnds, epochEnds.length + delta.epochEnds.length);

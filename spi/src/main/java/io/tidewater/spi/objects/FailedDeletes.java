@@ -39,7 +39,7 @@ public record FailedDeletes(Map<String, String> reasons) {
                             .formatted(
                                     first.getKey(),
                                     first.getValue(),
-                                    reasons.size() == 1 ? "" : " and %d more".formatted(reasons.size() - 1)));
+                                    reasons.size() == 1 ? "" : " and %s more".formatted(reasons.size() - 1)));
         });
     }
 }

@@ -39,7 +39,7 @@ public final class QueryQuota {
     /** Counts a query against a limited rate, or throws OVERLOADED. A second's worth may come at once. */
     public synchronized void count(long nowNanos) {
         if (!rate.tryTake(nowNanos)) {
-            throw refusal("This key may send a node %d queries a second".formatted(limits.queriesPerSecond()));
+            throw refusal("This key may send a node %s queries a second".formatted(limits.queriesPerSecond()));
         }
     }
 
@@ -50,7 +50,7 @@ public final class QueryQuota {
         }
         synchronized (this) {
             if (running == limits.concurrentQueries()) {
-                throw refusal("This key may run %d queries at once on a node".formatted(running));
+                throw refusal("This key may run %s queries at once on a node".formatted(running));
             }
             running++;
         }

@@ -506,7 +506,7 @@ final class BoundPlan {
             case "FLOAT" -> "REAL";
             case "TIMESTAMP WITH TIME ZONE" -> "TIMESTAMPTZ";
             case "DECIMAL" ->
-                "DECIMAL(%d,%d)"
+                "DECIMAL(%s,%s)"
                         .formatted(
                                 type.at("/type_info/width").asInt(),
                                 type.at("/type_info/scale").asInt());

@@ -333,7 +333,7 @@ final class TextUses {
             return Reading.COMPUTED_TYPED;
         }
         throw SqlErrors.invalid(
-                "Text that is computed from $%1$d could lose its %2$s here; cast that text to %3$s, or write $%1$d::TEXT",
+                "Text that is computed from $%1$s could lose its %2$s here; cast that text to %3$s, or write $%1$s::TEXT",
                 ((Expr.Parameter) written.get(use)).number(),
                 TextParameters.partAtRisk(kind),
                 TextParameters.typeToAskFor(kind));
@@ -342,7 +342,7 @@ final class TextUses {
     private TidewaterException ambiguous(int use) {
         Kind kind = Objects.requireNonNull(kindOf(use));
         return SqlErrors.invalid(
-                "$%1$d could be a %2$s or text here, and as text it would lose its %3$s; write $%1$d::%4$s or $%1$d::TEXT",
+                "$%1$s could be a %2$s or text here, and as text it would lose its %3$s; write $%1$s::%4$s or $%1$s::TEXT",
                 ((Expr.Parameter) written.get(use)).number(),
                 kind == Kind.FRACTION ? "number" : "time",
                 TextParameters.partAtRisk(kind),
@@ -384,7 +384,7 @@ final class TextUses {
     }
 
     private static String digitsOf(BigDecimal number) {
-        return "%d.%d.%d"
+        return "%s.%s.%s"
                 .formatted(
                         number.precision(),
                         number.scale(),

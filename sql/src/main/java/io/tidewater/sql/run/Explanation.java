@@ -96,7 +96,7 @@ final class Explanation {
         if (stream != null) {
             stream.statistics().ifPresent(statistics -> describe(statistics, inner));
             stream.partsSummary().ifPresent(summary -> lines.add(inner + summary));
-            lines.add(inner + "received: %d rows, %d bytes".formatted(stream.rows(), stream.bytes()));
+            lines.add(inner + "received: %s rows, %s bytes".formatted(stream.rows(), stream.bytes()));
         }
         Inputs.broadcastOf(read).forEach(small -> describe(small, inner));
     }
@@ -104,12 +104,12 @@ final class Explanation {
     private void describe(ScanStatistics statistics, String indent) {
         ScanStatistics.Tier hot = statistics.hot();
         ScanStatistics.Tier cold = statistics.cold();
-        lines.add(indent + "planning: %s, %d replans".formatted(millis(statistics.planMicros()), statistics.replans()));
+        lines.add(indent + "planning: %s, %s replans".formatted(millis(statistics.planMicros()), statistics.replans()));
         lines.add(indent
-                + "hot tier: %d rows, %d bytes, %s, %d runs of DuckDB"
+                + "hot tier: %s rows, %s bytes, %s, %s runs of DuckDB"
                         .formatted(hot.rows(), hot.bytes(), millis(hot.micros()), hot.fragments()));
         lines.add(indent
-                + "cold tier: %d files, %d rows, %d bytes (%d fetched), %s, %d runs of DuckDB"
+                + "cold tier: %s files, %s rows, %s bytes (%s fetched), %s, %s runs of DuckDB"
                         .formatted(
                                 cold.files(),
                                 cold.rows(),
@@ -121,7 +121,7 @@ final class Explanation {
     }
 
     private static String title(Inputs.Parts parts) {
-        return "%d parts, by %s of %s"
+        return "%s parts, by %s of %s"
                 .formatted(
                         parts.parts().size(),
                         parts.parts().getFirst().modulus() > 1 ? "hashes" : "ranges",

@@ -331,7 +331,7 @@ public final class TableDefinitions {
             TableDefinition table, List<ViewDefinition> views, List<IndexDefinition> indexes) {
         require(
                 views.size() + indexes.size() <= MAX_STAGES,
-                "A table can have at most %d views and indexes".formatted(MAX_STAGES));
+                "A table can have at most %s views and indexes".formatted(MAX_STAGES));
         return new TableDefinition(
                 table.id(),
                 table.name(),

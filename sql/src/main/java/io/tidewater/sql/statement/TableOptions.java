@@ -83,7 +83,7 @@ final class TableOptions {
         Token value = tokens.take();
         int count = value.text().matches("\\d{1,9}") ? Integer.parseInt(value.text()) : 0;
         if (count < 1 || count > MAX_PARTITIONS) {
-            throw tokens.errorAt(value, "A table has from 1 to %d partitions".formatted(MAX_PARTITIONS));
+            throw tokens.errorAt(value, "A table has from 1 to %s partitions".formatted(MAX_PARTITIONS));
         }
         return count;
     }

@@ -38,7 +38,7 @@ public final class SqlErrors {
         long line = sql.chars().limit(lineStart).filter(c -> c == '\n').count() + 1;
         int from = Math.max(lineStart, caret - CONTEXT_CHARS);
         int to = Math.min(lineEnd, caret + CONTEXT_CHARS);
-        String before = "LINE %d: %s%s".formatted(line, from > lineStart ? "..." : "", sql.substring(from, caret));
+        String before = "LINE %s: %s%s".formatted(line, from > lineStart ? "..." : "", sql.substring(from, caret));
         String shown = (before + sql.substring(caret, to) + (to < lineEnd ? "..." : "")).replace('\t', ' ');
         return invalid("%s\n\n%s\n%s^", message, shown, " ".repeat(before.codePointCount(0, before.length())));
     }

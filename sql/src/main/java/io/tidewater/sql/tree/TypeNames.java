@@ -35,7 +35,7 @@ final class TypeNames {
             String element = read(children.getFirst());
             int length = children.getLast().path("literal").path("text").asInt(Integer.MAX_VALUE);
             if (length > MAX_ARRAY_LENGTH || element.matches("(?s).*\\[\\d+].*")) {
-                throw SqlErrors.invalid("An array type can have one fixed length, of at most %d", MAX_ARRAY_LENGTH);
+                throw SqlErrors.invalid("An array type can have one fixed length, of at most %s", MAX_ARRAY_LENGTH);
             }
             return element + "[" + length + "]";
         }

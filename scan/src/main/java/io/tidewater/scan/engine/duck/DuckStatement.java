@@ -160,13 +160,13 @@ final class DuckStatement implements AutoCloseable {
             int number = numberOf(index);
             if (number > parameters.columnCount()) {
                 throw new TidewaterException(
-                        ErrorCode.INVALID_SQL, "No value was given for parameter $%d".formatted(number));
+                        ErrorCode.INVALID_SQL, "No value was given for parameter $%s".formatted(number));
             }
             long value = DuckValues.create(parameters.column(number - 1), arena);
             boolean refused = value == 0 || Duck.failed(Duck.BIND_VALUE.call(handle, index, value));
             Duck.DESTROY_VALUE.destroy(value);
             if (refused) {
-                throw new TidewaterException(ErrorCode.INVALID_SQL, "Cannot bind parameter $%d".formatted(number));
+                throw new TidewaterException(ErrorCode.INVALID_SQL, "Cannot bind parameter $%s".formatted(number));
             }
         }
     }
@@ -176,7 +176,7 @@ final class DuckStatement implements AutoCloseable {
         Matcher numbered = PARAMETER_NAME.matcher(name);
         if (!numbered.matches() || Integer.parseInt(numbered.group(1)) > MAX_PARAMETERS) {
             throw new TidewaterException(
-                    ErrorCode.INVALID_SQL, "Parameters are $1 to $%d, and not $%s".formatted(MAX_PARAMETERS, name));
+                    ErrorCode.INVALID_SQL, "Parameters are $1 to $%s, and not $%s".formatted(MAX_PARAMETERS, name));
         }
         return Integer.parseInt(numbered.group(1));
     }

@@ -17,6 +17,7 @@ import io.tidewater.scan.engine.Results;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
@@ -97,7 +98,11 @@ final class VectorReader {
             if (rowBytes > MAX_ROW_BYTES) {
                 throw new TidewaterException(
                         ErrorCode.TOO_LARGE,
-                        "A row of the result takes %,d bytes and the limit is %,d".formatted(rowBytes, MAX_ROW_BYTES));
+                        String.format(
+                                Locale.ROOT,
+                                "A row of the result takes %,d bytes and the limit is %,d",
+                                rowBytes,
+                                MAX_ROW_BYTES));
             }
             batchBytes += fixedRowBytes + rowBytes;
             if (batchBytes >= SPLIT_BYTES) {

@@ -20,6 +20,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * One statement's connection, from either end. One thread at a time reads, and any may send. The node cancels the
@@ -255,7 +256,8 @@ public final class EngineSocket implements Closeable {
         allowedBytes -= Integer.toUnsignedLong(size);
         if (allowedBytes < 0) {
             throw new TidewaterException(
-                    ErrorCode.TOO_LARGE, "A part of the result takes over %,d bytes".formatted(MAX_REPLY_BYTES));
+                    ErrorCode.TOO_LARGE,
+                    String.format(Locale.ROOT, "A part of the result takes over %,d bytes", MAX_REPLY_BYTES));
         }
         return size;
     }
