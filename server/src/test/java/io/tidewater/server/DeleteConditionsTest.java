@@ -73,6 +73,7 @@ class DeleteConditionsTest {
                 "(1, name) NOT IN (SELECT (1, name) FROM kept)",
                 "{'a': name} NOT IN (SELECT {'a': name} FROM kept)",
                 "id = 3 OR name IN (SELECT name FROM keep WHERE name IN (FROM kept))",
+                "id = coalesce((SELECT NULL), 3) OR name IN (SELECT NULL) OR [id] = (SELECT [])",
                 "id // coalesce((SELECT max(factor) FROM keep), 2) > 1",
                 "MAP {'a': address} NOT IN (SELECT MAP {'a': address} FROM keep)",
                 "DATE '11999-12-29' + id = (SELECT DATE '12000-01-01') AND now() < (SELECT 'infinity'::TIMESTAMPTZ)",

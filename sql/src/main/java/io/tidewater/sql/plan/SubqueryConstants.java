@@ -127,8 +127,10 @@ final class SubqueryConstants {
         subqueries.requireOneColumn(statement.with(whole));
         Relation rows = new Relation.Derived(whole, new Relation.Alias("subquery", List.of("value"), ""));
         Expr text = Expr.Cast.of(VALUE, "VARCHAR");
+        // It has the value's type, unless that is a bare NULL, to which nothing can be cast.
+        Expr typed = Operator.COALESCE.of(VALUE, Expr.Literal.of(""));
         Expr readsBack =
-                Operator.NOT_DISTINCT_FROM.of(Operator.TRY.of(Expr.Call.of("cast_to_type", text, VALUE)), VALUE);
+                Operator.NOT_DISTINCT_FROM.of(Operator.TRY.of(Expr.Call.of("cast_to_type", text, typed)), VALUE);
         Distinct values = new Distinct();
         subqueries.run(
                 statement.with(select(rows, text, Expr.Call.of("typeof", VALUE), readsBack)), seesDeleted, values::add);
