@@ -39,6 +39,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -90,6 +91,32 @@ final class Ddl {
 
     void run(ParsedCommand.Definition command, RunningQuery query) {
         audited(() -> runUntilJudged(() -> apply(command, query), query), query);
+        try {
+            if (nextMove(_ -> true).isPresent()) {
+                runUntilJudged(() -> movePlainViews(_ -> true, query), query);
+            }
+        } catch (TidewaterException e) {
+            // The statement holds. The next one tries again, and no table is dropped before its views have moved.
+            FailureTracker.report("Moving plain views to the tables that they read", e);
+        }
+    }
+
+    private void movePlainViews(Predicate<TableDefinition> matters, RunningQuery query) {
+        Optional<TableDefinitions.Move> next = nextMove(matters);
+        while (next.isPresent()) {
+            TableDefinitions.Move move = next.get();
+            withoutEffect(
+                    () -> {
+                        propose(() -> cluster.moveViews(move.from(), move.to(), query.deadline()), query);
+                        return names.refresh(query.deadline());
+                    },
+                    query);
+            next = nextMove(matters);
+        }
+    }
+
+    private Optional<TableDefinitions.Move> nextMove(Predicate<TableDefinition> matters) {
+        return new PlainViewHomes(names.all(Access.ALL)).nextMove(matters);
     }
 
     Deletes.Done delete(ParsedCommand.Delete command, RunningQuery query) {
@@ -273,8 +300,14 @@ final class Ddl {
                 }
             }
             case ParsedCommand.AlterTable alter -> alter(alter, query);
-            case ParsedCommand.Drop drop ->
+            case ParsedCommand.Drop drop -> {
+                if (drop.kind() == ObjectKind.TABLE) {
+                    find(drop.name(), drop.ifExists(), query)
+                            .ifPresent(entry -> movePlainViews(
+                                    table -> table.id() == entry.table().id(), query));
+                }
                 find(drop.name(), drop.ifExists(), query).ifPresent(entry -> drop(drop, entry, query));
+            }
             case ParsedCommand.Undrop(String name) ->
                 undrop(dropped(name, query).getFirst(), query);
             case ParsedCommand.Purge(String name) -> purge(dropped(name, query), query);
