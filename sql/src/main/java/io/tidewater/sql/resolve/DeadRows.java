@@ -100,7 +100,7 @@ public final class DeadRows {
         this.showsDeleted = start.showsDeleted();
         List<Deletion> counting = showsDeleted && key.isEmpty() ? List.of() : table.deletionsAt(cut);
         // Without a key, what was deleted before the earlier cut has no bearing on a row that came after it.
-        if (!key.isEmpty() || counting.size() > start.deletions()) {
+        if (added == null || !key.isEmpty() || counting.size() > start.deletions()) {
             addRelevant(counting.subList(0, start.deletions()), filters);
         }
         this.earlierDeletions = deletions.size();

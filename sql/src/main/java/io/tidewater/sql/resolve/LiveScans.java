@@ -293,7 +293,13 @@ public final class LiveScans implements Scans {
         return engine.run(Fragments.over(given, Objects.requireNonNull(live.fragment())), deadline);
     }
 
-    Start startOf(Cut cut) {
+    /** Whether the changes up to this cut can have rows that went. */
+    public boolean mayLoseRows(Cut cut) {
+        Start start = startOf(cut);
+        return start.table.primaryKey() != null || start.table.deletionsAt(cut).size() > start.deletions;
+    }
+
+    public Start startOf(Cut cut) {
         for (Start start : starts) {
             if (start.table.id() == cut.tableId()) {
                 return start;

@@ -548,8 +548,11 @@ final class Selects {
                     requireNoSign(table.definition().name(), table.columns());
                     yield new Source.Table(table.definition(), table.fields(), true);
                 }
-                case Source.View(TableDefinition table, ViewDefinition view, ViewPlan plan)
-                when SinceCuts.readsChanges(request, table) -> {
+                case Source.View whole
+                when SinceCuts.readsChanges(request, whole.table()) -> {
+                    TableDefinition table = whole.table();
+                    ViewDefinition view = whole.definition();
+                    ViewPlan plan = whole.plan();
                     requireNoSign(view.name(), plan.columns());
                     requireNoSign(
                             table.name(),
