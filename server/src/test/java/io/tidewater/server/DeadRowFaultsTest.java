@@ -7,13 +7,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.client.Query;
 import io.tidewater.client.QueryResult;
 import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.Token;
+import io.tidewater.objects.s3.StoreClient;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.stage.DerivedStages;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -98,6 +106,44 @@ class DeadRowFaultsTest {
         await("durable", "restarted");
         awaitSavedLists();
         assertThat(client.query("FROM restarted").toList()).hasSize(3);
+    }
+
+    @Test
+    void aReplacedListStaysUntilItsLastReaderHasEnded() throws Exception {
+        client.query("CREATE TABLE wide (id BIGINT PRIMARY KEY) WITH (partitions = 1)");
+        // So many that the list does not travel with the tasks.
+        client.query("INSERT INTO wide SELECT range // 2 FROM range(140000)");
+        await("resolved", "wide");
+        await("durable", "wide");
+        awaitSavedLists();
+        String folder =
+                "derived/%x/%x/".formatted(tokenOf("wide").cuts().getFirst().tableId(), DerivedStages.RESOLVED_ID);
+        Settings settings = new Settings(
+                Map.of("store.url", cluster.storeUrl(), "store.access_key", "access", "store.secret_key", "secret"));
+        try (StoreClient objects = new StoreClient(settings, new Metrics())) {
+            Supplier<List<String>> lists = () -> objects.store().list(folder, "", Deadline.afterMillis(30_000)).stream()
+                    .map(ObjectStore.Entry::key)
+                    .filter(key -> key.endsWith(".dead"))
+                    .toList();
+            eventually(() -> lists.get().size() == 1);
+            String used = lists.get().getFirst();
+
+            try (QueryResult resting = client.query(
+                    Query.of("SELECT id, repeat('x', 1000) FROM wide").timeout(Duration.ofMinutes(2)))) {
+                resting.iterator().next();
+                // A new view makes the resolver write its lists again.
+                client.query("CREATE MATERIALIZED VIEW counted AS SELECT count(*) AS n FROM wide");
+                eventually(() -> !List.of(used).containsAll(lists.get()));
+                for (String unused : List.of(folder + "v0-first.dead", folder + "v0-second.dead")) {
+                    objects.store().put(unused, new byte[1], Deadline.afterMillis(30_000));
+                    client.query("INSERT INTO wide VALUES (1)");
+                    await("durable", "wide");
+                    eventually(() -> !lists.get().contains(unused));
+                }
+                assertThat(lists.get()).contains(used);
+            }
+            eventually(() -> !lists.get().contains(used));
+        }
     }
 
     private static void awaitSavedLists() {

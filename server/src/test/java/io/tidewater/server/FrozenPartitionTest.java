@@ -97,6 +97,29 @@ class FrozenPartitionTest {
         }
     }
 
+    @Test
+    void theOthersRowsAreResolved(@TempDir Path directory) throws IOException {
+        try (InProcessCluster started = new InProcessCluster(directory, Map.of("seal.interval", "1h"), freezer)) {
+            started.sql(
+                    0,
+                    "CREATE TABLE t (id BIGINT PRIMARY KEY, v INTEGER) WITH (version = v, partitions = " + PARTITIONS
+                            + ")");
+            started.write(0, "t", "producer=stuck&sequence=0&level=durable", "{\"id\":1,\"v\":1}")
+                    .ok();
+
+            freezer.freezeWholly();
+            String token = started.write(1, "t", "producer=p0&sequence=0", "{\"id\":1,\"v\":2}")
+                    .ok()
+                    .get("token")
+                    .asText();
+
+            started.post(2, "/v1/wait", Map.of("tokens", List.of(token), "stage", "resolved", "timeout_ms", 40_000))
+                    .ok();
+            freezer.thaw();
+            assertThat(started.sql(2, "FROM t").get("rows")).hasToString("[[1,2]]");
+        }
+    }
+
     private List<String> writeToOthersAndAwaitTheView() {
         List<JsonNode> acks = OTHERS.stream()
                 .map(producer -> cluster.write(1, "t", "producer=" + producer + "&sequence=" + sequence, "{\"id\":1}")

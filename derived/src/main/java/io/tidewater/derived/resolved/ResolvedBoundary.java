@@ -81,10 +81,20 @@ record ResolvedBoundary(Cut cut, int deletions, boolean splitsBatches) {
                 cut.position(partition) - earlier.cut.position(partition), Position.index(cut.position(partition)));
     }
 
+    /** The earlier one's positions in the partitions that have changed their epoch since, and none in the others. */
+    long[] positionsOfEndedEpochs(ResolvedBoundary earlier) {
+        return IntStream.range(0, cut.partitionCount())
+                .mapToLong(
+                        partition -> hasEpochOf(earlier, partition) ? Position.NONE : earlier.cut.position(partition))
+                .toArray();
+    }
+
+    private boolean hasEpochOf(ResolvedBoundary earlier, int partition) {
+        return Position.epoch(cut.position(partition)) == Position.epoch(earlier.cut.position(partition));
+    }
+
     /** If so, no row of the earlier one has been lost, and {@link #rowsSince} is exact. */
     boolean hasEpochsOf(ResolvedBoundary earlier) {
-        return IntStream.range(0, cut.partitionCount())
-                .allMatch(partition ->
-                        Position.epoch(cut.position(partition)) == Position.epoch(earlier.cut.position(partition)));
+        return IntStream.range(0, cut.partitionCount()).allMatch(partition -> hasEpochOf(earlier, partition));
     }
 }

@@ -121,6 +121,10 @@ final class Resolver implements AutoCloseable {
 
     private Deadline nextStep = Deadline.afterMillis(0);
     private boolean lookupsFailed;
+
+    /** Whether the last cut left out a partition that did not answer. */
+    private boolean hasLaggards;
+
     private Deadline idleFrom = Deadline.afterMillis(0);
 
     Resolver(StageId id, Shared shared) {
@@ -292,6 +296,7 @@ final class Resolver implements AutoCloseable {
         if (isAsked.getAndSet(false)) {
             long startMillis = Deadline.nowMillis();
             patience = Deadline.afterMillis(PATIENCE_MILLIS);
+            List<Waiting> earlier = List.copyOf(waiting);
             try {
                 step(load());
             } catch (IOException | RuntimeException e) {
@@ -302,6 +307,9 @@ final class Resolver implements AutoCloseable {
                 patience = null;
             }
             endWaits();
+            if (hasLaggards && goal == null) {
+                earlier.forEach(read -> read.reached.completeExceptionally(behind()));
+            }
             // Reads that keep coming would otherwise get a step each, and each step's lookups cost a pass over the hot
             // tier.
             nextStep = Deadline.afterMillis(
@@ -351,7 +359,7 @@ final class Resolver implements AutoCloseable {
     private void step(Loaded known) throws IOException {
         ResolvedBoundary from = known.chain.end();
         boolean isCatchingUp = goal != null;
-        Cut fresh = goal == null ? chooseCut(List.of()) : goal.cut();
+        Cut fresh = goal == null ? freshCut() : goal.cut();
         goal = null;
         TableDefinition table = table();
         if (table.schema().version() < fresh.schemaVersion()) {
@@ -399,7 +407,9 @@ final class Resolver implements AutoCloseable {
     private void requireSurvived(ResolvedBoundary from, ResolvedBoundary to) {
         try {
             if (!to.hasEpochsOf(from)) {
-                chooseCut(List.of(Token.of(List.of(to.cut().withPositions(from.positions())))));
+                chooseCut(
+                        List.of(Token.of(List.of(to.cut().withPositions(to.positionsOfEndedEpochs(from))))),
+                        hasLaggards);
             }
         } catch (TidewaterException e) {
             if (!e.code().isTransient()) {
@@ -511,10 +521,19 @@ final class Resolver implements AutoCloseable {
                 TimeRange.at(table, TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() - ageMillis)));
     }
 
-    private Cut chooseCut(List<Token> after) {
+    /** A partition that does not answer stays where the chain has it, and so holds back no other. */
+    private Cut freshCut() {
+        boolean mayLeaveOut = hasLaggards;
+        // It stays so if the choice fails.
+        hasLaggards = true;
+        Cuts.Chosen chosen = chooseCut(List.of(), mayLeaveOut);
+        hasLaggards = !chosen.behind().isEmpty();
+        return chosen.cut();
+    }
+
+    private Cuts.Chosen chooseCut(List<Token> after, boolean staleOk) {
         Deadline deadline = Deadline.afterMillis(CUT_MILLIS);
-        return deadline.await(shared.cuts().get().choose(id.tableId(), after, List.of(), false, deadline))
-                .cut();
+        return deadline.await(shared.cuts().get().choose(id.tableId(), after, List.of(), staleOk, deadline));
     }
 
     private void endWaits() {

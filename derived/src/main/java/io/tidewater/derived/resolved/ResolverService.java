@@ -55,7 +55,7 @@ public final class ResolverService implements DerivedStages, AutoCloseable {
                 Threads.platform("resolver-save", quarter),
                 Threads.platform("resolver-answer", Math.min(4, quarter)),
                 pieces.saved(),
-                new ViewPartials(parts, views.reader(), pieces.saved()),
+                new ViewPartials(parts, views.reader()::kindOf, pieces.saved()),
                 ConcurrentHashMap.newKeySet(),
                 parts.node()
                         .metrics()

@@ -4,6 +4,7 @@ import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
@@ -17,11 +18,11 @@ import io.tidewater.derived.piece.PieceSelection;
 import io.tidewater.derived.piece.PieceWriter;
 import io.tidewater.derived.piece.RowCopier;
 import io.tidewater.derived.piece.SlabAllocator;
-import io.tidewater.derived.read.PieceReader;
 import io.tidewater.derived.store.SavedPieces;
 import io.tidewater.derived.view.ViewKind;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.TableDefinition;
@@ -32,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Makes and reads the partial rows that a table's views have for dead rows. Any thread may call, and calls block. */
@@ -42,12 +44,13 @@ final class ViewPartials {
     private static final long BATCH_BYTES = 1 << 20;
 
     private final StageDependencies parts;
-    private final PieceReader stages;
+    private final BiFunction<Long, Long, @Nullable PieceKind> kindOf;
     private final SavedPieces saved;
 
-    ViewPartials(StageDependencies parts, PieceReader stages, SavedPieces saved) {
+    /** @param kindOf by table and storage ID */
+    ViewPartials(StageDependencies parts, BiFunction<Long, Long, @Nullable PieceKind> kindOf, SavedPieces saved) {
         this.parts = parts;
-        this.stages = stages;
+        this.kindOf = kindOf;
         this.saved = saved;
     }
 
@@ -55,9 +58,23 @@ final class ViewPartials {
     Map<Long, PieceKind> viewsOf(TableDefinition table) {
         Map<Long, PieceKind> kinds = new HashMap<>();
         for (ViewDefinition view : table.views()) {
-            kinds.computeIfAbsent(ViewKind.storageId(view), id -> stages.kindOf(table.id(), id));
+            kinds.computeIfAbsent(ViewKind.storageId(view), id -> kindOf.apply(table.id(), id));
         }
+        kinds.values().removeIf(kind -> !compiles(kind, table));
         return kinds;
+    }
+
+    /** A view that does not reports that in its own stage. */
+    private static boolean compiles(PieceKind view, TableDefinition table) {
+        try {
+            view.inputColumns(table);
+            return true;
+        } catch (TidewaterException e) {
+            if (QueryErrors.isDueToSql(e)) {
+                return false;
+            }
+            throw e;
+        }
     }
 
     /** @param rows they have the view's input columns in order */
