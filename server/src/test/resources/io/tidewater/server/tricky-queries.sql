@@ -255,3 +255,11 @@ SELECT count(*) FROM facts f JOIN facts e ON f.k IS NOT DISTINCT FROM e.k AND f.
 SELECT k, count(*) FROM facts f FULL JOIN events e USING (k) GROUP BY k
 SELECT e.k, count(*) FROM facts f LEFT JOIN events e ON f.k = e.k AND e.n = 3 GROUP BY e.k
 SELECT count(*) FROM facts f JOIN (SELECT k, count(*) OVER (ORDER BY k) AS c FROM events) e USING (k) WHERE f.k = 7 AND c > 20
+
+-- A block that aggregates through a subquery has a row even if its WHERE leaves none.
+SELECT count(*) FROM facts f WHERE EXISTS (SELECT (SELECT max(e.n)) FROM events e WHERE e.k = f.k AND e.k = 7)
+SELECT count(*) FROM facts f WHERE EXISTS (SELECT 1 FROM events e WHERE e.k = f.k AND e.k = 7 ORDER BY (SELECT max(e.n)))
+SELECT count(*) FROM facts f WHERE EXISTS (SELECT 1 FROM events e WHERE e.k = f.k AND e.k = 7 ORDER BY 1 IN (SELECT (SELECT max(e.n))))
+SELECT count(*) FROM facts f WHERE EXISTS (SELECT DISTINCT ON ((SELECT max(e.n))) 1 FROM events e WHERE e.k = f.k AND e.k = 7)
+SELECT count(*) FROM facts f WHERE EXISTS (SELECT 1 FROM events e WHERE e.k = f.k AND e.k = 7 QUALIFY row_number() OVER (ORDER BY (SELECT max(e.n))) = 1)
+SELECT count(*) FROM facts f WHERE EXISTS (SELECT 1 FROM events e WHERE e.k = f.k AND e.k = 7 GROUP BY ())

@@ -47,6 +47,15 @@ final class Aggregation {
                 || block.expressions().stream().anyMatch(Functions::hasAggregate);
     }
 
+    /** In {@code SELECT (SELECT max(t.x)) FROM t} the outer block aggregates. So it may in any clause but FROM and WHERE. */
+    static boolean mayAggregate(Query block, Select select) {
+        return aggregates(block, select)
+                || block.withCtes(List.of())
+                        .withBody(select.withWhere(null).withFrom(new Relation.None()))
+                        .allNodes()
+                        .anyMatch(Functions::isAggregate);
+    }
+
     /**
      * Splits all of a block but its FROM and WHERE.
      *
@@ -148,6 +157,13 @@ final class Aggregation {
                 && select.qualify() == null
                 && select.distinctOn() == null
                 && select.items().stream().allMatch(item -> Functions.isPerRow(item.value()));
+    }
+
+    /** False if DISTINCT can make one row of the result from several groups. */
+    boolean keepsGroupsApart() {
+        Select select = (Select) finish.body();
+        return select.distinctOn() == null
+                || select.items().stream().map(Item::value).toList().containsAll(groupBy.keys());
     }
 
     /** How the state that a result column shows unchanged is merged, over {@link Partials#column}s. */

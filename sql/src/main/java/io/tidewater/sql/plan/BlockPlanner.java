@@ -130,6 +130,7 @@ final class BlockPlanner {
             return pushRollupIntoSearch(table);
         }
         if (select.from() instanceof Relation.Table table && scope.source(table) instanceof Source.View view) {
+            NotPushable.unless(!view.isSigned());
             Rollup totals = ViewTotals.of(block, select, table, filters.of(table), view.plan());
             return block.withBody(select.withFrom(readView(table, view, totals, Query.Limit.NONE)));
         }
@@ -254,6 +255,7 @@ final class BlockPlanner {
         Expr wanted = rowsWanted(limit);
         if (scope.source(table) instanceof Source.View view) {
             NotPushable.unless(keys.isEmpty()
+                    && !view.isSigned()
                     && view.plan().showsEachGroupOnce()
                     && view.plan().hasExactKeys()
                     && conditions(table, view).size() == filters.of(table).size());
@@ -332,7 +334,8 @@ final class BlockPlanner {
     }
 
     private Relation readView(Relation.Table table, Source.View view, @Nullable Rollup totals, Query.Limit limit) {
-        Query rows = view.plan().finish(add(new Read.View(input(table), view, conditions(table, view), totals, limit)));
+        Query rows = ViewDifference.rowsOf(
+                view, add(new Read.View(input(table), view, conditions(table, view), totals, limit)));
         return filtered(new Relation.Derived(rows, table.alias()), table, filters.of(table));
     }
 

@@ -56,11 +56,18 @@ public final class IncrementalCheck {
         boolean isSubtotal(Expr.Name name) {
             return own.mayBeSubtotal(name) || (!own.has(name) && outer != null && outer.isSubtotal(name));
         }
+
+        /** Whether it may mean a column of new rows, or such a row. */
+        boolean isIncremental(Expr.Name name) {
+            return own.isIncremental() || (!own.has(name) && outer != null && outer.isIncremental(name));
+        }
     }
 
     private static Lineage ofSource(Source source) {
         return switch (source) {
             case Source.Table _ -> Lineage.of(source.columns(), true);
+            // Its changes are whole groups, and no subtotals.
+            case Source.View view when view.isSigned() -> Lineage.of(source.columns(), true);
             case Source.View view -> {
                 IncrementalCheck inView = new IncrementalCheck();
                 inView.relations.put(
@@ -231,8 +238,17 @@ public final class IncrementalCheck {
                     hasIncrementalSubquery |= rows.isIncremental();
                     yield hasSubtotal || rows.isIncremental() || rows.hasSubtotals();
                 }
-                default -> hasSubtotal || (isAggregate && from.isIncremental());
+                default -> hasSubtotal || (isAggregate && takesNewRows(expr));
             };
+        }
+
+        /** An aggregate of an enclosing block's columns takes that block's rows. */
+        private boolean takesNewRows(Expr aggregate) {
+            return from.isIncremental()
+                    || Query.of(Select.of(List.of(Item.of(aggregate)), new Relation.None(), null))
+                            .allNodes()
+                            .anyMatch(node -> node instanceof Expr.Name name
+                                    && columnsFirst().isIncremental(name));
         }
 
         private static boolean isComparison(Expr expr) {

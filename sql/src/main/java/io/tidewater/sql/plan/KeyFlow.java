@@ -252,9 +252,7 @@ final class KeyFlow {
             }
         }
         Select select = inner.names().select();
-        if (subquery.form() == Expr.Subquery.Form.EXISTS
-                && !Aggregation.aggregates(subquery.query(), select)
-                && select.items().stream().noneMatch(item -> item.value().contains(Expr.Subquery.class::isInstance))) {
+        if (subquery.form() == Expr.Subquery.Form.EXISTS && !Aggregation.mayAggregate(subquery.query(), select)) {
             Exprs.conjuncts(select.where())
                     .forEach(equality -> forBothSides(
                             equality,

@@ -37,6 +37,7 @@ public final class ParsedSelect {
 
     private final Function<List<String>, Optional<ParsedSelect>> views;
     private final List<Query> writtenViews = new ArrayList<>();
+    private final Map<String, Query> plainViews = new LinkedHashMap<>();
     private final List<Query.Cte> hoistedViews = new ArrayList<>();
     private final ClockWords clockWords;
     private final Query query;
@@ -147,6 +148,11 @@ public final class ParsedSelect {
     /** The dialect of the plain view whose definition this very block is. */
     Optional<SqlDialect> dialectOfView(Query block) {
         return Optional.ofNullable(viewDialects.get(block));
+    }
+
+    /** By name, the plain views that were expanded, each as it stands in one of its places. A translation has none. */
+    Map<String, Query> plainViews() {
+        return plainViews;
     }
 
     /** Whether it or any of its plain views is in PostgreSQL's dialect. */
@@ -289,6 +295,7 @@ public final class ParsedSelect {
         }
         Query rows = rename(FunctionAllowlist.apply(view.written, view.dialect), Map.of(), true);
         viewDialects.put(rows, view.dialect);
+        plainViews.put(name, rows);
         if (isClosed) {
             return new Relation.Derived(rows, alias);
         }

@@ -134,7 +134,10 @@ public sealed interface Read {
             Query.Limit limit) implements Read {
         @Override
         public List<ResultColumn> columns() {
-            return Results.columnsOf(view.plan().partialColumns());
+            return Results.columnsOf(
+                    view.comparesCuts()
+                            ? ViewDifference.inputColumns(view.plan())
+                            : view.plan().partialColumns());
         }
     }
 

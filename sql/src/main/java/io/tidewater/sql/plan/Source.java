@@ -12,6 +12,11 @@ import java.util.stream.Stream;
 public sealed interface Source {
     List<ResultColumn> columns();
 
+    /** Whether its changes are read. */
+    default boolean isSigned() {
+        return false;
+    }
+
     /** The columns that it has only in a block that names them. */
     default List<Column> hidden() {
         return List.of();
@@ -22,11 +27,7 @@ public sealed interface Source {
         return this;
     }
 
-    /**
-     * A table under one of its schemas.
-     *
-     * @param isSigned whether its changes are read
-     */
+    /** A table under one of its schemas. */
     record Table(TableDefinition definition, List<Column> fields, boolean isSigned) implements Source {
         public Table(TableDefinition definition, List<Column> fields) {
             this(definition, fields, false);
@@ -51,20 +52,51 @@ public sealed interface Source {
         }
     }
 
-    record View(TableDefinition table, ViewDefinition definition, ViewPlan plan) implements Source {
+    /** A materialized view. */
+    record View(TableDefinition table, ViewDefinition definition, ViewPlan plan, Rows rows, boolean showsSign)
+            implements Source {
+        public enum Rows {
+            PLAIN,
+            /** Changes without an earlier cut, so that all rows have come. */
+            ALL_NEW,
+            /** Changes since an earlier cut. */
+            CHANGED
+        }
+
+        public View(TableDefinition table, ViewDefinition definition, ViewPlan plan) {
+            this(table, definition, plan, Rows.PLAIN, false);
+        }
+
+        public View changes(boolean hasEarlierCut) {
+            return new View(table, definition, plan, hasEarlierCut ? Rows.CHANGED : Rows.ALL_NEW, false);
+        }
+
+        /** Whether it is read as a {@link ViewDifference}. */
+        public boolean comparesCuts() {
+            return rows == Rows.CHANGED;
+        }
+
+        @Override
+        public boolean isSigned() {
+            return rows != Rows.PLAIN;
+        }
+
         @Override
         public List<ResultColumn> columns() {
-            return plan.columns();
+            return showsSign
+                    ? Stream.concat(plan.columns().stream(), Results.columnsOf(List.of(Column.SIGN)).stream())
+                            .toList()
+                    : plan.columns();
         }
 
         @Override
         public List<Column> hidden() {
-            return plan.hidesSign() ? List.of(Column.SIGN) : List.of();
+            return plan.hidesSign() || (isSigned() && !showsSign) ? List.of(Column.SIGN) : List.of();
         }
 
         @Override
         public Source showing(List<Column> gained) {
-            return new View(table, definition, plan.withSignHidden(false));
+            return new View(table, definition, plan.withSignHidden(false), rows, isSigned());
         }
     }
 

@@ -171,6 +171,11 @@ public final class ViewPlan {
                                 .findFirst()));
     }
 
+    /** Whether a group's rows in the view depend on no other group. */
+    public boolean keepsGroupsApart() {
+        return aggregation.keepsGroupsApart();
+    }
+
     boolean showsEachGroupOnce() {
         return aggregation.showsEachGroupOnce();
     }
