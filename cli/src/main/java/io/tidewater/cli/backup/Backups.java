@@ -100,6 +100,7 @@ public final class Backups implements AutoCloseable {
                 folder.index().orElseThrow(() -> new IllegalArgumentException("There is no backup in " + directory));
         RecordStore.requireFitForNewCluster(store.locationOf(""));
         requireUnused(index);
+        claimFor(index);
         index.checksums().entrySet().stream()
                 .gather(Gatherers.mapConcurrent(
                         PARALLEL_FILES, object -> upload(folder, object.getKey(), object.getValue())))
@@ -108,7 +109,6 @@ public final class Backups implements AutoCloseable {
         Instant takenAt = Instant.parse(index.takenAt());
         ClusterRecord record = index.cluster().restoredAt(Instant.now(), takenAt);
         index.tables().forEach(table -> images.install(table, record.incarnation(), records::requireNone));
-        store.put(ORIGIN_KEY, index.takenAt().getBytes(UTF_8), Deadline.afterMillis(LIST_MILLIS));
         records.plant(record, takenAt);
         return summarize(index, index.checksums().size());
     }
@@ -136,10 +136,7 @@ public final class Backups implements AutoCloseable {
                 : then.tables().isEmpty()
                         || then.tables().stream()
                                 .anyMatch(table -> now.tables().stream().anyMatch(other -> other.id() == table.id()));
-        if (!own
-                && store.get(ORIGIN_KEY, Deadline.afterMillis(LIST_MILLIS))
-                        .filter(origin -> new String(origin.bytes(), UTF_8).equals(earlier.takenAt()))
-                        .isEmpty()) {
+        if (!own && !isOrigin(earlier)) {
             throw new IllegalArgumentException(
                     "%s holds another cluster's backup, of %s. Name another folder, or empty this one"
                             .formatted(directory, earlier.takenAt()));
@@ -260,6 +257,25 @@ public final class Backups implements AutoCloseable {
                                             "%s is in use: it holds %s. Restore to an empty bucket or store.prefix"
                                                     .formatted(store.address(), key));
                                 }));
+    }
+
+    /** Another restore may have found the prefix unused at the same moment. */
+    private void claimFor(BackupFolder.Index index) {
+        Deadline deadline = Deadline.afterMillis(LIST_MILLIS);
+        while (store.get(ORIGIN_KEY, deadline).isEmpty()) {
+            var _ = store.putIf(ORIGIN_KEY, index.takenAt().getBytes(UTF_8), null, deadline);
+        }
+        if (!isOrigin(index)) {
+            throw new IllegalArgumentException(
+                    "%s is in use: a restore of another backup has begun there. Restore to an empty bucket or store.prefix"
+                            .formatted(store.address()));
+        }
+    }
+
+    private boolean isOrigin(BackupFolder.Index index) {
+        return store.get(ORIGIN_KEY, Deadline.afterMillis(LIST_MILLIS))
+                .filter(origin -> new String(origin.bytes(), UTF_8).equals(index.takenAt()))
+                .isPresent();
     }
 
     private String upload(BackupFolder folder, String key, long checksum) {

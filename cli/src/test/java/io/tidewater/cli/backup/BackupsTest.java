@@ -135,7 +135,8 @@ class BackupsTest {
             });
             UnaryOperator<ObjectStore> stalling = real -> (ObjectStore) Proxy.newProxyInstance(
                     getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
-                        if (method.getName().equals(stalledCall)) {
+                        if (method.getName().equals(stalledCall)
+                                && arguments[0].toString().startsWith("tables/")) {
                             rerun.run();
                         }
                         return method.invoke(real, arguments);
@@ -147,6 +148,32 @@ class BackupsTest {
 
             assertThat(pointer.get()).isEqualTo(rerun.resultNow());
         }
+    }
+
+    @Test
+    void ofTwoRestoresThatFindAPrefixEmptyOnlyOneWritesToIt() throws IOException {
+        Path first = folder;
+        folder = directory.resolve("other");
+        unpack("0.4.0");
+        FutureTask<?> other = new FutureTask<>(() -> {
+            restore("first");
+            return null;
+        });
+        UnaryOperator<ObjectStore> stalling = real -> (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("putFile")) {
+                        synchronized (other) {
+                            other.run();
+                        }
+                    }
+                    return method.invoke(real, arguments);
+                });
+
+        try (Backups stalled = new Backups(settings("first"), stalling)) {
+            stalled.restore(first);
+        }
+
+        assertThat(other.exceptionNow()).hasMessageContaining("restore of another backup");
     }
 
     @Test
