@@ -38,6 +38,7 @@ import io.tidewater.spi.lake.PositionDeletes;
 import io.tidewater.spi.lake.Scrubbing;
 import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.log.SealSource;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.objects.FileCache;
@@ -99,6 +100,7 @@ public final class LakePart implements AutoCloseable {
                 cache,
                 threads,
                 settings.manifestCacheBytes(),
+                node.bytesFor(MemoryShare.MANIFESTS),
                 new PeerPlanners(node, cluster),
                 new CatalogIncarnation(() -> cluster.state().incarnation(), cluster::noteIncarnation));
         this.publishing = new PublishCalls(node.peers(), cluster, versions);

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class ManifestCache {
     private static final int ENTRY_HEAP_BYTES = 300;
     private static final int BOUNDS_HEAP_BYTES = 90;
-    private static final int RESIDENT_HEAP_DIVISOR = 8;
 
     private final TableStore store;
     private final Cache<String, List<FileEntry>> manifests;
@@ -33,15 +32,12 @@ final class ManifestCache {
     private final long maxResidentBytes;
     private long totalResidentBytes;
 
-    ManifestCache(TableStore store, long maxBytes) {
-        this(store, maxBytes, Runtime.getRuntime().maxMemory() / RESIDENT_HEAP_DIVISOR);
-    }
-
     ManifestCache(TableStore store, long maxBytes, long maxResidentBytes) {
         this.store = store;
         this.maxResidentBytes = maxResidentBytes;
         this.manifests = Caffeine.newBuilder()
                 .executor(Runnable::run)
+                .softValues()
                 .maximumWeight(maxBytes - maxBytes / 8)
                 .weigher((String _, List<FileEntry> entries) -> entries.size()
                         * (ENTRY_HEAP_BYTES
@@ -50,6 +46,7 @@ final class ManifestCache {
                 .build();
         this.boundaries = Caffeine.newBuilder()
                 .executor(Runnable::run)
+                .softValues()
                 .maximumWeight(maxBytes / 8)
                 .weigher((String _, long[] boundary) -> ENTRY_HEAP_BYTES + Long.BYTES * boundary.length)
                 .build();

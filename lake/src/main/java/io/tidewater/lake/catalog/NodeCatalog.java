@@ -67,9 +67,10 @@ public final class NodeCatalog {
             FileCache files,
             Threads threads,
             long cacheBytes,
+            long residentBytes,
             ManifestPlanners planners,
             CatalogIncarnation incarnation) {
-        this(store, files, threads, new ManifestCache(store, cacheBytes), planners, incarnation);
+        this(store, files, threads, new ManifestCache(store, cacheBytes, residentBytes), planners, incarnation);
     }
 
     private NodeCatalog(

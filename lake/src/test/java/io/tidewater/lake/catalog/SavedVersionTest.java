@@ -23,8 +23,8 @@ class SavedVersionTest {
     private final LoneTable table = new LoneTable(Tables.readings(1), new FaultyStore());
     private final FileEntry file = table.append(Tables.file(1, 0, 100, 0, 1));
     private final ManifestRef manifest = table.root().manifests().getFirst();
-    private final KnownVersion known =
-            new KnownVersion(table.root(), null, Map.of(), new ManifestCache(new TableStore(table.store), 1 << 20));
+    private final KnownVersion known = new KnownVersion(
+            table.root(), null, Map.of(), new ManifestCache(new TableStore(table.store), 1 << 20, 256 << 20));
 
     @TempDir
     Path directory;

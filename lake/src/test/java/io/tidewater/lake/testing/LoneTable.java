@@ -67,6 +67,7 @@ public final class LoneTable implements AutoCloseable {
                 new FakeFiles(Path.of(""), store),
                 threads,
                 Tables.settings().manifestCacheBytes(),
+                256 << 20,
                 NO_PLANNERS,
                 incarnation);
     }
