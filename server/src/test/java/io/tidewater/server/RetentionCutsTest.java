@@ -64,6 +64,27 @@ class RetentionCutsTest {
         }
     }
 
+    @Test
+    void aRowThatWasDeadGoesWithItsKeyThoughItIsNotYetDurable(@TempDir Path directory) throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, Map.of("seal.interval", "1h"))) {
+            cluster.createTable(
+                    0,
+                    "t (id INTEGER, ts DATE, v INTEGER, PRIMARY KEY (id, ts)) WITH (partitions = 3, time = ts, version = v)");
+            cluster.sql(0, "INSERT INTO t VALUES (7, '2020-01-05', 2), (8, '2020-01-05', 1)");
+            cluster.sql(0, "DELETE FROM t WHERE id = 8");
+            cluster.sql(0, "INSERT INTO t VALUES (7, '2020-01-05', 1), (8, '2020-01-05', 1)");
+            assertThat(cluster.sql(0, "SELECT id, v FROM t").get("rows")).hasToString("[[7,2]]");
+
+            cluster.sql(0, "ALTER TABLE t SET (retention = '30 days')");
+            InProcessCluster.eventually(
+                    () -> cluster.post(0, "/v1/sql", Map.of("sql", "SELECT count(*) FROM t WHERE v = 2"))
+                            .text()
+                            .contains("[[0]]"));
+
+            assertThat(cluster.sql(0, "SELECT id, v FROM t").get("rows")).isEmpty();
+        }
+    }
+
     private static InProcessCluster.Answer at(InProcessCluster cluster, String sql, String token) {
         return cluster.post(2, "/v1/sql", Map.of("sql", sql, "at", List.of(token)));
     }

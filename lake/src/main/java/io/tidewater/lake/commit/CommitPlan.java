@@ -90,6 +90,7 @@ public final class CommitPlan {
             case TableUpdate.Replace replace -> replace(replace);
             case TableUpdate.Define(TableDefinition next) -> define(next);
             case TableUpdate.ProposeFloor floor -> proposeFloor(floor);
+            case TableUpdate.ExtendFloor(TableUpdate.ProposeFloor later) -> extendFloor(later);
             case TableUpdate.AdoptFloor(long number) -> adoptFloor(number);
             case TableUpdate.Expire(List<FileEntry> files) -> !floors.isEmpty() && layout.remove(files);
             case TableUpdate.Fold fold -> fold(fold);
@@ -204,7 +205,19 @@ public final class CommitPlan {
                 || floors.stream().filter(old -> !floor.includes(old.rows())).count() >= Floors.MAX_COUNT) {
             return false;
         }
-        proposal = new Root.Proposal(table.floorCount() + 1, change.micros(), change.through(), change.basis());
+        // With a primary key, the first number only confirms that every leader knows of the floor.
+        long number = table.floorCount() + (table.primaryKey() == null ? 1 : 2);
+        proposal = new Root.Proposal(number, change.micros(), change.through(), change.basis());
+        return true;
+    }
+
+    private boolean extendFloor(TableUpdate.ProposeFloor later) {
+        if (proposal == null || proposal.isInForceUnder(table) || later.basis() < proposal.basis()) {
+            return false;
+        }
+        proposal = later.micros() < proposal.micros()
+                ? null
+                : new Root.Proposal(proposal.number(), proposal.micros(), later.through(), later.basis());
         return true;
     }
 

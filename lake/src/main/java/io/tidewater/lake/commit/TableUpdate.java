@@ -17,8 +17,14 @@ public sealed interface TableUpdate {
                 replace.outputs().stream().map(FileEntry::key).toList();
             case Fold fold ->
                 fold.replacement().stream().map(Root.StateFile::key).toList();
-            case Define _, ProposeFloor _, AdoptFloor _, Expire _, Condemn _, RotateSnapshots _, EndSnapshots _ ->
-                List.of();
+            case Define _,
+                    ProposeFloor _,
+                    ExtendFloor _,
+                    AdoptFloor _,
+                    Expire _,
+                    Condemn _,
+                    RotateSnapshots _,
+                    EndSnapshots _ -> List.of();
         };
     }
 
@@ -52,6 +58,9 @@ public sealed interface TableUpdate {
      * @param retentionMillis from which the floor was worked out. It is refused if the table has another by now
      */
     record ProposeFloor(long micros, long[] through, long basis, long retentionMillis) implements TableUpdate {}
+
+    /** Extends the proposed floor to a later version, or drops it if retention would not reach its time there. */
+    record ExtendFloor(ProposeFloor later) implements TableUpdate {}
 
     /** Lets rows be removed under the proposed floor, which the controller has put in force. */
     record AdoptFloor(long number) implements TableUpdate {}

@@ -1,15 +1,25 @@
 package io.tidewater.lake.upkeep;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Level;
+import io.tidewater.core.Token;
+import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.lake.catalog.KnownVersion;
+import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.format.Root;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Task;
+import java.util.List;
+import java.util.Objects;
 
 /** Takes one table's {@link FloorStep}s. It has a task of its own, since a step waits for a lease while a node is down. */
 final class FloorKeeper implements AutoCloseable {
     private static final long POLL_MILLIS = 50;
+    private static final long RETRY_MILLIS = 500;
 
     private final CommitterTerm duty;
     private final Task task;
@@ -40,10 +50,56 @@ final class FloorKeeper implements AutoCloseable {
             case WAIT -> {}
             case ADOPT ->
                 duty.committer().commit(new TableUpdate.AdoptFloor(root.table().floorCount()));
-            case ANNOUNCE, ENFORCE, WITHDRAW ->
+            case ANNOUNCE, CONFIRM, ENFORCE, WITHDRAW -> {
+                if (root.table().primaryKey() != null && !prepareWithKey(step, root.table(), deadline)) {
+                    return RETRY_MILLIS;
+                }
                 deadline.await(duty.cluster().alterTable(step.appliedTo(placement.definition()), deadline));
+            }
         }
         return POLL_MILLIS;
+    }
+
+    /** Returns whether the step can be taken. Reads cost more while a floor is due, so none is announced that could not be extended now. */
+    private boolean prepareWithKey(FloorStep step, TableDefinition table, Deadline deadline) {
+        return switch (step) {
+            case ANNOUNCE -> makeAllDurable(table, deadline);
+            case ENFORCE -> makeAllDurable(table, deadline) && extend(deadline);
+            default -> true;
+        };
+    }
+
+    /** False if some leader cannot tell the end of its log. */
+    private boolean makeAllDurable(TableDefinition table, Deadline deadline) {
+        if (!table.isLive()) {
+            return false;
+        }
+        Cuts cuts = deadline.await(duty.cuts().copy());
+        Watermarks.Stage accepted =
+                deadline.await(cuts.watermarks(table.id(), deadline)).stages().get(Level.ACCEPTED.label());
+        Token ends = Objects.requireNonNull(accepted).token();
+        if (ends != null) {
+            deadline.await(cuts.await(List.of(ends), Level.DURABLE.label(), Access.ALL, deadline));
+        }
+        return ends != null;
+    }
+
+    /** False if that has dropped the floor. As for a proposal, the clocks are read after the version was chosen. */
+    private boolean extend(Deadline deadline) {
+        Root root = currentRoot(deadline);
+        long target = Retention.targetMicros(
+                root, ClusterClock.agreedMillis(duty.node().peers(), duty.cluster()));
+        duty.committer()
+                .commit(new TableUpdate.ExtendFloor(
+                        new Retention(root, root.table().timeColumn().orElseThrow(), target).newFloor()));
+        Root.Proposal extended = currentRoot(deadline).proposal();
+        return extended != null && extended.basis() >= root.version();
+    }
+
+    private Root currentRoot(Deadline deadline) {
+        try (PinnedVersion current = duty.catalog().pinCurrent(duty.tableId(), deadline)) {
+            return current.root();
+        }
     }
 
     @Override
