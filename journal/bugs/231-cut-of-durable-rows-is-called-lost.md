@@ -36,7 +36,7 @@ Two more sources of start records have no prover. A read `at` a cut returns the 
 without replicas stands at the catalog's boundary, so the catalog is asked, which has every epoch's end.
 
 **What no fix reaches.** A token from before 0.4.0 has no last rows. Nor has a `stale_ok` cut that was given while neither the partition's replicas nor the store answered; its start record is durable, so only
-an older backup can lose it. The expected failure became `theSameCutWithoutItsLastRowsIsRefused`.
+an older backup can lose it. The expected failure became `expectedFailureOfASurvivingCutWithoutItsLastRows`.
 
 **Tests.** `CutChooserTest.theLastRowComesWithThePosition`, `StartRecordsTest` and `DurablePositionsTest`. `RestoredCutTest` no longer waits for a token that has its last rows.
 

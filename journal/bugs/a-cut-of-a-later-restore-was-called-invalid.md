@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `CutChooserTest.aCutOfAnotherRestoreIsLostWhateverItsSchema`.
+**Test.** `TokenUsesTest.aShortReadRefusesItToo`.

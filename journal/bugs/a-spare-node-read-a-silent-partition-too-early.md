@@ -13,4 +13,4 @@ The read woke it, but did not wait for the answer.
 
 The poll is held if there is no news, so this one names no known version. That costs one whole root, and needs no new message.
 
-**Tests.** `VersionTrackerTest.aSpareNodeThatRestsHasTheLatestVersionOnceItFollows` and `CutChooserTest.aSilentPartitionIsReadAtTheBoundaryThatASpareNodeHasYetToLearn`.
+**Tests.** `VersionTrackerTest.aSpareNodeThatRestsLearnsTheLatestVersionWithOrWithoutTheStore` and `CutChooserTest.aSilentPartitionIsReadAtTheBoundaryThatASpareNodeHasYetToLearn`.

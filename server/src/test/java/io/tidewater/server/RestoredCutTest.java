@@ -108,7 +108,7 @@ class RestoredCutTest {
 
     /** Releases before 0.4.0 gave such tokens. Nothing in one, or in the store, shows that no row lay before its start record. */
     @Test
-    void theSameCutWithoutItsLastRowsIsRefused() {
+    void expectedFailureOfASurvivingCutWithoutItsLastRows() {
         Token bare = Token.of(Token.parse(cuts.getFirst()).cuts());
         assertThat(bare.lastRows()).isEmpty();
 
@@ -161,7 +161,15 @@ class RestoredCutTest {
                     .error(410, "POSITION_LOST");
             post("/v1/sql", Map.of("sql", "FROM lost", "after", foreign)).ok();
         }
-        assertThat(count(Map.of("at", List.of(own.inHistory(Token.NO_HISTORY).toString()))))
+    }
+
+    /** Release 0.4.0 gave such tokens. Nothing tells another cluster's from this one's. */
+    @Test
+    void expectedFailureOfAnotherHistorysTokenThatNamesNoHistory() {
+        Token foreign = Token.parse(cutOf(COUNT)).inHistory(7);
+
+        assertThat(count(
+                        Map.of("at", List.of(foreign.inHistory(Token.NO_HISTORY).toString()))))
                 .isEqualTo(3);
     }
 

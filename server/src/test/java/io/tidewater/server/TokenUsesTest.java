@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Every partition changes its epoch in between, and the cluster is then restored from the copy.
  */
 class TokenUsesTest {
-    private enum Event {
+    enum Event {
         DELETE("DELETE FROM %s WHERE id = %s", 4),
         ERASE("ERASE FROM %s WHERE id = %s", 4),
         ALTER("ALTER TABLE %s ADD COLUMN c%s INTEGER", 5);
