@@ -2,7 +2,7 @@
 
 **Found by** a review of the design (by a model), and an independent tester (a model), which compared the port with PostgreSQL 18.
 
-**How it showed.** Many expressions had DuckDB's value: `<> ALL` of a null array was true, `string_agg(s, NULL)` null, and `user` was `duckdb`. So did `percentile_disc`, DISTINCT in `array_agg`, arrays of several dimensions, casts of arrays, bits, `json_each`, a RANGE over `real`, negative intervals and dates before Christ as text.
+**How it showed.** Many expressions had DuckDB's value: `<> ALL` of a null array was true, `string_agg(s, NULL)` null, and `user` was `duckdb`. So did `percentile_disc`, DISTINCT in `array_agg`, arrays of several dimensions, casts of arrays, bits, `json_each`, `real` in a RANGE, a row or USING, negative intervals and dates before Christ as text.
 
 **Cause.** A call without a rule went through, though the comparison with PostgreSQL covered only declared signatures of some types.
 

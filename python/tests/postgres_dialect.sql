@@ -218,3 +218,7 @@ SELECT s = current_user FROM spelled WHERE b = 'role'
 SELECT '0044-03-15 BC'::{{date|timestamp|timestamptz}}::text
 CREATE MATERIALIZED VIEW built AS SELECT json_build_object('low', min(price)) FROM compared
 SELECT json_build_object::text FROM built
+SELECT {{r IN (price, 0.1)|r NOT IN (price, 0.1, 1.1)|(r, id) IN (SELECT 1.1, 1)|(1.1, id) IN (SELECT r, 1 FROM compared WHERE id = 1)|(r, 1) IS DISTINCT FROM (1.1, 1)|(id, n) IS NOT DISTINCT FROM (4, NULL)}} FROM compared ORDER BY id
+SELECT string_agg(s, NULL) OVER (ORDER BY id) FROM compared ORDER BY id
+SELECT to_json('{{0044-03-15 BC|2027-01-05|infinity}}'::{{date|timestamp|timestamptz}})
+REFUSED SELECT {{to_json(ROW(1, 'a'))|to_json(ARRAY[ROW(1, 2)])|g FROM generate_series(1, 2) g(i)|count(*) FROM compared JOIN (SELECT 1.1 AS r) q USING (r)}}

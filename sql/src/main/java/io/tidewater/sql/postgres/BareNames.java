@@ -9,6 +9,8 @@ import io.tidewater.sql.postgres.Namespace.Column;
 import io.tidewater.sql.postgres.Namespace.Presence;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Operator;
+import io.tidewater.sql.tree.Relation;
+import io.tidewater.sql.tree.Select;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -58,6 +60,17 @@ record BareNames(Terms terms) {
                 .map(column -> terms.operation(operator, List.of(valueOf(column))))
                 .toList();
         return tests.size() < 2 ? tests.stream().findAny() : Optional.of(terms.operation(Operator.AND, tests));
+    }
+
+    /** The alias of a function with one column is that value in PostgreSQL, and a row of it in DuckDB. */
+    void requireNoFunctionAsRow(Select select, Namespace names) {
+        select.from()
+                .nodes(Relation.TableFunction.class)
+                .map(function -> Expr.Name.of(function.aliasName()))
+                .filter(alias -> rowOf(alias, names).size() == 1 && isBare(alias, names))
+                .filter(alias ->
+                        select.items().stream().anyMatch(item -> item.value().contains(alias::equals)))
+                .forEach(_ -> terms.refuse("A function's alias as a value", "name its column"));
     }
 
     private static boolean isBare(Expr.Name name, Namespace names) {

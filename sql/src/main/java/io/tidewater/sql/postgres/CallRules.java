@@ -30,6 +30,7 @@ final class CallRules {
     private final Numerics numerics;
     private final MixedScales scales;
     private final JsonNumbers json;
+    private final OrderedAggregates ordered;
 
     CallRules(Terms terms) {
         this.terms = terms;
@@ -37,13 +38,14 @@ final class CallRules {
         numerics = new Numerics(terms);
         scales = new MixedScales(terms);
         json = new JsonNumbers(terms);
+        ordered = new OrderedAggregates(terms);
     }
 
     /** The operands are the call's children: its arguments, then its sort keys and its filter. */
     Term translate(Expr.Call call, List<Term> operands) {
         SharedFunctions.requireCompared(call, operands, terms);
         if (Functions.isAggregate(call)) {
-            List<Term> guarded = guardedByFilter(call, operands);
+            List<Term> guarded = guardedByFilter(call, ordered.withSeparator(call, operands));
             return aggregate(withOperands(call, guarded), guarded);
         }
         Term plain = terms.over(call, operands);
@@ -119,7 +121,7 @@ final class CallRules {
 
     Term translate(Expr.Window window, List<Term> given) {
         SharedFunctions.requireCompared(window.call(), given, terms);
-        List<Term> operands = guardedByFilter(window.call(), given);
+        List<Term> operands = guardedByFilter(window.call(), ordered.withSeparator(window.call(), given));
         List<Order> keys = new ArrayList<>(window.orderBy());
         Expr.Frame frame = window.frame();
         int place = window.call().children().size() + window.partitionBy().size();
@@ -154,9 +156,9 @@ final class CallRules {
     }
 
     private Term aggregate(Expr.Call call, List<Term> operands) {
-        Optional<Term> ordered = new OrderedAggregates(terms).translate(call, operands);
-        if (ordered.isPresent()) {
-            return ordered.get();
+        Optional<Term> inOrder = ordered.translate(call, operands);
+        if (inOrder.isPresent()) {
+            return inOrder.get();
         }
         Term term = summary(call, same -> same, operands);
         return call.name().startsWith("count") && !call.name().contains("if") ? term.neverNull() : term;

@@ -206,6 +206,13 @@ final class Conversions {
                 : operands;
     }
 
+    static boolean areRealAndExact(Term one, Term other) {
+        return one.kind().with(other.kind()) == TypeKind.FLOAT4
+                && one.kind() != other.kind()
+                && one.kind().isNumber()
+                && other.kind().isNumber();
+    }
+
     /** A parameter takes the type of what it meets, so that must not be an integer that stands for a fraction's type, as of {@code extract}. */
     List<Term> besideUntyped(List<Term> values) {
         if (values.stream()

@@ -266,6 +266,9 @@ final class Expressions {
                 query = Query.of(Select.of(List.of(Item.of(sides.getLast().expr())), rows, null));
             }
         }
+        if (rewrites && values.size() == 1 && !values.getFirst().fields().isEmpty()) {
+            values = List.of(comparableRow(values.getFirst(), block.columns().list()));
+        }
         Iterator<Term> next = values.iterator();
         Expr translated = subquery.withQuery(query).mapChildren(_ -> next.next().expr());
         return subquery.form() == Expr.Subquery.Form.SCALAR
@@ -273,6 +276,17 @@ final class Expressions {
                         translated,
                         () -> block.columns().list().stream().findFirst().map(Namespace.Column::value))
                 : Term.of(translated, "BOOLEAN");
+    }
+
+    /** Where a REAL meets an exact number, both become DOUBLEs once the row's field is one. */
+    private Term comparableRow(Term row, List<Namespace.Column> listed) {
+        List<Term> fields = new ArrayList<>(row.fields());
+        for (int index = 0; index < Math.min(fields.size(), listed.size()); index++) {
+            if (Conversions.areRealAndExact(fields.get(index), listed.get(index).value())) {
+                fields.set(index, terms.cast(fields.get(index), "DOUBLE"));
+            }
+        }
+        return terms.over(Expr.Call.of("row", fields.stream().map(Term::expr).toArray(Expr[]::new)), fields);
     }
 
     private Term compound(Expr expr, Namespace names, boolean isRewritten) {

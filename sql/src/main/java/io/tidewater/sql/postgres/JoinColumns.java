@@ -39,6 +39,9 @@ record JoinColumns(Terms terms, SqlDialect dialect) {
                                         && (any.isRenamed() || join.match() == Relation.Join.Match.NATURAL))) {
                     throw ColumnLabels.differOnlyInCase(column.label());
                 }
+                if (dialect == SqlDialect.POSTGRES && Conversions.areRealAndExact(column.value(), other.value())) {
+                    terms.refuse("USING of a real and an exact number", "use ON");
+                }
                 rest.set(rest.indexOf(other), other.hidden());
                 Term merged = switch (join.type()) {
                     case FULL -> {

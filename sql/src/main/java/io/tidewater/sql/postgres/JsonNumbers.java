@@ -38,16 +38,19 @@ final class JsonNumbers {
             case NUMERIC -> terms.fill("CAST(CAST($1 AS TEXT) AS JSON)", conversions.toText(value));
             case FLOAT4, FLOAT8 ->
                 terms.fill("CAST(regexp_replace($1, 'NaN|-?Infinity', '\"\\0\"') AS JSON)", conversions.toText(value));
-            case TIMESTAMP -> terms.fill("to_json(replace(CAST($1 AS TEXT), ' ', 'T'))", value);
-            case TIMESTAMPTZ ->
-                terms.fill("to_json(replace(replace(CAST($1 AS TEXT), ' ', 'T'), '+00', '+00:00'))", value);
-            case INTERVAL, BYTEA -> terms.fill("to_json($1)", conversions.toText(value));
+            case TIMESTAMP, TIMESTAMPTZ ->
+                terms.fill(
+                        "to_json(replace(regexp_replace($1, ' ', 'T'), '+00', '+00:00'))", conversions.toText(value));
+            case DATE, INTERVAL, BYTEA -> terms.fill("to_json($1)", conversions.toText(value));
             default -> {
                 if (value.sqlType()
                         .matches("(?s).*\\b(TIMESTAMP|TIMESTAMPTZ|INTERVAL|BLOB|REAL|FLOAT|DECIMAL|JSON)\\b.*")) {
                     throw SqlErrors.notAsInPostgres(
                             "JSON of a row or an array with numerics, reals, times, bytes or JSON",
                             "use json_build_object, or cast them to float8 or text");
+                }
+                if (value.sqlType().contains("TUPLE(")) {
+                    terms.refuse("JSON of a row without names", "use json_build_object");
                 }
                 yield terms.fill("to_json($1)", value);
             }

@@ -5,6 +5,7 @@ import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Operator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -39,7 +40,7 @@ final class OperationRules {
                                 List.of(
                                         compare(Operator.AT_LEAST, operands.getFirst(), operands.get(1)),
                                         compare(Operator.AT_MOST, operands.getFirst(), operands.getLast())));
-            case DISTINCT_FROM, NOT_DISTINCT_FROM -> terms.operation(operator, comparable(operands));
+            case DISTINCT_FROM, NOT_DISTINCT_FROM -> distinct(operator, operands.getFirst(), operands.getLast());
             case IN, NOT_IN -> among(operator, operands, false);
             case IS_NULL, IS_NOT_NULL -> nullTest(operator, operands.getFirst());
             case COALESCE ->
@@ -64,6 +65,19 @@ final class OperationRules {
                 });
             default -> terms.operation(operator, operands);
         };
+    }
+
+    private Term distinct(Operator operator, Term left, Term right) {
+        List<Term> lefts = left.fields();
+        if (lefts.isEmpty() || lefts.size() != right.fields().size()) {
+            return terms.operation(operator, comparable(List.of(left, right)));
+        }
+        return all(
+                operator == Operator.DISTINCT_FROM ? Operator.OR : Operator.AND,
+                IntStream.range(0, lefts.size())
+                        .mapToObj(index -> distinct(
+                                operator, lefts.get(index), right.fields().get(index)))
+                        .toList());
     }
 
     private Term nullTest(Operator operator, Term value) {
@@ -119,6 +133,17 @@ final class OperationRules {
         boolean areRows = !value.fields().isEmpty()
                 && list.stream()
                         .allMatch(row -> row.fields().size() == value.fields().size());
+        // A list's constants take a REAL's type, but each of its columns is compared by itself.
+        if (list.size() > 1 && value.kind() == TypeKind.FLOAT4 && list.stream().anyMatch(Term::namesColumn)) {
+            List<Term> tests = list.stream().collect(Collectors.partitioningBy(Term::namesColumn)).values().stream()
+                    .filter(part -> !part.isEmpty())
+                    .map(part -> Stream.concat(Stream.of(value), part.stream()).toList())
+                    .map(part -> part.getLast().namesColumn()
+                            ? terms.operation(operator, comparable(part))
+                            : among(operator, part, false))
+                    .toList();
+            return all(operator == Operator.IN ? Operator.OR : Operator.AND, tests);
+        }
         if (!areRows) {
             return terms.operation(
                     operator,

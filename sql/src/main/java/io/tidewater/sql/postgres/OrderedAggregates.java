@@ -49,18 +49,24 @@ record OrderedAggregates(Terms terms) {
                 count);
     }
 
-    /** DISTINCT sorts the values, and a null separator is none. */
-    private Term gathered(Expr.Call call, List<Term> operands) {
-        List<Item> arguments = new ArrayList<>(call.arguments());
-        if (arguments.size() == 2 && operands.get(1).string() == null) {
-            arguments.set(
-                    1, Item.of(terms.fill("coalesce($1, '')", operands.get(1)).expr()));
+    /** The operands of an aggregate or a window function, in which a null separator is none. */
+    List<Term> withSeparator(Expr.Call call, List<Term> given) {
+        List<Term> operands = new ArrayList<>(given);
+        if (call.name().equals("string_agg")
+                && call.arguments().size() == 2
+                && given.get(1).string() == null) {
+            operands.set(1, terms.fill("coalesce($1, '')", given.get(1)));
         }
+        return operands;
+    }
+
+    /** DISTINCT sorts the values. */
+    private Term gathered(Expr.Call call, List<Term> operands) {
         List<Order> keys = call.distinct() && call.orderBy().isEmpty()
                 ? List.of(new Order(call.argument(0), false, false))
                 : call.orderBy();
         return over(
-                new Expr.Call(call.name(), arguments, call.distinct(), keys, call.filter()),
+                new Expr.Call(call.name(), call.arguments(), call.distinct(), keys, call.filter()),
                 operands.getFirst(),
                 operands);
     }

@@ -84,7 +84,7 @@ final class Overloads {
         return Stream.of(written.split("\\|", -1))
                 .<BiPredicate<Term, Terms>>map(word -> switch (word) {
                     case "any" -> (_, _) -> true;
-                    case "computed" -> (term, _) -> term.expr().contains(Expr.Name.class::isInstance);
+                    case "computed" -> (term, _) -> term.namesColumn();
                     case "natural" -> (term, _) -> isNatural(term);
                     case "positive" ->
                         (term, _) -> isNatural(term) && !term.expr().equals(Expr.Literal.of(0));

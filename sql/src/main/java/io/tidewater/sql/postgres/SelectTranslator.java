@@ -209,6 +209,7 @@ final class SelectTranslator {
     private Select withNamesAsMeant(Query query, Select written, Namespace names) {
         Select select = ColumnLabels.withStarsLabelled(
                 withMergedColumnsFirst(written, names), star -> columnsOfStar(star, names));
+        new BareNames(terms).requireNoFunctionAsRow(select, names);
         ColumnLabels.requireKeysAreMeant(query.orderBy(), select, names.from());
         return ColumnLabels.withGroupsByLabel(select, names.from());
     }

@@ -254,6 +254,10 @@ final class Term {
         return term;
     }
 
+    boolean namesColumn() {
+        return expr.contains(Expr.Name.class::isInstance);
+    }
+
     /** Null unless it is a string literal. */
     @Nullable
     String string() {
