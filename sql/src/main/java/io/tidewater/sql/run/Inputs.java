@@ -368,22 +368,24 @@ final class Inputs {
             return;
         }
         switch (read) {
-            case Read.Scan scan -> requireUnexpired(scan.table(), pruned.filters());
-            case Read.Search search -> requireUnexpired(search.table(), pruned.filters());
+            case Read.Scan scan -> requireUnexpired(scan.table(), pruned.filters(), false);
+            case Read.Search search -> requireUnexpired(search.table(), pruned.filters(), false);
             case Read.View view -> {
                 TableDefinition table = view.view().table();
                 requireUnexpired(
                         table,
                         requests.view(view, pruned, snapshot.cut(table.id()), null)
-                                .rowFilters());
+                                .rowFilters(),
+                        view.view().comparesCuts() && query.request().follow() == null);
             }
             case Read.Internal _ -> {}
         }
     }
 
-    private void requireUnexpired(TableDefinition table, List<ColumnFilter> filters) {
+    /** @param isWhole whether rows before the {@code since} cut count too */
+    private void requireUnexpired(TableDefinition table, List<ColumnFilter> filters, boolean isWhole) {
         Cut cut = snapshot.cut(table.id());
-        PositionRanges wanted = snapshot.reach(table);
+        PositionRanges wanted = isWhole ? PositionRanges.upTo(cut.positions()) : snapshot.reach(table);
         if (!query.request().at().isEmpty() && !query.request().withoutErased()) {
             unerased.requireNoneSince(query.request().at(), cut, wanted, filters);
         }
@@ -437,6 +439,12 @@ final class Inputs {
     private BatchStream view(Read.View planned, Pruning.Result pruned) {
         long tableId = planned.view().table().id();
         Views.Read read = requests.view(planned, pruned, snapshot.cut(tableId), snapshot.only(tableId));
+        if (planned.view().comparesCuts()) {
+            return new ChangedGroups(
+                    some -> mayWait(readers.views().partials(some, query.deadline())),
+                    read,
+                    ((LiveScans) readers.scans()).startOf(read.cut()));
+        }
         int groups = requests.groupsWanted(planned, pruned);
         return groups > 0
                 ? FirstGroups.open(readers.views(), read, groups, query.deadline())
