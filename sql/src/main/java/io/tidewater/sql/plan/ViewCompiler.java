@@ -11,7 +11,6 @@ import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Functions;
-import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
@@ -23,7 +22,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Checks that a SELECT can be kept up to date from partial rows, and splits it. Any thread may call, and it blocks. */
 public final class ViewCompiler {
@@ -35,7 +33,6 @@ public final class ViewCompiler {
     private final Engine engine;
     private final Dialects dialects;
     private final Memo<ViewDefinition, ViewPlan> plans = new Memo<>(CACHED_PLANS);
-    private final Memo<ViewDefinition, ViewPlan> plansOfChanges = new Memo<>(CACHED_PLANS);
 
     public ViewCompiler(Engine engine) {
         this.engine = engine;
@@ -58,7 +55,7 @@ public final class ViewCompiler {
     public ViewPlan compile(TableDefinition table, ViewDefinition view, Deadline deadline) {
         return plans.get(view, deadline, () -> {
             try {
-                return split(table, view, false, deadline);
+                return split(table, view, deadline);
             } catch (NotPushable e) {
                 throw table.views().contains(view)
                         ? SqlErrors.invalid(
@@ -69,25 +66,7 @@ public final class ViewCompiler {
         });
     }
 
-    /** A view that {@linkplain #compile compiles}, grouped by the hidden {@link Column#SIGN} as well. */
-    public ViewPlan compileChanges(TableDefinition table, ViewDefinition view, Deadline deadline) {
-        return plansOfChanges.get(
-                view, deadline, () -> split(table, view, true, deadline).withSignHidden(true));
-    }
-
-    private static Select groupedBySign(Select select, String alias) {
-        Expr sign = Expr.Name.of(alias, Column.SIGN.name());
-        Select.GroupBy groupBy = select.groupBy();
-        return select.withItems(Stream.concat(select.items().stream(), Stream.of(Item.of(sign)))
-                        .toList())
-                .withGroupBy(
-                        groupBy.all()
-                                ? groupBy
-                                : Select.GroupBy.of(Stream.concat(groupBy.keys().stream(), Stream.of(sign))
-                                        .toList()));
-    }
-
-    private ViewPlan split(TableDefinition table, ViewDefinition view, boolean isSigned, Deadline deadline) {
+    private ViewPlan split(TableDefinition table, ViewDefinition view, Deadline deadline) {
         Query written = dialects.definition(table, view, deadline);
         Relation.Table named = tableOf(written);
         String alias = named.alias().orNamed(named.name()).name();
@@ -104,10 +83,6 @@ public final class ViewCompiler {
         Select whole = (Select) written.body();
         Select select = whole.withFrom(rows)
                 .withWhere(Exprs.mapNullable(whole.where(), new ViewStars(rows, then, binder)::expand));
-        if (isSigned) {
-            select = groupedBySign(select, alias);
-            fields.add(Column.SIGN);
-        }
         Query block = written.withBody(select);
         requireIncremental(block, select);
 

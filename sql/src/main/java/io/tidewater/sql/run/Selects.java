@@ -14,7 +14,6 @@ import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.QueryErrors;
-import io.tidewater.scan.engine.Results;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.node.NodeContext;
@@ -23,7 +22,6 @@ import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.MetType;
 import io.tidewater.spi.sql.Untyped;
 import io.tidewater.spi.table.TableDefinition;
-import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.spi.task.Threads;
 import io.tidewater.sql.direct.BoundSteps;
 import io.tidewater.sql.direct.DirectStream;
@@ -32,6 +30,7 @@ import io.tidewater.sql.plan.DeletePlan;
 import io.tidewater.sql.plan.Literals;
 import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.plan.PlainSelect;
+import io.tidewater.sql.plan.PlainViewChanges;
 import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Planner;
 import io.tidewater.sql.plan.Read;
@@ -39,7 +38,6 @@ import io.tidewater.sql.plan.Source;
 import io.tidewater.sql.plan.StateKind;
 import io.tidewater.sql.plan.TextParameters;
 import io.tidewater.sql.plan.ViewCompiler;
-import io.tidewater.sql.plan.ViewPlan;
 import io.tidewater.sql.resolve.DeadLists;
 import io.tidewater.sql.resolve.DeadRows;
 import io.tidewater.sql.resolve.LiveScans;
@@ -147,17 +145,14 @@ final class Selects {
                     query.request(),
                     parsed,
                     () -> signed(
-                            sources(parsed, entries, table -> table.schema().version(), deadline),
-                            query.request(),
-                            deadline));
+                            sources(parsed, entries, table -> table.schema().version(), deadline), query.request()));
             query.beginStep(QueryWait.Cause.CUT);
             snapshot = new StatementSnapshot(
                     tables.stream().map(TableDefinition::id).toList(), readers, smallRows, query);
             query.beginStep(QueryWait.Cause.PLANNING);
             sources = signed(
                     sources(parsed, entries, table -> snapshot.cut(table.id()).schemaVersion(), deadline),
-                    query.request(),
-                    deadline);
+                    query.request());
             statement = planner.settleTexts(
                     parsed, sources, params, arguments, target == null ? List.of() : target.types(), deadline);
             // Each must have the cut's DELETEs and ERASEs, and types that are at least as wide as the cut's.
@@ -181,6 +176,9 @@ final class Selects {
             DeadLists lists = readers.deadLists();
             if (lists != null) {
                 query.hold(lists.keep(scans::doubtLists), Runnable::run);
+            }
+            if (!query.request().since().isEmpty() || query.request().follow() != null) {
+                PlainViewChanges.check(parsed, sources, table -> scans.mayLoseRows(snapshot.cut(table.id())));
             }
             inputs = new Inputs(engine, ofLiveRows(), unerased, systemTables, query, snapshot, arguments);
             plan = planner.plan(
@@ -482,7 +480,7 @@ final class Selects {
         ParsedSelect statement = expandViews(written, access, deadline);
         Map<String, Entry> entries = lookUp(statement, access, deadline);
         return planner.describe(
-                statement, signed(sources(statement, entries, schemaVersion, deadline), request, deadline), deadline);
+                statement, signed(sources(statement, entries, schemaVersion, deadline), request), deadline);
     }
 
     Optional<List<MetType>> findTypes(
@@ -494,7 +492,7 @@ final class Selects {
                 table -> schemaVersionAt(table, request, deadline),
                 deadline);
         return planner.findTypes(
-                statement, signed(sources, request, deadline), request.params(), untyped, source.types(), deadline);
+                statement, signed(sources, request), request.params(), untyped, source.types(), deadline);
     }
 
     private int schemaVersionAt(TableDefinition table, QueryRequest request, Deadline deadline) {
@@ -540,7 +538,7 @@ final class Selects {
     }
 
     /** Gives a hidden {@code _sign} to those of the sources whose changes the request reads. */
-    private Map<String, Source> signed(Map<String, Source> sources, @Nullable QueryRequest request, Deadline deadline) {
+    private Map<String, Source> signed(Map<String, Source> sources, @Nullable QueryRequest request) {
         if (request != null && request.changes()) {
             sources.replaceAll((_, source) -> switch (source) {
                 case Source.Table table
@@ -548,16 +546,10 @@ final class Selects {
                     requireNoSign(table.definition().name(), table.columns());
                     yield new Source.Table(table.definition(), table.fields(), true);
                 }
-                case Source.View whole
-                when SinceCuts.readsChanges(request, whole.table()) -> {
-                    TableDefinition table = whole.table();
-                    ViewDefinition view = whole.definition();
-                    ViewPlan plan = whole.plan();
-                    requireNoSign(view.name(), plan.columns());
-                    requireNoSign(
-                            table.name(),
-                            Results.columnsOf(table.schema(view.schemaVersion()).columns()));
-                    yield new Source.View(table, view, views.compileChanges(table, view, deadline));
+                case Source.View view
+                when SinceCuts.readsChanges(request, view.table()) -> {
+                    requireNoSign(view.definition().name(), view.columns());
+                    yield view.changes(!request.since().isEmpty());
                 }
                 default -> source;
             });
