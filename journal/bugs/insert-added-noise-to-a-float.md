@@ -10,4 +10,4 @@
 
 **Cost.** `INSERT ... SELECT` passes such floats through text.
 
-**Test.** `TypedParametersTest.anInsertStoresTheDigitsOfAFloatAsAWriteDoes`.
+**Test.** `TypedParametersTest.anInsertStoresTheDigitsOfAFloatAsAWriteDoes`. `NamesTest` had asserted DuckDB's noise, and now compares both paths with DuckDB's cast of each float's text.

@@ -11,5 +11,5 @@
 **A second fix.** A double with many digits for a DECIMAL, and a declared `timestamptz` with an offset, still went through DuckDB. The first is now
 rounded in Java as DuckDB does it, and the second is read as an instant, as its binary form is.
 
-**Tests.** `ParameterValuesTest.aLargeWholeDoubleDoesNotFailALongInsert`, `NamesTest.aLongInsertCastsDoublesAsDuckDbDoes` and
+**Tests.** `ParameterValuesTest.aLargeWholeDoubleDoesNotFailALongInsert`, `NamesTest.aLongInsertCastsDoublesAsDuckDbDoesTheirText` and
 `PostgresCastsTest.aLongInsertOfTimesWithOffsetsNeedsNoCasts`.
