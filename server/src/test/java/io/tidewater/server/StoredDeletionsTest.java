@@ -9,6 +9,7 @@ import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Token;
 import io.tidewater.server.sql.Answer;
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -96,6 +97,25 @@ class StoredDeletionsTest {
         delete.join();
 
         assertThatThrownBy(() -> rows(atWrite)).hasMessageContaining("DELETE's token");
+    }
+
+    @Test
+    void aDeleteThatMatchesNothingStillWaitsUntilTheRowsThatItSawAreDurable() {
+        run("CREATE TABLE spared (id INTEGER) WITH (partitions = 1)", "DELETE FROM spared WHERE id = 2");
+        cluster.setStoreFaults("{\"down\": true}");
+        try {
+            Token _ = insert("spared", 1);
+
+            String delete = "{\"sql\": \"DELETE FROM spared WHERE id = 2\", \"timeout_ms\": 2000}";
+            HttpRequest.Builder request = cluster.request(0, "/v1/sql")
+                    .header("Content-Type", "application/json")
+                    .POST(HttpRequest.BodyPublishers.ofString(delete));
+            assertThat(cluster.sendOnce(request).text()).contains("not_written");
+        } finally {
+            cluster.setStoreFaults("{}");
+        }
+        assertThat(cluster.sql(0, "DELETE FROM spared WHERE id = 2").get("rows").asInt())
+                .isZero();
     }
 
     private static Token insert(String table, int id) {

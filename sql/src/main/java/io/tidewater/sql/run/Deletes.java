@@ -77,6 +77,8 @@ final class Deletes {
     /** Blocks until every row that it has seen is durable. It holds only for this revision of the table. */
     Prepared prepare(ParsedCommand.Delete delete, TableDefinition table, RunningQuery query) {
         Survey survey = survey(delete, table, query);
+        // Even if none matches, since a row that could still be lost may be what replaced one that does.
+        Cut next = awaitNextCut(survey, table, query);
         if (survey.rows == 0) {
             Token seen = query.await(cuts.get().forClient(Token.of(List.of(survey.cut))));
             return new Prepared(null, new Done(0, seen.withLastRows(survey.at.lastRows())));
@@ -87,7 +89,6 @@ final class Deletes {
                     "A table can have %d DELETEs, since each read applies them all. Copy its rows to a new table"
                             .formatted(MAX_DELETIONS));
         }
-        Cut next = awaitNextCut(survey, table, query);
         return new Prepared(
                 new Deletion(
                         next.schemaVersion(),
