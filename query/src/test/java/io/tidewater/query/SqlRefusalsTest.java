@@ -77,6 +77,9 @@ class SqlRefusalsTest {
             if (method.getName().equals("state")) {
                 return cluster.state();
             }
+            if (method.getName().equals("hearsController")) {
+                return !cutOff;
+            }
             if (method.getName().equals("refresh")) {
                 beforeRefresh.run();
             }
