@@ -22,4 +22,4 @@ A statement now waits up to 8 s for a controller that is in touch, and still 2 s
 
 **Cost.** DDL under such a disk takes seconds. The slow leader is neither replaced nor named.
 
-**Tests.** `PendingRequestsTest.requestsEndAlthoughACommitOutlastsEachAttempt`, which failed at 800 and 2,500 ms, and `RequestAttemptsTest`.
+**Tests.** `PendingRequestsTest.requestsEndAlthoughACommitOutlastsEachAttempt`, which failed at 800 and 2,500 ms, `RequestAttemptsTest` and `SqlRefusalsTest.aSlowControllerThatIsInTouchIsWaitedFor`.

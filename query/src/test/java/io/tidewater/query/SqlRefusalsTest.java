@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -56,6 +57,7 @@ class SqlRefusalsTest {
     private static DuckEngine engine;
     private static Coordinator sql;
     private static volatile boolean cutOff;
+    private static volatile long commitMillis;
     private static volatile Runnable beforeRefresh = () -> {};
 
     @BeforeAll
@@ -84,7 +86,7 @@ class SqlRefusalsTest {
                 beforeRefresh.run();
             }
             return method.getName().equals("refresh") && !cutOff
-                    ? CompletableFuture.completedFuture(cluster.state())
+                    ? new CompletableFuture<>().completeOnTimeout(cluster.state(), commitMillis, TimeUnit.MILLISECONDS)
                     : CompletableFuture.failedFuture(new TidewaterException(ErrorCode.UNAVAILABLE, "No quorum"));
         };
         return (Cluster)
@@ -265,6 +267,16 @@ class SqlRefusalsTest {
         } finally {
             beforeRefresh = () -> {};
             cutOff = false;
+        }
+    }
+
+    @Test
+    void aSlowControllerThatIsInTouchIsWaitedFor() {
+        commitMillis = 2_300;
+        try {
+            assertThat(refusal("FROM mistyped", Access.ALL).code()).isEqualTo(ErrorCode.NOT_FOUND);
+        } finally {
+            commitMillis = 0;
         }
     }
 
