@@ -53,7 +53,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CorrectionsTest {
     private static final String COLUMNS = "meter BIGINT, day DATE, feeder INTEGER, wh BIGINT, note TEXT, v INTEGER";
     private static final String LOAD =
-            "SELECT feeder, day, sum(wh) AS wh, count(*) AS n, max(wh) AS peak%s FROM r WHERE wh > 9 GROUP BY %s";
+            "SELECT feeder, day, sum(wh) AS wh, count(*) AS n, max(wh) AS peak FROM %s WHERE wh > 9 GROUP BY 1, 2";
 
     /** DuckDB has {@code matches} as a macro. */
     private static final List<String> QUERIES = List.of(
@@ -134,7 +134,7 @@ class CorrectionsTest {
                 "DROP TABLE IF EXISTS r PURGE",
                 "CREATE TABLE r (%s%s partitions = 3, key = meter, time = day)"
                         .formatted(COLUMNS, hasKey ? ", PRIMARY KEY (day, meter)) WITH (version = v," : ") WITH ("),
-                "CREATE MATERIALIZED VIEW load AS " + LOAD.formatted("", "1, 2"),
+                "CREATE MATERIALIZED VIEW load AS " + LOAD.formatted("r"),
                 "CREATE SEARCH INDEX notes ON r (note)");
         Random random = new Random(1);
         Model model = new Model(hasKey);
@@ -216,8 +216,17 @@ class CorrectionsTest {
     private static void expect(PlainDuck duck, Set<Written> now, Set<Written> before) throws SQLException {
         duck.execute("CREATE OR REPLACE TABLE signed_r (%s, _sign INTEGER)".formatted(COLUMNS));
         duck.execute("CREATE OR REPLACE VIEW r AS SELECT * EXCLUDE (_sign) FROM signed_r");
-        duck.execute("CREATE OR REPLACE VIEW signed_load AS "
-                + LOAD.formatted(", _sign", "ALL").replace("FROM r", "FROM signed_r"));
+        for (Map.Entry<String, Set<Written>> cut :
+                Map.of("later", now, "earlier", before).entrySet()) {
+            duck.execute("CREATE OR REPLACE TABLE %s_r (%s)".formatted(cut.getKey(), COLUMNS));
+            duck.execute(
+                    "CREATE OR REPLACE VIEW %s AS %s".formatted(cut.getKey(), LOAD.formatted(cut.getKey() + "_r")));
+            for (Written row : cut.getValue()) {
+                duck.insert(cut.getKey() + "_r", row.values);
+            }
+        }
+        duck.execute("CREATE OR REPLACE VIEW signed_load AS SELECT *, 1 AS _sign FROM (FROM later EXCEPT FROM earlier)"
+                + " UNION ALL SELECT *, -1 FROM (FROM earlier EXCEPT FROM later)");
         duck.execute("CREATE OR REPLACE VIEW load AS SELECT * EXCLUDE (_sign) FROM signed_load");
         for (Written row : Stream.concat(now.stream(), before.stream()).toList()) {
             if (now.contains(row) != before.contains(row)) {

@@ -91,12 +91,12 @@ public sealed interface Source {
 
         @Override
         public List<Column> hidden() {
-            return plan.hidesSign() || (isSigned() && !showsSign) ? List.of(Column.SIGN) : List.of();
+            return isSigned() && !showsSign ? List.of(Column.SIGN) : List.of();
         }
 
         @Override
         public Source showing(List<Column> gained) {
-            return new View(table, definition, plan.withSignHidden(false), rows, isSigned());
+            return new View(table, definition, plan, rows, true);
         }
     }
 

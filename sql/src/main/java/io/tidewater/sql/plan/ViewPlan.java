@@ -26,20 +26,8 @@ public final class ViewPlan {
     private final @Nullable Expr where;
     private final List<Column> tableColumns;
     private final List<Column> partialColumns;
-    private final boolean hidesSign;
 
     ViewPlan(Query written, Aggregation aggregation, String alias, @Nullable Expr where, List<Column> tableColumns) {
-        this(written, aggregation, alias, where, tableColumns, false);
-    }
-
-    private ViewPlan(
-            Query written,
-            Aggregation aggregation,
-            String alias,
-            @Nullable Expr where,
-            List<Column> tableColumns,
-            boolean hidesSign) {
-        this.hidesSign = hidesSign;
         this.written = written;
         this.aggregation = aggregation;
         this.alias = alias;
@@ -75,25 +63,7 @@ public final class ViewPlan {
 
     /** The view's own columns. */
     public List<ResultColumn> columns() {
-        return shown(aggregation.columns());
-    }
-
-    boolean hidesSign() {
-        return hidesSign;
-    }
-
-    /** For a plan of a view's changes, whose last column is their sign. */
-    ViewPlan withSignHidden(boolean hidden) {
-        return new ViewPlan(written, aggregation, alias, where, tableColumns, hidden);
-    }
-
-    private <T> List<T> shown(List<T> columns) {
-        return hidesSign ? columns.subList(0, columns.size() - 1) : columns;
-    }
-
-    private Query shown(Query block) {
-        Select select = (Select) block.body();
-        return block.withBody(select.withItems(shown(select.items())));
+        return aggregation.columns();
     }
 
     /** Reads {@link #tableColumns} from the input. With no keys, it gives a row even for no rows, which is harmless. */
@@ -142,11 +112,11 @@ public final class ViewPlan {
 
     /** The view's SELECT before it was split, over {@link ViewCompiler#INPUT}. */
     Query written() {
-        return shown(written);
+        return written;
     }
 
     Query finish(String input) {
-        return shown(aggregation.finish(input));
+        return aggregation.finish(input);
     }
 
     /** The key that the view's column of this name shows unchanged. */

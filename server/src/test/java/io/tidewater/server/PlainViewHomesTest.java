@@ -1,0 +1,111 @@
+package io.tidewater.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.client.TidewaterClient;
+import io.tidewater.server.sql.Answer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A plain view belongs to the table that it reads now, whichever had that name when it was made. */
+class PlainViewHomesTest {
+    private static InProcessCluster cluster;
+    private static TidewaterClient client;
+
+    @BeforeAll
+    static void start(@TempDir Path directory) throws IOException {
+        cluster = new InProcessCluster(directory, Map.of());
+        client = cluster.client().build();
+    }
+
+    @AfterAll
+    static void stop() {
+        client.close();
+        cluster.close();
+    }
+
+    @BeforeEach
+    void renameATableThatHasViews() {
+        Stream.of("keyed", "readings", "old").forEach(table -> run("DROP TABLE IF EXISTS " + table + " PURGE"));
+        run(
+                "CREATE TABLE readings (wh BIGINT) WITH (partitions = 1)",
+                "CREATE TABLE keyed (wh BIGINT) WITH (partitions = 1)",
+                "CREATE VIEW charges AS SELECT wh * 3 AS due FROM Readings",
+                "CREATE VIEW dues AS SELECT count(*) AS n FROM charges",
+                "ALTER TABLE readings RENAME TO old",
+                "CREATE VIEW archive AS FROM old");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE keyed RENAME TO readings",
+                "CREATE TABLE readings (wh BIGINT) WITH (partitions = 1)",
+                "CREATE VIEW readings AS FROM keyed",
+                "CREATE MATERIALIZED VIEW readings AS SELECT wh FROM keyed GROUP BY wh"
+            })
+    void viewsOutliveATableWhoseNameHasPassedOn(String takeName) {
+        run(takeName, "DROP TABLE old PURGE");
+
+        assertThat(rows("FROM dues")).isEqualTo("[[0]]");
+        assertThatThrownBy(() -> rows("FROM archive")).hasMessageContaining("named \"archive\"");
+    }
+
+    @Test
+    void viewsAreDroppedAndBroughtBackWithTheTableThatTheyNowRead() {
+        run("ALTER TABLE keyed RENAME TO readings");
+        assertThat(homes()).isEqualTo("[[archive, old], [charges, readings], [dues, readings]]");
+        assertThatThrownBy(() -> run("DROP TABLE readings RESTRICT")).hasMessageContaining("has views");
+
+        run("DROP TABLE readings");
+        assertThat(homes()).isEqualTo("[[archive, old]]");
+
+        run("UNDROP TABLE readings");
+        assertThat(rows("FROM dues")).isEqualTo("[[0]]");
+    }
+
+    @Test
+    void viewsThatComeBackGoToTheTableThatHasTheNameByThen() {
+        run("DROP TABLE old", "ALTER TABLE keyed RENAME TO readings", "UNDROP TABLE old");
+
+        assertThat(homes()).isEqualTo("[[archive, old], [charges, readings], [dues, readings]]");
+    }
+
+    @Test
+    void aTableIsNotDroppedBeforeItsSuccessorsViewsHaveMoved() {
+        String large = "SELECT '" + "x".repeat(600_000) + "' AS due";
+        run(
+                "ALTER TABLE old RENAME TO readings",
+                "CREATE OR REPLACE VIEW charges AS " + large + " FROM readings",
+                "CREATE VIEW filler AS " + large + " FROM keyed",
+                "ALTER TABLE readings RENAME TO old",
+                "ALTER TABLE keyed RENAME TO readings");
+
+        assertThatThrownBy(() -> run("DROP TABLE old PURGE")).hasMessageContaining("definition of readings takes over");
+
+        run("DROP VIEW filler", "DROP TABLE old PURGE");
+        assertThat(rows("FROM dues")).isEqualTo("[[0]]");
+    }
+
+    private static String homes() {
+        return rows("SELECT #1, #3 FROM system.tables WHERE #1 IN ('archive', 'charges', 'dues') ORDER BY 1");
+    }
+
+    private static void run(String... statements) {
+        Stream.of(statements).forEach(client::query);
+    }
+
+    private static String rows(String sql) {
+        return Answer.of(client.query(sql)).rows().toString();
+    }
+}
