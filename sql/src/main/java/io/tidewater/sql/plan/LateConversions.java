@@ -1,0 +1,130 @@
+package io.tidewater.sql.plan;
+
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.Identifiers;
+import io.tidewater.core.schema.StoredTypes;
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Functions;
+import io.tidewater.sql.tree.Item;
+import io.tidewater.sql.tree.Operator;
+import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Relation;
+import io.tidewater.sql.tree.Select;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Keeps a condition that converts text, as {@code text = 10} and {@code id = 'x'} do, from failing on rows that a join or a subquery
+ * leaves out. In its place stays a form that passes the rows on which it fails, and that may move anywhere. It then runs itself, last.
+ */
+final class LateConversions {
+    private static final Expr ONE = Expr.Literal.of(1);
+    private static final Select SELECT_ONE = Select.of(List.of(Item.of(ONE)), new Relation.None(), null);
+
+    /** True. DuckDB makes a join of it above the block's FROM, and can move no condition that depends on it below that. */
+    private static final Expr ANCHOR =
+            new Expr.Subquery(Expr.Subquery.Form.ANY, Query.of(SELECT_ONE), ONE, Operator.EQUAL);
+
+    private final Map<String, Source> sources;
+    private final KeyFlow flow;
+    private final Binder binder;
+
+    private LateConversions(Query statement, Map<String, Source> sources, Binder binder) {
+        this.sources = sources;
+        this.flow = new KeyFlow(statement, sources);
+        this.binder = binder;
+    }
+
+    static Query apply(Query statement, Map<String, Source> sources, Binder binder) {
+        return new LateConversions(statement, sources, binder).delay(statement);
+    }
+
+    private Query delay(Query written) {
+        Query block = written.mapQueries(this::delay);
+        KeyFlow.Block known = flow.block(written);
+        if (known == null || !(block.body() instanceof Select select) || !leavesRowsOutLater(select)) {
+            return block;
+        }
+        Function<Expr, Optional<ColumnType>> types = name -> known.filtered()
+                .fields()
+                .find(name)
+                .map(RelationFields.Field::origin)
+                .map(origin -> origin.column().type())
+                .or(() -> typeOfNamesake(name));
+        List<Expr> conditions = new ArrayList<>();
+        List<Expr> late = new ArrayList<>();
+        for (Expr condition : Exprs.conjuncts(select.where())) {
+            if (Functions.isPerRow(condition) && condition.contains(node -> mayFailToConvert(node, types))) {
+                Expr passes = Operator.NOT_DISTINCT_FROM.of(Expr.Cast.of(condition, "BOOLEAN"), Expr.Literal.of(true));
+                conditions.add(Operator.COALESCE.of(Operator.TRY.of(passes), Expr.Literal.of(true)));
+                late.add(condition);
+            } else {
+                conditions.add(condition);
+            }
+        }
+        Expr last = Exprs.allOf(late);
+        if (last == null) {
+            return block;
+        }
+        conditions.add(Operator.CASE.of(ANCHOR, last, Expr.Literal.NULL));
+        return block.withBody(select.withWhere(Exprs.allOf(conditions)));
+    }
+
+    /** For a name that is in doubt. A wrong guess only delays a condition. */
+    private Optional<ColumnType> typeOfNamesake(Expr expr) {
+        List<String> types = sources.values().stream()
+                .flatMap(source -> source.columns().stream())
+                .filter(column ->
+                        expr instanceof Expr.Name(List<String> path) && Identifiers.same(path.getLast(), column.name()))
+                .map(ResultColumn::sqlType)
+                .distinct()
+                .toList();
+        return types.size() == 1 ? StoredTypes.named(types.getFirst()) : Optional.empty();
+    }
+
+    private boolean leavesRowsOutLater(Select select) {
+        return !(select.from() instanceof Relation.Table table && sources.containsKey(table.name()))
+                || !Exprs.conjuncts(select.where()).stream().allMatch(Functions::isPerRow);
+    }
+
+    private boolean mayFailToConvert(Expr node, Function<Expr, Optional<ColumnType>> types) {
+        List<ColumnType> columns = node.children().stream()
+                .filter(Expr.Name.class::isInstance)
+                .flatMap(operand -> types.apply(operand).stream())
+                .distinct()
+                .toList();
+        if (node instanceof Expr.Cast cast) {
+            return columns.contains(ColumnType.TEXT)
+                    && !cast.orNull()
+                    && !StoredTypes.named(cast.type()).equals(Optional.of(ColumnType.TEXT));
+        }
+        if (columns.isEmpty()
+                || !(node instanceof Expr.Operation operation
+                        && operation.operator().isComparison())) {
+            return false;
+        }
+        return (columns.size() > 1 && columns.contains(ColumnType.TEXT))
+                || operation.operands().stream()
+                        .anyMatch(operand ->
+                                operand instanceof Expr.Literal literal && !suits(literal, columns.getFirst()));
+    }
+
+    private boolean suits(Expr.Literal literal, ColumnType column) {
+        boolean isString = literal.kind() == Expr.Literal.Kind.STRING;
+        if (column.equals(ColumnType.TEXT)) {
+            return isString || literal.equals(Expr.Literal.NULL);
+        }
+        if (!isString || Constants.asFilterValue(literal.text(), column).isPresent()) {
+            return true;
+        }
+        // DuckDB works out a LIMIT as it binds.
+        Expr tried = Expr.Cast.of(Operator.IS_NULL.of(Expr.Cast.of(literal, column.toString())), "INTEGER");
+        return binder.columnsAlone(new Query(List.of(), SELECT_ONE, List.of(), new Query.Limit(tried, null, false)))
+                .isPresent();
+    }
+}
