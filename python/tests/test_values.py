@@ -288,3 +288,20 @@ def test_a_frame_keeps_the_types_of_columns_with_one_name(client):
 
     assert list(frame.columns) == ["v", "v", "v"]
     assert frame.iloc[0].tolist() == [9, "north", True]
+
+
+def test_a_float32_gives_a_decimal_no_stray_digits(client, table):
+    client.query(f"CREATE TABLE {table} (price DECIMAL(38,20))")
+
+    client.producer(table).write(pandas.DataFrame({"price": numpy.array([0.1], "float32")}))
+
+    assert client.query(f"FROM {table}").to_dicts() == [{"price": decimal.Decimal("0.1")}]
+
+
+def test_numpy_times_among_objects_keep_a_multiple_of_their_unit(client, table):
+    client.query(f"CREATE TABLE {table} (ts TIMESTAMP)")
+    times = pandas.Series([numpy.datetime64("2023-05-01T10:00:10", "10s")], dtype=object)
+
+    client.producer(table).write(pandas.DataFrame({"ts": times}))
+
+    assert client.query(f"FROM {table}").to_dicts() == [{"ts": datetime.datetime(2023, 5, 1, 10, 0, 10)}]

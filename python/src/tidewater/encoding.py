@@ -149,7 +149,9 @@ def _made_alike(column: "pandas.Series[Any]", name: str) -> list[object] | None:
 
     So only a mixture that one type holds may pass. Returns None if the values already have one class.
     """
-    if len(set(map(type, column.dropna()))) <= 1:
+    classes = set(map(type, column.dropna()))
+    # Arrow would take a NumPy time's unit of 10 s for 1 s.
+    if len(classes) <= 1 and not any(kind.__name__ == "datetime64" for kind in classes):
         return None
     values = [None if missing else _without_numpy(value) for value, missing in zip(column, column.isna(), strict=True)]
     examples = {_family(value): value for value in values if value is not None}

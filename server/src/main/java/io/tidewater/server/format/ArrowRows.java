@@ -201,6 +201,7 @@ final class ArrowRows {
             case BitVector flags -> column.add(flags.get(row) != 0);
             case UInt8Vector unsigned -> column.add(unsigned.getObjectNoOverflow(row));
             case BaseIntVector whole -> column.add(whole.getValueAsLong(row));
+            case Float4Vector single -> column.add(single.get(row));
             case FloatingPointVector floating -> column.add(floating.getValueAsDouble(row));
             case DecimalVector decimal -> column.add(decimal.getObject(row));
             case DateDayVector days -> column.add(LocalDate.ofEpochDay(days.get(row)));
