@@ -4,14 +4,54 @@ Usage: python billing.py [URL]
 """
 
 import sys
+from collections import Counter
+from dataclasses import dataclass
 
 import tidewater
 
-TOTALS = """
-    SELECT meter_id, sum(r._sign * energy_wh * cents_per_kwh / 1000)::BIGINT AS cents
-    FROM billed_readings r JOIN tariffs ON ts >= valid_from AND ts < valid_until
-    GROUP BY meter_id ORDER BY meter_id
+CHARGES = """
+    SELECT meter_id, sum({sign} * energy_wh * cents_per_kwh)::BIGINT AS millicents
+    FROM billed_readings r JOIN tariffs t ON ts >= valid_from AND ts < valid_until
+    GROUP BY meter_id
 """
+
+
+@dataclass(frozen=True)
+class Bill:
+    """Store all of it in one transaction. The next bill starts from its cuts and its exact totals."""
+
+    readings: str
+    tariffs: str
+    total_millicents: Counter[int]
+    lines: list[dict[str, int]]
+
+
+def make_bill(client: tidewater.Client, readings: str, tariffs: str, last: Bill | None = None) -> Bill:
+    """Bills what has changed between the last bill's cuts and these."""
+    parts: list[tuple[str, list[str]]] = [("r._sign", [last.readings] if last else [])]
+    if last and last.tariffs != tariffs:
+        # A tariff that came late, or was deleted, changes the price of earlier readings too.
+        # A changed reading under a changed tariff is then in two parts, so the third takes it out once.
+        parts += [("t._sign", [last.tariffs]), ("-r._sign * t._sign", [last.readings, last.tariffs])]
+    before = last.total_millicents if last else Counter()
+    total = before.copy()
+    for sign, since in parts:
+        for row in client.query(
+            CHARGES.format(sign=sign), since=since, at=[readings, tariffs], changes=True
+        ).to_dicts():
+            total[row["meter_id"]] += row["millicents"]
+
+    # Only totals are rounded, so a meter's bills add up to its rounded total.
+    lines = [
+        {"meter_id": meter, "cents": cents(total[meter]) - cents(before[meter])}
+        for meter in sorted(total)
+        if total[meter] != before[meter]
+    ]
+    return Bill(readings, tariffs, total, lines)
+
+
+def cents(millicents: int) -> int:
+    return (millicents + 500) // 1000
 
 
 def durable_cut(client: tidewater.Client, table: str) -> str:
@@ -46,16 +86,15 @@ def main(url: str = "http://127.0.0.1:7401") -> None:
         producer.write([reading(1, 15, 500), reading(2, 15, 500)], "durable")
 
         # The durable watermarks are cuts. Keep them with the bill.
-        tariffs, billed = durable_cut(client, "tariffs"), durable_cut(client, "billed_readings")
-        bill = client.query(TOTALS, at=[billed, tariffs], changes=True)
-        print("The bill:", bill.to_dicts())
+        bill = make_bill(client, durable_cut(client, "billed_readings"), durable_cut(client, "tariffs"))
+        print("The bill:", bill.lines)
 
         # The next bill reads the changes since that cut. It charges for the late reading, nothing for the one that was
         # sent again, and gives back what the corrected one was too high by.
         producer.write([reading(1, 20, 700), reading(1, 15, 500), reading(2, 15, 400, version=2)], "durable")
-        latest = durable_cut(client, "billed_readings")
-        print("The next bill:", client.query(TOTALS, since=billed, at=[latest, tariffs], changes=True).to_dicts())
-        print("The first bill again:", client.query(TOTALS, at=bill.cut, changes=True).to_dicts())
+        next_bill = make_bill(client, durable_cut(client, "billed_readings"), durable_cut(client, "tariffs"), bill)
+        print("The next bill:", next_bill.lines)
+        print("The first bill again:", make_bill(client, bill.readings, bill.tariffs).lines)
 
 
 if __name__ == "__main__":
