@@ -239,7 +239,8 @@ public final class Planner {
         // The statement is bound as it was written, so its errors and its types are DuckDB's own.
         List<ResultColumn> columns = binder.describe(query).columns();
         shape.statement().clockWords().refuseMade(query, columns, binder);
-        Query filtered = InnerFilters.apply(query, sources).rewriteExpressions(Planner::narrowExists);
+        Query filtered = InnerFilters.apply(LateConversions.apply(query, sources, binder), sources)
+                .rewriteExpressions(Planner::narrowExists);
         int parameterCount = shape.statement().parameterCount();
         AlternativePlans alternatives = new AlternativePlans(
                 filtered,
