@@ -6,7 +6,7 @@
 
 **Cause.** DuckDB multiplies the float by a power of ten, and the quick path for plain values copied that.
 
-**Fix.** Both paths take the digits that print the float, and round those to the scale. A `CAST` that the user writes stays DuckDB's.
+**Fix.** Both paths take the digits that print the float, and round those to the scale. A `CAST` that the user writes stays DuckDB's. So does a DECIMAL without places, which like a BIGINT takes the float's exact value. I first changed that too, which undid an earlier fix.
 
 **Cost.** `INSERT ... SELECT` passes such floats through text.
 

@@ -206,7 +206,7 @@ class NamesTest {
             strings = {
                 "(1, 1) -- north\r, (2, 2) -- south\r, (3, 3)",
                 "(1, 1) /* a /* b */ , (2, 2) -- */ , (3, 3)",
-                "(1.2345678901234567e18, 1.234567890123456e15)"
+                "(1.2345678901234567e18, 1.2345678901234567e18)"
             })
     void aPlainInsertStoresWhatDuckDbDoes(String values) throws SQLException {
         both(

@@ -15,9 +15,10 @@ final class InsertCasts {
         return new Expr.Cast(value, type.toString(), true);
     }
 
-    /** A DECIMAL takes the digits that print a float, as in a write. DuckDB would multiply the float, and so add noise to it. */
+    /** A DECIMAL with places takes the digits that print a float, as in a write. DuckDB would multiply the float, and so add noise to it. */
     static Expr byDigits(Expr value, ColumnType type) {
         if (type.kind() != ColumnType.Kind.DECIMAL
+                || type.scale() == 0
                 || value instanceof Expr.Parameter
                 || (value instanceof Expr.Literal literal && !literal.text().matches("[-\\d._]+[eE].*"))) {
             return plain(value, type);

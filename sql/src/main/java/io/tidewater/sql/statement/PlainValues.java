@@ -121,10 +121,12 @@ public final class PlainValues {
             return add(column, new BigDecimal(digits).setScale(type.scale(), RoundingMode.HALF_UP));
         }
         if ((value instanceof Double || value instanceof Float) && type.kind() == ColumnType.Kind.DECIMAL) {
-            // PostgreSQL first keeps the digits that the float's type is sure of. A write takes those that print it.
+            // PostgreSQL first keeps the digits that the float's type is sure of. Else see InsertCasts.
             BigDecimal digits = dialect == SqlDialect.POSTGRES
                     ? new BigDecimal(((Number) value).doubleValue(), new MathContext(value instanceof Float ? 6 : 15))
-                    : new BigDecimal(value.toString());
+                    : type.scale() == 0
+                            ? new BigDecimal(((Number) value).doubleValue())
+                            : new BigDecimal(value.toString());
             return add(column, digits.setScale(type.scale(), RoundingMode.HALF_UP));
         }
         if ((value instanceof Double || value instanceof Float) && !castsByItsDigits((Number) value, type)) {
