@@ -105,6 +105,9 @@ final class Eraser implements AutoCloseable {
             if (!waiting.isEmpty()) {
                 return ScrubProtocol.describe(waiting);
             }
+            if (erasures.fence().schemaVersion() < draining) {
+                noteFence();
+            }
             alter(latest -> latest.withErasures(latest.erasures()
                     .rewritingThrough(Math.max(draining, latest.erasures().rewriting()))));
         } else if (parts.lake().scrubbing().rewrittenErasure(tableId) == erasures.rewriting()) {
@@ -115,6 +118,17 @@ final class Eraser implements AutoCloseable {
             alter(_ -> table.afterRewrite(boundary));
         }
         return "the table's files to be rewritten";
+    }
+
+    /** The statement does so itself, unless it is cut short. */
+    private void noteFence() {
+        Deadline deadline = soon();
+        deadline.await(parts.cluster().whenSettled(parts.cluster().state().version(), deadline));
+        Erasures.Fence fence = deadline.await(parts.query().fenceAfter(tableId, draining, deadline));
+        alter(latest -> {
+            Erasures erasures = latest.erasures();
+            return latest.withErasures(erasures.fence().schemaVersion() < draining ? erasures.with(fence) : erasures);
+        });
     }
 
     private String scrub(TableDefinition table) {
