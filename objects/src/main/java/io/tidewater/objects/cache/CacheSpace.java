@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -80,13 +81,8 @@ final class CacheSpace {
 
     /** Takes over what an earlier run left, and deletes what it cannot use. */
     synchronized void load() throws IOException {
-        List<Path> files;
-        try (Stream<Path> listing = Files.list(directory)) {
-            files = listing.toList();
-        }
         record Found(Path path, long modifiedMillis) {}
-        Set<String> kept = new HashSet<>();
-        for (Found found : files.stream()
+        for (Found found : files().stream()
                 .map(path -> new Found(path, path.toFile().lastModified()))
                 .sorted(Comparator.comparingLong(Found::modifiedMillis))
                 .toList()) {
@@ -94,17 +90,32 @@ final class CacheSpace {
             if (name.matches() && !slots.containsKey(name.group(1))) {
                 String stem = name.group(1) + "_" + name.group(4);
                 lastSerial = Math.max(lastSerial, Long.parseLong(name.group(4)));
-                if (restore(name.group(1), stem, Long.parseLong(name.group(3)))) {
-                    kept.addAll(List.of(stem + CachedObject.DATA_SUFFIX, stem + CachedObject.SUMS_SUFFIX));
-                }
+                restore(name.group(1), stem, Long.parseLong(name.group(3)));
             }
         }
-        for (Path file : files) {
-            if (!kept.contains(file.getFileName().toString())) {
-                Files.delete(file);
-            }
-        }
+        deleteUnlisted();
         trim();
+    }
+
+    /** Deletes the files of no listed object, such as those whose deletion has failed or is still under way. */
+    void deleteUnlisted() throws IOException {
+        // An object is listed before it has files, so the folder is read first.
+        Set<Path> unlisted = new HashSet<>(files());
+        synchronized (this) {
+            slots.values().forEach(slot -> slot.object.files().forEach(unlisted::remove));
+        }
+        for (Path file : unlisted) {
+            Files.deleteIfExists(file);
+        }
+    }
+
+    private List<Path> files() throws IOException {
+        try (Stream<Path> listing = Files.list(directory)) {
+            return listing.toList();
+        } catch (NoSuchFileException _) {
+            // The folder may be deleted at any time.
+            return List.of();
+        }
     }
 
     Slot lease(String key, long sizeBytes) {
@@ -255,14 +266,13 @@ final class CacheSpace {
         return slots.size();
     }
 
-    private boolean restore(String name, String stem, long sizeBytes) {
+    private void restore(String name, String stem, long sizeBytes) {
         Slot slot = new Slot(name, new CachedObject(directory.resolve(stem), sizeBytes));
         try {
             charge(slot, slot.object.load());
             slots.put(name, slot);
-            return true;
         } catch (IOException _) {
-            return false;
+            // It stays unlisted, so its files are deleted.
         }
     }
 

@@ -66,6 +66,10 @@ final class CachedObject {
         this.checksums = new int[Math.toIntExact(Math.ceilDiv(sizeBytes, BLOCK_BYTES))];
     }
 
+    List<Path> files() {
+        return List.of(data, sums);
+    }
+
     Path path() {
         return data;
     }

@@ -183,8 +183,16 @@ public final class DiskCache implements FileCache, AutoCloseable {
                     .flatMap(keys -> shared.store().at(Priority.BACKGROUND).absent(keys, LOOK_MILLIS).stream())
                     .collect(Collectors.toSet()));
         }
-        shared.space().retainOnly(key -> !gone.contains(key));
+        // A copy that names no table may be of this one. Release 0.4.0 named them all by a hash.
+        shared.space()
+                .retainOnly(
+                        key -> !gone.contains(key) && TABLE_OF_KEY.matcher(key).lookingAt());
         if (Collections.disjoint(gone, keysOf(tableId))) {
+            try {
+                shared.space().deleteUnlisted();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
             return true;
         }
         shared.space().endIdleLeases();

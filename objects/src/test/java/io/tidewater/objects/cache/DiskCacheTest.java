@@ -116,6 +116,25 @@ class DiskCacheTest {
     }
 
     @Test
+    void aScrubTakesCopiesThatNameNoTableAndFilesThatAreNotListed() throws IOException {
+        start("64MiB");
+        String otherKey = "derived/b2/5/v1-7.piece";
+        Path other = pathOf(otherKey, object(otherKey, 100));
+        for (boolean isPurged : List.of(true, false)) {
+            // Release 0.4.0 named a copy by a hash of its key.
+            String hash = "a76786f2-04d2-3fa4-8d66-5ce047e4e3b" + (isPurged ? 0 : 1);
+            Path nameless = pathOf(hash, object(hash, 100));
+            Path undeleted = Files.writeString(other.resolveSibling("derived%2Fa1%2F5%2Fv1-7.piece_4_99.data"), "rows");
+
+            assertThat(cache.dropDeleted(0xa1, isPurged)).isTrue();
+
+            assertThat(List.of(other, nameless, undeleted))
+                    .filteredOn(Files::exists)
+                    .containsExactly(other);
+        }
+    }
+
+    @Test
     void leasesThatAreOnlyKeptGiveWayToARead() throws IOException {
         start("2MiB");
         object("kept", 2 * MIB);
