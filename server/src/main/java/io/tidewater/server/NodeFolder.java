@@ -2,6 +2,7 @@ package io.tidewater.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.server.erase.ScrubMarks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -23,6 +24,9 @@ record NodeFolder(Path path, FileChannel lock) implements AutoCloseable {
                     StandardOpenOption.WRITE);
             try {
                 mark(file, path, nodeId);
+                // A run that was killed in its warm-up has left that, and this one may have none.
+                WarmUpCluster.erase(path.resolve(WarmUp.FOLDER));
+                ScrubMarks.supplyIfMissing(path);
             } catch (IOException | RuntimeException e) {
                 file.close();
                 throw e;

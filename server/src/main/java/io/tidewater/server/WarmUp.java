@@ -35,6 +35,8 @@ final class WarmUp implements AutoCloseable {
             "Whether a node that starts runs a private load until its code is compiled, while others do its work: always, never, or if_busy, which is only if they have clients' traffic",
             WarmUp::parse);
 
+    static final String FOLDER = "warm-up";
+
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final long LIMIT_MILLIS = 90_000;
     private static final long SAMPLE_MILLIS = 500;
@@ -85,8 +87,7 @@ final class WarmUp implements AutoCloseable {
     }
 
     private void run() throws IOException, InterruptedException {
-        Path folder = node.directory().resolve("warm-up");
-        WarmUpCluster.erase(folder);
+        Path folder = node.directory().resolve(FOLDER);
         registered.join();
         if (closed || (node.settings().get(WHEN) == When.IF_BUSY && (isOnDuty() || !isClusterBusy()))) {
             return;

@@ -5,16 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Deadline;
+import io.tidewater.server.erase.NodePlace;
 import io.tidewater.server.http.Json;
 import io.tidewater.spi.testing.TestPorts;
 import io.tidewater.spi.testing.Waiting;
 import io.tidewater.standin.Faults;
 import io.tidewater.standin.StoreServer;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -261,6 +264,18 @@ final class InProcessCluster implements AutoCloseable {
                 .forEach(CompletableFuture::join);
         store.close();
         http.shutdownNow();
+        IntStream.range(0, nodes.length)
+                .mapToObj(node -> directory.resolve(id(node)))
+                .filter(Files::isDirectory)
+                .forEach(InProcessCluster::requireKnownPlaces);
+    }
+
+    private static void requireKnownPlaces(Path folder) {
+        assertThat(MarkerSearch.filesUnder(folder.toFile())
+                        .filter(File::isFile)
+                        .map(file -> folder.relativize(file.toPath()).toString()))
+                .as("ERASE and PURGE scrub only the places in NodePlace")
+                .allMatch(NodePlace::isKnown);
     }
 
     private static String id(int node) {

@@ -35,7 +35,7 @@ final class MarkerSearch {
                 .toList();
     }
 
-    private static Stream<File> filesUnder(File file) {
+    static Stream<File> filesUnder(File file) {
         File[] children = file.listFiles();
         return children == null
                 ? Stream.of(file).filter(one -> !one.getName().contains("libduckdb"))

@@ -3,17 +3,14 @@ package io.tidewater.server.erase;
 import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,20 +18,13 @@ import org.jspecify.annotations.Nullable;
  * and says what the node has yet to do, which is empty once it is done. Calls block.
  */
 final class NodeScrub {
-    /** Spill, backlog copies, unsaved pieces and files on their way to the store. None says whose rows it has. */
-    private static final List<String> TEMPORARY_FOLDERS =
-            List.of("backlog-copies", "cache/scratch", "engine/spill", "engine/spools");
-
-    /** It shows parts of the engine's memory. */
-    private static final String CRASH_LOG = "engine/crash.log";
-
     private final NodeParts parts;
     private final long tableId;
     private final int erasure;
     private @Nullable CompletableFuture<?> merges;
     private int lastSegment = -1;
     private long settledMillis;
-    private @Nullable List<File> temporary;
+    private @Nullable List<Path> temporary;
 
     NodeScrub(NodeParts parts, long tableId, int erasure) {
         this.parts = parts;
@@ -89,34 +79,64 @@ final class NodeScrub {
         if (!waiting.isEmpty()) {
             return waiting;
         }
+        Path folder = parts.node().directory();
         if (temporary == null) {
-            temporary = TEMPORARY_FOLDERS.stream()
-                    .flatMap(folder -> Stream.ofNullable(
-                            parts.node().directory().resolve(folder).toFile().listFiles()))
-                    .flatMap(Arrays::stream)
-                    .collect(Collectors.toCollection(ArrayList::new));
+            temporary = NodePlace.TEMPORARY.entriesIn(folder);
         }
-        // By then the other rows of those files are sealed and in pieces, and need not be copied. In an outage, reads
-        // need them.
-        if (Threads.nowMillis() - settledMillis < parts.lake().graceMillis()
-                || parts.objects().store().isKnownDown()
-                || !parts.log().deleteFilesThrough(lastSegment)) {
-            return "delete its earlier log files";
+        for (NodePlace place : NodePlace.values()) {
+            waiting = scrub(place, folder, temporary);
+            if (!waiting.isEmpty()) {
+                return waiting;
+            }
         }
-        if (erasure == ScrubProtocol.PURGE) {
-            parts.lake().scrubbing().deleteVersions(tableId);
-        } else if (!parts.lake().scrubbing().scrubVersions(tableId, erasure)) {
-            return "hear of the rewritten files";
-        }
-        temporary.removeIf(file -> !file.exists());
-        if (!temporary.isEmpty()) {
-            return "finish with "
-                    + parts.node().directory().relativize(temporary.getFirst().toPath());
-        }
-        parts.query().derivedStages().deleteFormerManifests();
         parts.query().forgetStatements(tableId);
-        Files.deleteIfExists(parts.node().directory().resolve(CRASH_LOG));
-        return uncache(parts, tableId, erasure);
+        syncFolders(folder);
+        return "";
+    }
+
+    private String scrub(NodePlace place, Path folder, List<Path> earlierFiles) throws IOException {
+        return switch (place) {
+            // By then the other rows of those files are sealed and in pieces, and need not be copied.
+            // In an outage, reads need them.
+            case LOG ->
+                Threads.nowMillis() - settledMillis >= parts.lake().graceMillis()
+                                && !parts.objects().store().isKnownDown()
+                                && parts.log().deleteFilesThrough(lastSegment)
+                        ? ""
+                        : "delete its earlier log files";
+            case VERSIONS -> {
+                if (erasure == ScrubProtocol.PURGE) {
+                    parts.lake().scrubbing().deleteVersions(tableId);
+                    yield "";
+                }
+                yield parts.lake().scrubbing().scrubVersions(tableId, erasure) ? "" : "hear of the rewritten files";
+            }
+            case TEMPORARY -> {
+                earlierFiles.removeIf(Files::notExists);
+                yield earlierFiles.isEmpty() ? "" : "finish with " + folder.relativize(earlierFiles.getFirst());
+            }
+            case MANIFESTS -> {
+                parts.query().derivedStages().deleteFormerManifests();
+                yield "";
+            }
+            case CRASH_LOG -> {
+                Files.deleteIfExists(place.pathsIn(folder).getFirst());
+                yield "";
+            }
+            case CACHE -> uncache(parts, tableId, erasure);
+            case WITHOUT_ROWS -> "";
+        };
+    }
+
+    /** Otherwise a loss of power could bring the deleted files back. */
+    private static void syncFolders(Path folder) throws IOException {
+        for (NodePlace place : EnumSet.complementOf(EnumSet.of(NodePlace.WITHOUT_ROWS))) {
+            for (Path path : place.pathsIn(folder)) {
+                if (Files.isDirectory(path)) {
+                    ScrubMarks.syncFolder(path);
+                }
+            }
+        }
     }
 
     static String uncache(NodeParts parts, long tableId, int erasure) {

@@ -10,44 +10,42 @@ import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Scrubs this node when a committer asks. It also does so unasked: for a purged table, and for ERASEs that were finished without it,
- * as when it comes back with an old disk. For that, its folder {@code scrubbed} has an empty file for each table that it has known,
- * named by the table's ID and the last ERASE that it has scrubbed.
+ * as when it comes back with an old disk. Its {@link ScrubMarks} tell it which those are.
  */
 final class Scrubber implements AutoCloseable {
     private static final long POLL_MILLIS = 250;
     private static final long FETCH_MILLIS = 5_000;
-    private static final Pattern MARK = Pattern.compile("(\\d{1,19})-(\\d{1,10})");
+    private static final int MAX_PURGES = 10_000;
 
     private final NodeParts parts;
-    private final Path folder;
     private final Task task;
     private final Task fetching;
     private final Map<Long, NodeScrub> asked = new ConcurrentHashMap<>();
 
-    /** By table ID, as in the folder. It changes under this object's lock. */
-    private final Map<Long, Integer> marks = new ConcurrentHashMap<>();
+    /** By the ID of a purged table, what its scrub waits for. */
+    private final Map<Long, String> purging = new ConcurrentHashMap<>();
 
-    private volatile boolean hasReadMarks;
+    /** The latest tables that this run has scrubbed away. Of any other it cannot tell, and scrubs again if asked. Guarded by this. */
+    private final SequencedSet<Long> purged = new LinkedHashSet<>();
+
+    /** Null until the task has read them. */
+    private volatile @Nullable ScrubMarks marks;
 
     /** Owned by the task. */
     private final Map<Long, NodeScrub> unasked = new HashMap<>();
 
     Scrubber(NodeParts parts, Threads threads) {
         this.parts = parts;
-        this.folder = parts.node().directory().resolve("scrubbed");
         Background background = parts.node().background();
         this.task = background.task("Scrubbing erased rows from this node", Background.NO_TABLE, threads, this::round);
         this.fetching = background.task(
@@ -72,28 +70,56 @@ final class Scrubber implements AutoCloseable {
         if (request.step() == ScrubProtocol.Step.UNCACHE) {
             return NodeScrub.uncache(parts, tableId, erasure);
         }
-        if (!hasReadMarks) {
+        ScrubMarks known = marks;
+        if (known == null) {
             return "start";
         }
         if (erasure == ScrubProtocol.PURGE) {
-            return marks.containsKey(tableId) || parts.definitionOf(tableId).isPresent() ? "scrub its files" : "";
+            return purge(tableId);
         }
-        NodeScrub scrub = asked.compute(
-                tableId,
-                (_, known) ->
-                        known != null && known.erasure() == erasure ? known : new NodeScrub(parts, tableId, erasure));
+        NodeScrub scrub = scrubIn(asked, tableId, erasure);
         try {
-            return request.step() == ScrubProtocol.Step.SETTLE ? scrub.settle() : finish(tableId, scrub);
+            return request.step() == ScrubProtocol.Step.SETTLE ? scrub.settle() : finish(tableId, scrub, known);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private String finish(long tableId, NodeScrub scrub) throws IOException {
+    private synchronized String purge(long tableId) {
+        if (parts.definitionOf(tableId).isPresent()) {
+            return "hear of it";
+        }
+        if (purged.contains(tableId)) {
+            return "";
+        }
+        String waiting = purging.computeIfAbsent(tableId, _ -> "scrub its files");
+        task.wake();
+        return waiting;
+    }
+
+    private synchronized void notePurged(long tableId) {
+        purging.remove(tableId);
+        if (purged.add(tableId) && purged.size() > MAX_PURGES) {
+            purged.removeFirst();
+        }
+    }
+
+    private NodeScrub scrubIn(Map<Long, NodeScrub> scrubs, long tableId, int erasure) {
+        return scrubs.compute(
+                tableId,
+                (_, known) ->
+                        known != null && known.erasure() == erasure ? known : new NodeScrub(parts, tableId, erasure));
+    }
+
+    private String finish(long tableId, NodeScrub scrub, ScrubMarks known) throws IOException {
         String waiting = scrub.scrub();
-        if (waiting.isEmpty()) {
-            syncFolders();
-            mark(tableId, scrub.erasure());
+        if (!waiting.isEmpty()) {
+            purging.replace(tableId, waiting);
+        } else if (scrub.erasure() == ScrubProtocol.PURGE) {
+            known.remove(tableId);
+            notePurged(tableId);
+        } else {
+            known.raise(Map.of(tableId, scrub.erasure()));
         }
         return waiting;
     }
@@ -103,31 +129,37 @@ final class Scrubber implements AutoCloseable {
         if (state.incarnation() == 0) {
             return Task.SLEEP;
         }
-        if (!hasReadMarks) {
-            readMarks();
+        ScrubMarks known = marks;
+        if (known == null) {
+            known = new ScrubMarks(parts.node().directory());
         }
-        for (TablePlacement table : state.tables().values()) {
-            if (!marks.containsKey(table.definition().id())) {
-                mark(table.definition().id(), table.definition().erasures().scrubbed());
+        Map<Long, Integer> marked = known.all();
+        Map<Long, Integer> unmarked = new HashMap<>();
+        Map<Long, Integer> due = new HashMap<>();
+        state.tables().forEach((tableId, table) -> {
+            int scrubbed = table.definition().erasures().scrubbed();
+            Integer mark = marked.get(tableId);
+            if (mark == null) {
+                unmarked.put(tableId, scrubbed);
+            } else if (mark < scrubbed) {
+                due.put(tableId, scrubbed);
             }
+        });
+        synchronized (this) {
+            // This node may have been asked before it had heard of the table at all.
+            purged.removeIf(state.tables()::containsKey);
         }
-        hasReadMarks = true;
+        known.raise(unmarked);
+        marks = known;
+        Stream.concat(marked.keySet().stream(), purging.keySet().stream())
+                .filter(tableId -> !state.tables().containsKey(tableId))
+                .forEach(tableId -> due.put(tableId, ScrubProtocol.PURGE));
         asked.keySet().retainAll(state.tables().keySet());
-        for (Map.Entry<Long, Integer> mark : marks.entrySet()) {
-            long tableId = mark.getKey();
-            TablePlacement table = state.tables().get(tableId);
-            int due = table == null
-                    ? ScrubProtocol.PURGE
-                    : table.definition().erasures().scrubbed();
-            if (mark.getValue() >= due
-                    || finish(
-                                    tableId,
-                                    unasked.compute(
-                                            tableId,
-                                            (_, known) -> known != null && known.erasure() == due
-                                                    ? known
-                                                    : new NodeScrub(parts, tableId, due)))
-                            .isEmpty()) {
+        unasked.keySet().retainAll(due.keySet());
+        for (Map.Entry<Long, Integer> next : due.entrySet()) {
+            long tableId = next.getKey();
+            if (finish(tableId, scrubIn(unasked, tableId, next.getValue()), known)
+                    .isEmpty()) {
                 unasked.remove(tableId);
             }
         }
@@ -142,40 +174,6 @@ final class Scrubber implements AutoCloseable {
             }
         }
         return Task.SLEEP;
-    }
-
-    private synchronized void readMarks() throws IOException {
-        try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
-            files.map(file -> MARK.matcher(file.getFileName().toString()))
-                    .filter(Matcher::matches)
-                    .forEach(name -> marks.put(Long.valueOf(name.group(1)), Integer.valueOf(name.group(2))));
-        }
-    }
-
-    private synchronized void mark(long tableId, int erasure) throws IOException {
-        Integer old = marks.get(tableId);
-        if (old != null && old >= erasure) {
-            return;
-        }
-        if (erasure != ScrubProtocol.PURGE) {
-            Files.write(folder.resolve(tableId + "-" + erasure), new byte[0]);
-        }
-        if (old != null) {
-            Files.deleteIfExists(folder.resolve(tableId + "-" + old));
-        }
-        marks.compute(tableId, (_, _) -> erasure == ScrubProtocol.PURGE ? null : erasure);
-    }
-
-    /** Otherwise a loss of power could bring the deleted files back. */
-    private void syncFolders() throws IOException {
-        for (String name : List.of("log", "backlog-copies", "cache/v1", "catalog", "history", "manifests")) {
-            Path path = parts.node().directory().resolve(name);
-            if (Files.isDirectory(path)) {
-                try (FileChannel channel = FileChannel.open(path)) {
-                    channel.force(true);
-                }
-            }
-        }
     }
 
     @Override

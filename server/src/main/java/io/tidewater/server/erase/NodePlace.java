@@ -1,0 +1,63 @@
+package io.tidewater.server.erase;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Every place in a node's folder. {@link NodeScrub} has a case for each, and test clusters fail on a file that is in none. */
+public enum NodePlace {
+    LOG("log/"),
+    VERSIONS("catalog/", "history/"),
+    /** Spill, backlog copies, unsaved pieces and files on their way to the store. None says whose rows it has. */
+    TEMPORARY("backlog-copies/", "cache/scratch/", "engine/spill/", "engine/spools/"),
+    MANIFESTS("manifests/"),
+    /** It shows parts of the engine's memory. */
+    CRASH_LOG("engine/crash.log"),
+    /** It is scrubbed after the temporary files, which can move here. */
+    CACHE("cache/v1/"),
+    /** Numbers, definitions, code, and a warm-up's made-up rows. */
+    WITHOUT_ROWS(
+            "node.id",
+            "membership",
+            "control/",
+            "control-probe",
+            "control-unused-",
+            "seen/",
+            "seen-records/",
+            "scrubbed/",
+            "engine/libduckdb",
+            "warm-up/");
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    private final String[] prefixes;
+
+    NodePlace(String... prefixes) {
+        this.prefixes = prefixes;
+    }
+
+    /** The path starts in the node's folder. */
+    public static boolean isKnown(String file) {
+        return Stream.of(values()).flatMap(place -> Stream.of(place.prefixes)).anyMatch(file::startsWith);
+    }
+
+    List<Path> pathsIn(Path nodeFolder) {
+        return Stream.of(prefixes).map(nodeFolder::resolve).toList();
+    }
+
+    /** What its folders hold now. One that cannot be read does not pass for empty. */
+    List<Path> entriesIn(Path nodeFolder) throws IOException {
+        List<Path> entries = new ArrayList<>();
+        for (Path folder : pathsIn(nodeFolder)) {
+            try (Stream<Path> listing = Files.list(folder)) {
+                listing.forEach(entries::add);
+            } catch (NoSuchFileException _) {
+                // It is made when it is first needed.
+            }
+        }
+        return entries;
+    }
+}
