@@ -155,4 +155,5 @@ So that load is too much for those cores, and nothing was changed. The other wor
 ## A marker that was gone too soon
 
 In one of two full runs, `ErasureTest` found no marker on the node that it had stopped, and the class's later tests then failed for want of that node. The test before it starts an ERASE and does not wait for it.
-That scrubs each node's whole log, and so probably the next test's durable rows too. This is inferred from the tests' order and times, and was not reproduced. The test now runs first, with the same assertions.
+That scrubs each node's whole log, with the next test's durable rows, and only two of three nodes cache a new file. A trial confirmed it: after an ERASE of another table, no file of the third node had a durable row's marker.
+The product was right. Each test now waits for its own ERASEs, and they run in any order, with the same assertions.

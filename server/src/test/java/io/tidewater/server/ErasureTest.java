@@ -31,17 +31,14 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** ERASE and PURGE, against a twin table that never had the rows, and against the bytes in every file of the nodes and the store. */
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ErasureTest {
     private static final List<String> QUERIES = List.of(
             "FROM @",
@@ -67,6 +64,15 @@ class ErasureTest {
         cluster = new InProcessCluster(
                 folder, Map.of("gc.grace", "300ms", "gc.down_node_grace", "300ms", "hot.max_bytes", "64MiB"));
         client = cluster.client().build();
+    }
+
+    /** A scrub takes every table's durable rows from the logs, where the next test expects to find its own. */
+    @AfterEach
+    void finishScrubbing() {
+        List<Token> cuts = client.query("SELECT DISTINCT table_name FROM system.partitions").toList().stream()
+                .map(row -> cutOf(row.get(0).toString()))
+                .toList();
+        client.whenReached("erased", cuts).join();
     }
 
     @AfterAll
@@ -156,9 +162,7 @@ class ErasureTest {
         assertThat(List.of(pending, rows(total))).containsOnly(before);
     }
 
-    /** It comes first, since another test's unfinished ERASE would scrub the node's whole log before it stops. */
     @Test
-    @Order(1)
     void aNodeThatIsDownHoldsItBackByNameWhileTheOthersAreScrubbed() {
         MarkerSearch marker = new MarkerSearch("zqdownmark");
         run(
@@ -170,6 +174,8 @@ class ErasureTest {
         Token ofPurged = cutOf("purged");
         client.whenReached("durable", List.of(cutOf("people"), ofPurged)).join();
         assertThat(marker.filesIn(directory)).anyMatch(file -> file.startsWith("store/"));
+        InProcessCluster.eventually(
+                () -> !marker.filesIn(directory.resolve("n3/log")).isEmpty());
         cluster.stop(2);
         run("DROP TABLE purged PURGE");
         Token erased = erase(20_000, "ERASE FROM people WHERE name LIKE 'zqdownmark%'");
