@@ -57,6 +57,11 @@ final class KeyAccess implements Access {
     }
 
     @Override
+    public void requireUnrevoked() {
+        requireValid();
+    }
+
+    @Override
     public QueryQuota quota() {
         return quota;
     }

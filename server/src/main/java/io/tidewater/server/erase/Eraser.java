@@ -81,8 +81,10 @@ final class Eraser implements AutoCloseable {
         scrubbing.wake();
     }
 
+    /** An error can quote rows or the condition, and a caller that may only write can ask for this. */
     String waitingFor() {
-        return Stream.of(scrubWaitsFor, scrubbing.error(), rewriteWaitsFor, rewriting.error())
+        boolean fails = !scrubbing.error().isEmpty() || !rewriting.error().isEmpty();
+        return Stream.of(scrubWaitsFor, rewriteWaitsFor, fails ? "a step whose error is in system.failures" : "")
                 .filter(text -> !text.isEmpty())
                 .collect(Collectors.joining("; "));
     }

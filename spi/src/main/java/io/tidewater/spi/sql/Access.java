@@ -32,13 +32,21 @@ public interface Access {
     }
 
     default void require(Right right, TableDefinition table) {
+        require(right, table, table.name());
+    }
+
+    /** For a caller that has reached the table through a view or a token, and must not learn its name from the refusal. */
+    default void require(Right right, TableDefinition table, String subject) {
         if (!allows(right, table)) {
-            throw refusal(right, table.name());
+            throw refusal(right, subject);
         }
     }
 
     /** Fails with UNAUTHENTICATED once the caller's key is revoked, and with UNAVAILABLE while the node has no lease. */
     default void requireValid() {}
+
+    /** Likewise, for a read that is under way. A caller that has no key to revoke needs no lease for that. */
+    default void requireUnrevoked() {}
 
     /** Fails if this name must stand for another table or view than the one with this ID, as it can in a PostgreSQL block. */
     default void requireMeaning(String name, long id) {}

@@ -13,6 +13,9 @@ import java.util.function.Function;
 
 /** Runs statements with this node as coordinator. Calls block, so make them from a virtual thread. */
 public interface SqlService {
+    /** Ends the error in {@code system.queries} of a statement that may have taken effect all the same. */
+    String OUTCOME_UNKNOWN = " (outcome unknown)";
+
     /** The names of the histograms: for reads that a mirror or a batch has answered, and for all other statements. */
     String SHORT_READ_SECONDS = "query_seconds{path=\"short\"}";
 

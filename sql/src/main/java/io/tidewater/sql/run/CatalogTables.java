@@ -16,12 +16,10 @@ import io.tidewater.sql.statement.ParsedCommand.ObjectKind;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -138,7 +136,7 @@ final class CatalogTables {
                 switch (entry.kind()) {
                     case VIEW -> entry.view().sql();
                     case PLAIN_VIEW ->
-                        mayReadSources(entry, access) ? entry.plainView().sql() : null;
+                        names.mayReadSources(entry, access) ? entry.plainView().sql() : null;
                     case TABLE, INDEX -> indexedColumn(entry);
                 },
                 primaryKeyOf(entry).isEmpty() ? null : String.join(", ", primaryKeyOf(entry)),
@@ -155,21 +153,6 @@ final class CatalogTables {
                 : key.columnsIn(entry.table().schema()).stream()
                         .map(Column::name)
                         .toList();
-    }
-
-    /** A plain view's text can tell about every table that it reads. One that is gone goes by its name. */
-    boolean mayReadSources(Entry view, Access access) {
-        return mayReadSources(view, access, new HashSet<>());
-    }
-
-    private boolean mayReadSources(Entry view, Access access, Set<String> seen) {
-        return view.plainView().sources().stream()
-                .allMatch(name -> !seen.add(name)
-                        || names.findKnown(name)
-                                .map(source -> access.allows(Access.Right.READ, source.table())
-                                        && (source.kind() != ObjectKind.PLAIN_VIEW
-                                                || mayReadSources(source, access, seen)))
-                                .orElseGet(() -> access.allows(Access.Right.READ, name)));
     }
 
     private static List<@Nullable Object> droppedRow(TableDefinition table) {

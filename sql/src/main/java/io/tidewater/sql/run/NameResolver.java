@@ -15,10 +15,12 @@ import io.tidewater.sql.plan.NameSuggester;
 import io.tidewater.sql.statement.ParsedCommand.ObjectKind;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -45,7 +47,7 @@ final class NameResolver {
 
         /** Fails unless the caller has the right on the table, and may take the name for this entry. */
         Entry usedBy(Access access, Access.Right right) {
-            access.require(right, table);
+            access.require(right, table, name);
             switch (kind) {
                 case VIEW -> access.requireMeaning(name, view().id());
                 case PLAIN_VIEW -> access.requireMeaning(name, plainView().id());
@@ -74,7 +76,33 @@ final class NameResolver {
 
     /** Fails with NOT_FOUND, or with FORBIDDEN if the caller lacks the right on the table. */
     Entry require(String name, Access access, Access.Right right, Deadline deadline) {
-        return find(name, deadline).orElseThrow(() -> notFound(name, access)).usedBy(access, right);
+        return admit(find(name, deadline).orElseThrow(() -> notFound(name, access)), access, right);
+    }
+
+    /** As {@link Entry#usedBy}. A plain view is refused in its own name, before any of its text can show in an error. */
+    Entry admit(Entry entry, Access access, Access.Right right) {
+        entry.usedBy(access, right);
+        if (entry.kind() == ObjectKind.PLAIN_VIEW && right == Access.Right.READ && !mayReadSources(entry, access)) {
+            throw new TidewaterException(
+                    ErrorCode.FORBIDDEN,
+                    "The view %s needs the read right on all that it names".formatted(entry.name()));
+        }
+        return entry;
+    }
+
+    /** A plain view's text can tell about every table that it reads. One that is gone goes by its name. */
+    boolean mayReadSources(Entry view, Access access) {
+        return mayReadSources(view, access, new HashSet<>());
+    }
+
+    private boolean mayReadSources(Entry view, Access access, Set<String> seen) {
+        return view.plainView().sources().stream()
+                .allMatch(name -> !seen.add(name)
+                        || findKnown(name)
+                                .map(source -> access.allows(Access.Right.READ, source.table())
+                                        && (source.kind() != ObjectKind.PLAIN_VIEW
+                                                || mayReadSources(source, access, seen)))
+                                .orElseGet(() -> access.allows(Access.Right.READ, name)));
     }
 
     Optional<Entry> find(String name, Deadline deadline) {

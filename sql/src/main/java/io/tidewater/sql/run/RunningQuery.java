@@ -2,6 +2,7 @@ package io.tidewater.sql.run;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.scan.QueryWait;
@@ -55,6 +56,9 @@ final class RunningQuery {
     private QueryWait longest = QueryWait.NONE;
     private volatile State state = State.PLANNING;
     private volatile List<TableDefinition> tables = List.of();
+    private volatile boolean readsSystemTable;
+    private volatile boolean changes;
+    private volatile boolean isCancelled;
     private volatile @Nullable TidewaterException failure;
 
     RunningQuery(String id, QueryRequest request, Access access, Instant startedAt) {
@@ -108,6 +112,44 @@ final class RunningQuery {
 
     List<TableDefinition> tables() {
         return tables;
+    }
+
+    /** Whoever may read all of these may see the statement and its error. A system table's rows are for the caller alone. */
+    List<TableDefinition> listedTables() {
+        List<TableDefinition> noted = tables;
+        return readsSystemTable ? List.of() : noted;
+    }
+
+    /** Comes before its tables are added. */
+    void noteSystemTable() {
+        readsSystemTable = true;
+    }
+
+    /** It writes rows or changes a definition, and ending it does not undo that. */
+    void noteChange() {
+        changes = true;
+    }
+
+    /** Whether it may have taken effect, or still do so, though it has failed. */
+    boolean isInDoubt() {
+        TidewaterException reason = failure;
+        return reason != null && changes && (isCancelled || reason.problem().outcome() == Outcome.UNKNOWN);
+    }
+
+    void cancel() {
+        isCancelled = true;
+        end(cancelled());
+    }
+
+    /** Ends a read whose key has been revoked, also one that is sending nothing. */
+    void endIfRevoked() {
+        try {
+            access.requireUnrevoked();
+        } catch (TidewaterException e) {
+            if (e.code() == ErrorCode.UNAUTHENTICATED && !changes) {
+                end(e);
+            }
+        }
     }
 
     long rows() {

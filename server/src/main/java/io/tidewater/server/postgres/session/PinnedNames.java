@@ -86,6 +86,11 @@ final class PinnedNames {
         }
 
         @Override
+        public void requireUnrevoked() {
+            access.requireUnrevoked();
+        }
+
+        @Override
         public QueryQuota quota() {
             return access.quota();
         }
