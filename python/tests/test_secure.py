@@ -94,6 +94,8 @@ def test_the_console_keeps_nothing_of_one_key_for_the_next(secure, table):
         run(browser, "SELECT 'a secret'")
         wait_for_text(browser, "result", "a secret")
         secure.run("key revoke", key.split("_")[1])
+        wait_for_text(browser, "trouble", "not valid")
+        assert "a secret" not in browser.execute_script(shown) and table not in browser.execute_script(shown)
         sign_in(browser, secure.new_key("successor", "--write", table))
         assert "a secret" not in browser.execute_script(shown)
         wait_for_text(browser, "stages", "This key may read no table")

@@ -1,30 +1,38 @@
 package io.tidewater.server.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.KafkaBookmark;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
 import io.tidewater.core.protocol.KafkaOffset;
 import io.tidewater.core.protocol.KafkaToken;
 import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.cuts.Stages;
 import io.tidewater.cuts.TableProgress;
 import io.tidewater.cuts.TokenProgress;
+import io.tidewater.server.erase.ErasureService;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.http.Json;
 import io.tidewater.server.http.RequestArguments;
 import io.tidewater.server.service.KafkaTokens;
 import io.tidewater.server.service.Services;
+import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Watermarks, their stream of changes, and waits. */
 public final class StageEndpoints {
@@ -71,12 +79,36 @@ public final class StageEndpoints {
         RequestArguments arguments = RequestArguments.ofBody(exchange, "tokens");
         ObjectNode body = Json.object();
         var tables = body.putArray("tables");
-        for (var asked :
-                services.stages().progressOf(arguments.tokens("tokens"), exchange.access(), arguments.deadline())) {
+        List<Token> tokens = arguments.tokens("tokens");
+        for (var asked : services.stages().progressOf(tokens, exchange.access(), arguments.deadline())) {
             TokenProgress progress = asked.join();
-            tables.addObject().put("table", progress.table()).putPOJO("stages", progress.stages());
+            Map<String, TokenProgress.OfStage> stages = new LinkedHashMap<>(progress.stages());
+            services.cluster()
+                    .state()
+                    .findTable(progress.table())
+                    .flatMap(table -> erasedProgress(tokens, table.definition()))
+                    .ifPresent(erased -> stages.put(ErasureService.STAGE, erased));
+            tables.addObject().put("table", progress.table()).putPOJO("stages", stages);
         }
         Json.send(exchange, 200, body);
+    }
+
+    /** Empty unless a token's cut has an ERASE. The stage has no watermark, so all partitions reach it together. */
+    private static Optional<TokenProgress.OfStage> erasedProgress(List<Token> tokens, TableDefinition table) {
+        Erasures erasures = table.erasures();
+        return tokens.stream()
+                .flatMap(token -> token.cuts().stream())
+                .filter(cut -> cut.tableId() == table.id())
+                .map(Cut::schemaVersion)
+                .max(Integer::compare)
+                .filter(version -> erasures.runs().stream().anyMatch(run -> run.first() <= version))
+                .map(version -> new TokenProgress.OfStage(
+                        erasures.scrubbed() >= Math.min(version, erasures.latest())
+                                ? List.of()
+                                : IntStream.range(0, table.partitionCount())
+                                        .boxed()
+                                        .toList(),
+                        List.of()));
     }
 
     private void await(Exchange exchange) throws IOException {

@@ -8,6 +8,7 @@ import io.tidewater.server.http.Json;
 import io.tidewater.server.http.RequestArguments;
 import io.tidewater.server.observe.MetricHistory;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.SystemTable;
 import java.io.IOException;
 import java.time.Instant;
@@ -47,7 +48,8 @@ public final class ConsoleActivity {
                 .sorted(Comparator.comparing((ObjectNode query) -> !isActive(query))
                         .thenComparingLong(query -> (isActive(query) ? 1 : -1) * startMillis(query)))
                 .limit(MAX_QUERIES)
-                .map(query -> query.put("active", isActive(query)))
+                .map(query -> query.put("active", isActive(query))
+                        .put("in_doubt", query.path("error").asText().endsWith(SqlService.OUTCOME_UNKNOWN)))
                 .forEach(body.putArray("queries")::add);
         Json.send(exchange, 200, body);
     }

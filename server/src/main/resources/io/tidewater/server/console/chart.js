@@ -3,7 +3,7 @@
 import { isNumber } from "./api.js";
 import { byId, element } from "./dom.js";
 import { scaleOf } from "./scale.js";
-import { seriesOf } from "./series.js";
+import { hasNonFinite, MAX_ROWS, seriesOf } from "./series.js";
 import uPlot from "./uplot.js";
 
 export const COLOURS = [
@@ -90,6 +90,25 @@ function slotsOf(series) {
 const valueAt = ({ points, repeats }, [place, number]) =>
   number ? repeats.get(place)?.[number - 1] : points.get(place);
 
+/** Around a single place, uPlot would span from zero to twice its value. */
+function rangeOf({ kind, labels }, places) {
+  if (kind === "bars") {
+    return { range: [-0.5, labels.size - 0.5] };
+  }
+  const reach = kind === "times" ? 300 : 1;
+  return places[0] === places.at(-1) ? { range: [places[0] - reach, places[0] + reach] } : {};
+}
+
+/** Rows that share a place may be of different things, and so may their neighbours. No line joins any of those. */
+function lookOf({ kind, hasRepeats }, colour) {
+  if (kind === "bars") {
+    return { fill: colour, width: 0, paths: uPlot.paths.bars({ size: [0.8] }), points: { show: false } };
+  }
+  return hasRepeats
+    ? { paths: () => null, points: { show: true, fill: colour } }
+    : { width: 2, points: { filter: dottedPoints, fill: colour } };
+}
+
 function draw(chart, series, box) {
   const isBars = chart.kind === "bars";
   const slots = slotsOf(series);
@@ -104,7 +123,7 @@ function draw(chart, series, box) {
     height: PLOT_HEIGHT + (axis.size ?? 50),
     padding: [12, margin, 0, margin],
     scales: {
-      x: { time: false, ...(isBars && { range: [-0.5, chart.labels.size - 0.5] }) },
+      x: { time: false, ...rangeOf(chart, places) },
       y: isBars ? { range: (_plot, low, high) => uPlot.rangeNum(Math.min(0, low), Math.max(0, high), 0.1, true) } : {},
     },
     cursor: { drag: { x: !isBars } },
@@ -122,9 +141,7 @@ function draw(chart, series, box) {
         stroke: COLOURS[index],
         value: (_plot, _value, _series, at) =>
           String((isBars ? [...points.values()][Math.round(places[at])] : values[index][at]) ?? "–"),
-        ...(isBars
-          ? { fill: COLOURS[index], width: 0, paths: uPlot.paths.bars({ size: [0.8] }), points: { show: false } }
-          : { width: 2, points: { filter: dottedPoints, fill: COLOURS[index] } }),
+        ...lookOf(chart, COLOURS[index]),
       })),
     ],
   };
@@ -137,17 +154,44 @@ export function clearChart() {
   byId("chart").replaceChildren();
 }
 
+function keyChooser(columns, rows, keys) {
+  const others = [...columns.keys()].slice(1);
+  const boxes = others.map((column) =>
+    Object.assign(element("input", ""), { type: "checkbox", checked: keys.includes(column) }),
+  );
+  const labels = boxes.map((box, at) => element("label", "", box, columns[others[at]].name));
+  const chooser = element("p", "", "A line for each:", ...labels);
+  chooser.addEventListener("change", () => {
+    const chosen = others.filter((_, at) => boxes[at].checked);
+    fill(chooser.nextElementSibling, seriesOf(columns, rows, chosen), columns, rows);
+  });
+  return chooser;
+}
+
+function fill(box, chart, columns, rows) {
+  const { series, hasRepeats, rowsLeftOut } = chart;
+  shown?.destroy();
+  box.replaceChildren();
+  shown = series.length ? draw(chart, series.slice(0, COLOURS.length), box) : undefined;
+  const notes = [
+    hasRepeats && `Several rows have the same ${columns[0].name}, so no line joins the points.`,
+    rowsLeftOut && `The chart has no place for ${rowsLeftOut} of the ${rows.length} rows.`,
+    series.length > COLOURS.length && `The chart shows the first ${COLOURS.length} of ${series.length} series.`,
+    hasNonFinite(columns, rows) && "The chart leaves out NaN and infinity.",
+  ];
+  box.append(...notes.filter(Boolean).map((note) => element("p", "", note)));
+}
+
 export function showChart(columns, rows) {
   const chart = seriesOf(columns, rows);
-  const box = byId("chart");
+  if (rows.length > MAX_ROWS) {
+    byId("chart").append(element("p", "", `A chart takes at most ${MAX_ROWS.toLocaleString("en")} rows.`));
+  }
   if (chart.series.length) {
-    shown = draw(chart, chart.series.slice(0, COLOURS.length), box);
-  }
-  if (chart.series.length && chart.rowsLeftOut) {
-    box.append(element("p", "", `The chart has no place for ${chart.rowsLeftOut} of the ${rows.length} rows.`));
-  }
-  if (chart.series.length > COLOURS.length) {
-    box.append(element("p", "", `The chart shows the first ${COLOURS.length} of ${chart.series.length} series.`));
+    if (chart.keys && columns.length > 2) {
+      byId("chart").append(keyChooser(columns, rows, chart.keys));
+    }
+    fill(byId("chart").appendChild(element("div", "")), chart, columns, rows);
   }
 }
 

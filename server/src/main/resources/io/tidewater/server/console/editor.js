@@ -95,6 +95,9 @@ export async function runQuery() {
   const attempt = new AbortController();
   setRunning(attempt);
   clearResult();
+  if (changes) {
+    setToken("");
+  }
   byId("query-status").textContent = "Running…";
   const start = performance.now();
   try {

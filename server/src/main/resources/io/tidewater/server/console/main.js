@@ -11,6 +11,9 @@ const REFRESH_MILLIS = 1000;
 const QUERIES_MILLIS = 2000;
 const TRENDS_MILLIS = 10_000;
 
+/** Whether the key in use has been refused, so that the page is cleared only once for it. */
+let isKeyRefused = false;
+
 const clearQueries = () => byId("queries").replaceChildren();
 
 /** Figures that cannot be renewed are taken down, so that none passes for current. */
@@ -45,6 +48,10 @@ async function refreshOverview() {
     byId("trouble").textContent = error.message;
     if (error.code === "UNAUTHENTICATED") {
       byId("sign-in").hidden = false;
+      if (hasKey() && !isKeyRefused) {
+        isKeyRefused = true;
+        clearPage();
+      }
     }
   }
   byId("sign-out").hidden = !hasKey();
@@ -86,6 +93,7 @@ onSubmit("sign-in", () => {
     clearPage();
   }
   useKey(byId("key").value);
+  isKeyRefused = false;
   byId("key").value = "";
 });
 byId("sign-out").addEventListener("click", () => {
@@ -103,6 +111,9 @@ byId("sql").addEventListener("keydown", (event) => {
   if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
     runQuery();
   }
+});
+byId("sql").addEventListener("input", () => {
+  byId("repeat").hidden = true;
 });
 byId("token").addEventListener("input", tokenChanged);
 byId("table").addEventListener("change", () => {

@@ -5,7 +5,7 @@ import { textOf } from "./dom.js";
 import { scaleOf } from "./scale.js";
 
 const MAX_BARS = 60;
-const MAX_ROWS = 20_000;
+export const MAX_ROWS = 20_000;
 
 /** A time without an offset is UTC, as everywhere in Tidewater, and not the browser's time. */
 function secondsOf(time) {
@@ -14,8 +14,13 @@ function secondsOf(time) {
   return Date.parse(/T[\d:]+$/.test(whole) ? `${whole}Z` : whole) / 1000 + Number(fraction);
 }
 
-function numericColumns(columns, rows, from) {
-  return [...columns.keys()].filter((column) => column >= from && rows.some((row) => isNumber(row[column])));
+function numericColumns(columns, rows) {
+  return [...columns.keys()].filter((column) => column > 0 && rows.some((row) => isNumber(row[column])));
+}
+
+/** JSON has them as text. */
+export function hasNonFinite(columns, rows) {
+  return numericColumns(columns, rows).some((column) => rows.some((row) => typeof row[column] === "string"));
 }
 
 /** Adds a place in each hole of a regular series, where the lines then break. */
@@ -28,31 +33,19 @@ function withHoles(places) {
     : places;
 }
 
-/**
- * How many columns tell the lines apart, counting the first. Columns without numbers do so wherever rows share a place. One with
- * numbers may hold readings that were sent twice, so it does only if it parts at least as many rows as it makes lines.
- */
-function keyWidth(columns, rows) {
-  const surplus = (width) => rows.length - new Set(rows.map((row) => textOf(row.slice(0, width)))).size;
-  const numeric = numericColumns(columns, rows, 1);
-  let width = 1;
-  for (let wider = 2; wider <= numeric.at(-1) && surplus(width) > 0; wider++) {
-    const takesNumbers = numeric.some((column) => column >= width && column < wider);
-    const lineCount = new Set(rows.map((row) => textOf(row.slice(1, wider)))).size;
-    if (surplus(width) - surplus(wider) >= (takesNumbers ? lineCount : 1)) {
-      width = wider;
-    }
-  }
-  return width;
+/** Only the user can tell whether a column of numbers names lines, so at first those of other values do. */
+function namingColumns(columns, rows) {
+  const numeric = numericColumns(columns, rows);
+  const varies = (column) => rows.some((row) => textOf(row[column]) !== textOf(rows[0][column]));
+  return [...columns.keys()].filter((column) => column > 0 && !numeric.includes(column) && varies(column));
 }
 
-function lines(columns, allRows, placeOf) {
+function lines(columns, allRows, placeOf, keys = namingColumns(columns, allRows)) {
   const rows = allRows.filter((row) => row[0] !== null && Number.isFinite(placeOf(row)));
-  const firstValue = keyWidth(columns, rows);
-  const values = numericColumns(columns, rows, firstValue);
-  const groups = [...Map.groupBy(rows, (row) => textOf(row.slice(1, firstValue))).values()];
+  const values = numericColumns(columns, rows).filter((column) => !keys.includes(column));
+  const groups = [...Map.groupBy(rows, (row) => textOf(keys.map((column) => row[column]))).values()];
   const series = groups.flatMap((group) => {
-    const names = group[0].slice(1, firstValue).map((name, index) => `${columns[index + 1].name} ${textOf(name)}`);
+    const names = keys.map((column) => `${columns[column].name} ${textOf(group[0][column])}`);
     const byPlace = Map.groupBy(group, placeOf);
     const places = withHoles([...byPlace.keys()].sort((one, other) => one - other));
     return values.map((column) => {
@@ -65,12 +58,13 @@ function lines(columns, allRows, placeOf) {
     });
   });
   const labels = new Map(rows.map((row) => [placeOf(row), textOf(row[0])]));
-  return { series, labels, rowsLeftOut: allRows.length - rows.length };
+  const hasRepeats = groups.some((group) => new Set(group.map(placeOf)).size < group.length);
+  return { series, labels, keys, hasRepeats, rowsLeftOut: allRows.length - rows.length };
 }
 
 /** Each row has a slot for each bar, and an empty one after them. */
 function bars(columns, rows) {
-  const values = numericColumns(columns, rows, 1);
+  const values = numericColumns(columns, rows);
   const named = [...columns.keys()].filter((column) => !values.includes(column));
   const series = values.map((column, slot) => ({
     label: columns[column].name,
@@ -87,18 +81,19 @@ function bars(columns, rows) {
 /**
  * Gives `kind`, the `labels` of the places along the bottom, and `series`, each with a `label` and its `points` by place.
  * A line's further values at a place are its `repeats`. `rowsLeftOut` counts the rows that have no place. There are no series if the result does not suit a chart.
+ * `keys` are the columns whose values name the lines.
  */
-export function seriesOf(columns, rows) {
+export function seriesOf(columns, rows, keys) {
   if (rows.length < 2 || rows.length > MAX_ROWS) {
     return { series: [] };
   }
   if (/^(DATE|TIMESTAMP[^[]*)$/.test(columns[0].type)) {
-    return { kind: "times", ...lines(columns, rows, (row) => secondsOf(row[0])) };
+    return { kind: "times", ...lines(columns, rows, (row) => secondsOf(row[0]), keys) };
   }
   if (rows.length <= MAX_BARS) {
     return { kind: "bars", ...bars(columns, rows) };
   }
   const { placeOf, labelOf } = scaleOf(rows.map((row) => row[0]).filter(isNumber));
-  const chart = lines(columns, rows, (row) => (isNumber(row[0]) ? placeOf(row[0]) : Number.NaN));
+  const chart = lines(columns, rows, (row) => (isNumber(row[0]) ? placeOf(row[0]) : Number.NaN), keys);
   return { kind: "numbers", labelOf, ...chart };
 }
