@@ -2,6 +2,7 @@ package io.tidewater.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.TidewaterException;
@@ -173,14 +174,32 @@ class DifferentialSqlTest {
         assertThat(String.join("", failures)).isEmpty();
     }
 
-    /** A known issue: DuckDB answers these, since its scan skips the rows or no group reaches the condition. */
+    /** Plain DuckDB gets the form that cannot fail, since it answers the other only if its scan happens to skip the rows. */
     @Test
-    void expectedFailureOfACastThatPlainDuckDbNeverReaches() throws SQLException {
+    void aConversionFailsOnlyOnRowsThatReachIt() throws SQLException {
         for (String sql : List.of(
-                "SELECT count(*) FROM (SELECT s FROM edges JOIN (VALUES ('10'), ('9')) v(digits) ON digits = s) WHERE s = 10",
-                "SELECT count(*) FROM (SELECT k FROM edges GROUP BY k HAVING max(id) < 0) WHERE k = 'x'")) {
-            plain.query(sql);
-            assertThat(difference(GeneratedQuery.of(sql), true).orElseThrow()).contains("Could not convert string");
+                "CREATE TABLE codes (id INTEGER, s TEXT)", "INSERT INTO codes VALUES (1, '10'), (2, '5x'), (3, '9')")) {
+            client.query(sql).close();
+            plain.execute(sql);
+        }
+        String digits = "(VALUES ('10'), ('9')) v(digits)";
+        for (String sql : List.of(
+                "FROM (SELECT s FROM codes JOIN " + digits + " ON digits = s) WHERE %s",
+                "SELECT id FROM codes JOIN " + digits + " ON digits = s WHERE %s",
+                "SELECT id FROM codes, " + digits + " WHERE %s AND digits = s",
+                "SELECT id FROM codes WHERE %s AND s IN (FROM " + digits + ")",
+                "SELECT id FROM codes WHERE %s AND EXISTS (FROM " + digits + " WHERE digits = s)")) {
+            Answer expected = plain.query(sql.formatted("TRY_CAST(s AS INTEGER) = 10"));
+            assertThat(expected.rows()).isNotEmpty();
+            for (String condition : List.of("s = 10", "s IN (10, 11)", "s::INTEGER + 1 = 11")) {
+                assertThat(Answer.of(client.query(sql.formatted(condition))).differenceFrom(expected, false))
+                        .as(sql, condition)
+                        .isEmpty();
+            }
+        }
+        for (String condition : List.of("a.s = 10", "a.id = 'x'")) {
+            assertThatThrownBy(() -> Answer.of(client.query("FROM codes a JOIN codes b USING (id) WHERE " + condition)))
+                    .hasMessageContaining("Could not convert string");
         }
     }
 

@@ -236,6 +236,8 @@ SELECT id, var_pop(x), stddev_pop(x), var_samp(x), stddev_pop(r) FROM edges GROU
 SELECT id // 2, var_pop(x), stddev_samp(x) FROM edges GROUP BY 1
 
 -- A comparison that casts its column must not meet the rows that the query keeps from it.
+SELECT count(*) FROM (SELECT s FROM edges JOIN (VALUES ('10'), ('9')) v(digits) ON digits = s) WHERE s = 10
+SELECT count(*) FROM (SELECT k FROM edges GROUP BY k HAVING max(id) < 0) WHERE k = 'x'
 SELECT count(*) FROM (SELECT s FROM edges GROUP BY s HAVING bool_and(s ~ '[0-9]+')) WHERE s = 10
 SELECT count(*) FROM (SELECT w FROM edges GROUP BY w HAVING max(abs(w)) < 2) WHERE w > -0.12345
 SELECT count(*) FROM (SELECT big FROM edges GROUP BY big HAVING max(big::HUGEINT * big) < 2) WHERE big < 0.12345678901234567890123
