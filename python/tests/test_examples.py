@@ -1,9 +1,12 @@
 """The README's commands, the guides' code and the worked examples, run as they are printed."""
 
 import os
+import random
 import re
+import runpy
 import subprocess
 import sys
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -90,6 +93,37 @@ def test_the_billing_example(run, cluster):
 
     assert bill == again == "[{'meter_id': 1, 'cents': 15}, {'meter_id': 2, 'cents': 15}]"
     assert with_late == "[{'meter_id': 1, 'cents': 21}, {'meter_id': 2, 'cents': -3}]"
+
+
+def test_bills_add_up_to_the_rounded_total_however_late_readings_and_tariffs_come(cluster, client):
+    billing = runpy.run_path(str(ROOT / "examples/billing.py"))
+    tables = ("billed_readings", "tariffs")
+    billing["main"](cluster.urls[0])
+    for table in tables:
+        client.query(f"DELETE FROM {table} WHERE true")
+    draw = random.Random(1)
+    readings, prices, billed, bill = {}, {}, Counter(), None
+
+    for version, priced_day in enumerate([10, None, 11, 10, None], start=3):
+        for _ in range(6):
+            readings[draw.randrange(3), draw.choice([10, 11])] = draw.randrange(1000)
+        rows = ", ".join(f"({meter}, '2027-01-{day}', {wh}, {version})" for (meter, day), wh in readings.items())
+        client.query(f"INSERT INTO billed_readings VALUES {rows}")
+        if priced_day:
+            prices[priced_day] = draw.randrange(20, 40)
+            client.query(f"DELETE FROM tariffs WHERE day(valid_from) = {priced_day}")
+            tariff = f"('2027-01-{priced_day}', '2027-01-{priced_day + 1}', {prices[priced_day]})"
+            client.query(f"INSERT INTO tariffs VALUES {tariff}")
+
+        cuts = [client.query(f"SELECT count(*) FROM {table}").cut for table in tables]
+        bill = billing["make_bill"](client, *cuts, bill)
+
+        billed.update({line["meter_id"]: line["cents"] for line in bill.lines})
+        for meter in range(3):
+            due = sum(wh * prices.get(day, 0) for (own, day), wh in readings.items() if own == meter)
+            assert abs(billed[meter] * 1000 - due) <= 500
+    for table in tables:
+        client.query(f"DROP TABLE {table}")
 
 
 def test_the_dashboard_example(run, cluster):
