@@ -73,7 +73,6 @@ class FaithfulLoadTest {
             a,b¶1,2¶2,3¶,¶Total,5¶As of May¶,            |                  | footer2     | 1,2¶2,3
             a,b¶x,1¶Total,1                              | a TEXT, b INT    | footer1     | x,1
             id,s¶1,a¶2,b¶3,                              |                  |             | 1,a¶2,b¶3,null
-            kind,v¶total,2¶net,1¶total,4                 |                  |             | total,2¶net,1¶total,4
             s,v¶level,2¶total station,7                  |                  |             | level,2¶total station,7
             n,note¶1,¶2,¶4,fused                         |                  |             | 1,null¶2,null¶4,fused
             v¶1¶2¶2.5                                    |                  |             | 1.0¶2.0¶2.5
@@ -92,11 +91,22 @@ class FaithfulLoadTest {
             a,b¶Total,5¶x,2¶y,3¶Draft,                   |                  | totals      | Total,5¶x,2¶y,3¶Draft,null
             n,s¶1,Up¶2,It¶3,Total Recall¶4,Us            |                  |             | 1,Up¶2,It¶3,Total Recall¶4,Us
             s,n¶BP,1¶Q8,1¶Total,2¶BP,3¶Total,1¶Total,4¶Q8,2 |               |             | BP,1¶Q8,1¶Total,2¶BP,3¶Total,1¶Total,4¶Q8,2
-            n,fn¶1,min¶2,max¶3,avg¶4,sum                 |                  |             | 1,min¶2,max¶3,avg¶4,sum
-            a,b¶x,1¶Total,1¶y,4¶Total,4                  |                  | footer0     | x,1¶Total,1¶y,4¶Total,4
             n,s¶1,"Flat 4¶12, Rue Haute"                 |                  |             | `1,Flat 4↵12, Rue Haute`
-            s,t¶Bo,"Elm St¶Leeds,UK"                     |                  |             | `Bo,Elm St↵Leeds,UK`
             s,t¶Bo,"Hi¶well, yes¶no, sir"                |                  |             | `Bo,Hi↵well, yes↵no, sir`
+            e¶(0.25)¶nan¶(0.31)                          |                  |             | (0.25)¶nan¶(0.31)
+            e,f¶0.25-,(０.25)¶-inf,(0.5)                 |                  |             | 0.25-,(０.25)¶-inf,(0.5)
+            s,t¶e,"{¶ ""a"": 1,¶ ""b"": 2,¶ ""c"": 3¶}"  |                  |             | `e,{↵ "a": 1,↵ "b": 2,↵ "c": 3↵}`
+            n,t¶1,"[¶ 1,¶ 2,¶ 3¶]"                       |                  |             | `1,[↵ 1,↵ 2,↵ 3↵]`
+            s\tt¶e\t"{¶\t""a"": 1¶}"                     |                  |             | `e,{↵\t"a": 1↵}`
+            s,t¶Bo,"Acme¶Elm St,¶Leeds,¶LS1 4"           |                  |             | `Bo,Acme↵Elm St,↵Leeds,↵LS1 4`
+            t,s¶"Acme,¶Elm St,¶Leeds",Bo                 |                  |             | `Acme,↵Elm St,↵Leeds,Bo`
+            s,t,u¶Bo,"Elm St, 4¶Salem, OR 97301",x       |                  |             | `Bo,Elm St, 4↵Salem, OR 97301,x`
+            kind,v¶total,2¶net,1¶total,4                 |                  | footer0     | total,2¶net,1¶total,4
+            n,fn¶1,min¶2,max¶3,avg¶4,sum¶5,any           |                  |             | 1,min¶2,max¶3,avg¶4,sum¶5,any
+            a,b¶x,1¶Total,1¶y,4¶Total,4                  |                  | totals      | x,1¶Total,1¶y,4¶Total,4
+            v,fn¶4,sum¶9,sum¶2,sum¶7,sum                 |                  |             | 4,sum¶9,sum¶2,sum¶7,sum
+            v,s¶4.1,Urea¶92.0,Iron¶210.0,Total lipids    |                  |             | 4.1,Urea¶92.0,Iron¶210.0,Total lipids
+            s,t¶Shell,UK¶Total,France                    |                  |             | Shell,UK¶Total,France
             v¶-nan¶0e-400                                | v DOUBLE         |             | NaN¶0.0
             """)
     void csvIsReadAsItIsMeant(String content, @Nullable String columns, @Nullable String option, String rows)
@@ -159,6 +169,27 @@ class FaithfulLoadTest {
             v¶10¶20¶30¶60                  |                     | line 5, column v: '60' is the sum
             s,t¶x,"hum¶y,ok¶z,5"¶v,u       |                     | lines 2 to 4 could be one row
             n, s¶1, "hum¶2, 5"¶4, x        |                     | lines 2 to 3 could be one row
+            s,t,u¶A,"Best,$150¶B,Wide 27",$210 |                 | lines 2 to 3 could be one row
+            n,s¶1,"Great screen¶2, mine is 27" |                 | lines 2 to 3 could be one row
+            n,s¶A-9,"Great¶A-10, mine is 27" |                   | lines 2 to 3 could be one row
+            s,t¶Bo,"Elm St¶Leeds,UK"       |                     | lines 2 to 3 could be one row
+            s,t¶"Best,¶Wide 27",x          |                     | lines 2 to 3 could be one row
+            n,s¶1,"hum¶2,ok¶3,ok¶4,big, 27" |                    | lines 2 to 5 could be one row
+            v,s¶12,x¶31,y¶43,Subtotal¶7,z¶9,w¶16,Subtotal¶59,Total | | line 4, column v: '43' is a total
+            v,s¶12,x¶31,y¶43,East total¶7,z¶9,w¶8,p¶5,q |        | line 4, column v: '43' is a total
+            s,v¶x,$20¶y,$25¶Total,$45      |                     | --footer-rows 1
+            s,v¶x,20 kg¶y,25 kg¶,45 kg¶p,1 kg¶q,2 kg¶r,7 kg |    | line 4, column v: '45 kg' is a total
+            s,v¶x,1:30¶y,2:15¶Total,3:45¶p,1:00¶q,2:00¶r,0:10 |  | line 4, column s: 'Total' could head
+            y,s,v¶2026,a,23¶2026,b,23¶2026,Total,47 |            | --footer-rows 1
+            s,v¶a,23¶b,23¶East total,47¶p,1¶q,7¶r,4 |            | line 4, column v: '47' is a total
+            s,v¶a,23¶b,23¶Total,90¶p,100¶q,7¶r,4 |               | --keep-totals
+            s,t,v¶a,x,4¶b,y,6¶Total,,5¶p,x,1¶q,y,7¶r,z,4 |       | line 4, column s: 'Total' could head
+            s,v¶a,4¶b,6¶Total,5¶Draft,     |                     | --footer-rows 2
+            s,v¶Total,30¶Total,32¶m,14¶m,15¶f,16¶f,17 |          | --keep-totals
+            kind,v¶total,2¶net,1¶total,4   |                     | --footer-rows 0
+            ,s,v¶0,x,12¶1,y,31¶2,,43¶3,p,7¶4,q,9¶5,,16¶6,r,2 |   | line 4, column v: '43' is a total
+            r,s,v¶E,x,12¶E,y,31¶E,,43¶W,p,7¶W,q,9¶W,,16¶N,r,2 |  | line 4, column v: '43' is a total
+            n,v¶1,12.5¶2,31.25¶3,7¶4,50.75 |                     | line 5, column v: '50.75' is the sum
             v¶1e-60                        | v REAL              | line 2, column v
             """)
     void csvThatCouldLoseSomethingIsRefused(String content, @Nullable String columns, String message) {
@@ -170,6 +201,36 @@ class FaithfulLoadTest {
     void leavingOutTheGrandTotalDoesNotLetSubtotalsIn() {
         assertThatThrownBy(() -> load(write("rows.csv", "a,b¶x,1¶y,2¶Sum,3¶z,4¶Sum,4¶Total,7"), null, "footer1"))
                 .hasMessageContaining("--keep-totals");
+    }
+
+    @Test
+    void wantingTheLastRowDoesNotLetSubtotalsIn() {
+        assertThatThrownBy(() -> load(write("rows.csv", "a,b¶x,1¶y,2¶Sum,3¶z,4¶Sum,4¶Total,7"), null, "footer0"))
+                .hasMessageContaining("--keep-totals");
+    }
+
+    @Test
+    void aLargeValueThatComesAgainIsNoTotal() throws IOException {
+        assertThat(load(write("rows.csv", "a,b¶x,90000.5¶y,1.5¶z,2.25¶w,90000.5"), null, null))
+                .endsWith("w,90000.5");
+    }
+
+    @Test
+    void aParquetTimeAtMidnightIsADate() throws Exception {
+        assertThat(load(parquet("SELECT TIMESTAMP_NS '2027-01-05' AS a"), "a DATE", null))
+                .isEqualTo("2027-01-05");
+        assertThatThrownBy(() -> load(parquet("SELECT TIMESTAMP '2027-01-05 00:00:01' AS a"), "a DATE", null))
+                .hasMessageContaining("row 1, column a");
+    }
+
+    @Test
+    void aNumberCanMeanNullInEveryFormat() throws Exception {
+        Path parquet = parquet("SELECT -999 AS a, -999::DOUBLE AS b, -999.00 AS c, 999 AS d");
+        Path json = write("rows.jsonl", "{\"a\": -999, \"b\": -999.0, \"c\": \"-999\", \"d\": 999}");
+
+        for (Path file : List.of(parquet, json)) {
+            assertThat(load(file, null, "null-999")).isEqualTo("null,null,null,999");
+        }
     }
 
     @Test
@@ -428,7 +489,7 @@ class FaithfulLoadTest {
                         : null,
                 (option.equals("keep") || option.equals("skip")) ? Boolean.valueOf(option.equals("keep")) : null,
                 given,
-                List.of(),
+                option.equals("null-999") ? List.of("-999") : List.of(),
                 option.equals("unnamed") ? List.of("") : List.of(option),
                 "totals".equals(option));
     }

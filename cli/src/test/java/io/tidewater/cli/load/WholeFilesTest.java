@@ -21,6 +21,13 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.ArrayList;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
+import java.nio.file.StandardCopyOption;
+import io.tidewater.cli.Tidewater;
+import org.apache.commons.io.function.Uncheck;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -359,6 +366,107 @@ class WholeFilesTest {
                         .err())
                 .contains("read it otherwise");
         assertThat(rowsOf("FROM slimmed ORDER BY 1")).isEqualTo("[[1,0.5],[2,null]]");
+    }
+
+    @Test
+    void ofTwoFilesWithOneKeyTheLaterWins() throws IOException {
+        cluster.sql("CREATE TABLE ordered (id BIGINT PRIMARY KEY, tariff TEXT) WITH (partitions = 1)");
+        String register = write(
+                "register.csv",
+                IntStream.rangeClosed(1, 10_000)
+                        .mapToObj(id -> id + "," + "flat".repeat(500) + "\n")
+                        .collect(Collectors.joining("", "id,tariff\n", "")));
+
+        cluster.command("load", "ordered", register, write("changes.csv", "id,tariff\n10000,night\n"));
+
+        assertThat(rowsOf("SELECT tariff[1:5] FROM ordered WHERE id = 10000")).isEqualTo("[[\"night\"]]");
+    }
+
+    /** The statement is printed between the file's check and its sending. */
+    @Test
+    void aFileThatIsReplacedAfterItsCheckAddsNothing() throws IOException {
+        String file = write("swapped.csv", "id\n1\n");
+        Path newer = Path.of(write("newer.csv", "id\n2\n"));
+        Files.setLastModifiedTime(newer, Files.getLastModifiedTime(Path.of(file)));
+        PrintWriter replaces = new PrintWriter(Writer.nullWriter()) {
+            @Override
+            public void write(String text, int offset, int length) {
+                if (text.startsWith("CREATE TABLE")) {
+                    Uncheck.run(() -> Files.move(newer, Path.of(file), StandardCopyOption.ATOMIC_MOVE));
+                }
+            }
+        };
+        StringWriter err = new StringWriter();
+        String directory = cluster.processes().directory().toString();
+
+        Tidewater.run(replaces, new PrintWriter(err), "load", "swapped", file, "--create", "--dir", directory);
+
+        assertThat(err.toString()).contains("changed after its check", "Nothing was added");
+        cluster.command("load", "swapped", file);
+        assertThat(rowsOf("FROM swapped")).isEqualTo("[[2]]");
+    }
+
+    @Test
+    void aLoadedFileStaysLoadedWhenARequiredColumnIsRenamed() throws IOException, SQLException {
+        cluster.sql("CREATE TABLE rekeyed (id BIGINT PRIMARY KEY, wh BIGINT) WITH (partitions = 1)");
+        Files.createDirectory(files.resolve("id=4"));
+        String csv = write("old.csv", "id,wh\n1,5\n");
+        String json = write("old.jsonl", "{\"id\": 2}");
+        String parquet = parquet("old.parquet", "SELECT 3 AS id, 5 AS wh");
+        String inFolder = write("id=4/old.csv", "wh\n5\n");
+        cluster.command("load", "rekeyed", csv, json, parquet, inFolder);
+        cluster.sql("ALTER TABLE rekeyed RENAME COLUMN id TO meter");
+
+        TestCluster.Result again = cluster.command(
+                "load", "rekeyed", csv, json, parquet, inFolder, write("new.csv", "meter,wh\n5,5\n"), "--skip", "id");
+
+        assertThat(again.exitCode()).as(again.err()).isZero();
+        assertThat(cluster.command("load", "rekeyed", write("late.csv", "id,wh\n6,5\n"), "--skip", "id")
+                        .err())
+                .contains("column meter: a value is required");
+        assertThat(rowsOf("SELECT meter FROM rekeyed ORDER BY 1")).isEqualTo("[[1],[2],[3],[4],[5]]");
+    }
+
+    @Test
+    void aPartOfAFileIsNotTakenForAllWhenARequiredColumnIsRenamed() throws IOException {
+        cluster.sql("CREATE TABLE halted (id BIGINT NOT NULL, wh BIGINT)");
+        String file = write("half.csv", "id,wh\n" + "1,5\n".repeat(50_000));
+        begin("halted", file, 1, false);
+        cluster.sql("ALTER TABLE halted RENAME COLUMN id TO meter");
+
+        assertThat(cluster.command("load", "halted", file, "--skip", "id").err())
+                .contains("of its 50,000 rows", "column meter");
+
+        cluster.sql("ALTER TABLE halted RENAME COLUMN meter TO id");
+        cluster.command("load", "halted", file);
+        assertThat(rowsOf("SELECT count(*) FROM halted")).isEqualTo("[[50000]]");
+    }
+
+    @Test
+    void aTableIsMadeFromMoreFilesThanTheHeapHolds() throws Exception {
+        Path part = Path.of(parquet("part.parquet", "SELECT 1 AS id, repeat('x', 1000) AS pad FROM range(1100)"));
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "@src/main/resources/jvm.options",
+                "-Xmx128m",
+                "-XX:ActiveProcessorCount=4",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Tidewater.class.getName(),
+                "load",
+                "--create",
+                "--skip=pad",
+                "--dir=" + cluster.processes().directory(),
+                "parts"));
+        for (int number = 0; number < 80; number++) {
+            command.add(Files.copy(part, files.resolve(number + ".parquet")).toString());
+        }
+
+        Process load = new ProcessBuilder(command).redirectErrorStream(true).start();
+        String printed = new String(load.getInputStream().readAllBytes(), UTF_8);
+
+        assertThat(load.waitFor()).as(printed).isZero();
+        assertThat(rowsOf("SELECT count(*) FROM parts")).isEqualTo("[[88000]]");
     }
 
     /** Its first batch ends at the same row whether that row is kept or not, and 32 more follow. */
