@@ -35,8 +35,9 @@ final class ParquetPages {
 
     private static int checksum(InputStream bytes, int count) throws IOException {
         CRC32 checksum = new CRC32();
-        // This reads what it skips.
-        IOUtils.skipFully(new CheckedInputStream(bytes, checksum), count);
+        byte[] buffer = IOUtils.byteArray();
+        // The library's own buffer for skipped bytes is shared by all threads.
+        IOUtils.skipFully(new CheckedInputStream(bytes, checksum), count, () -> buffer);
         return (int) checksum.getValue();
     }
 }
