@@ -29,7 +29,7 @@ record Lookalike(Predicate<String> fits, Predicate<String> settles, Set<Conventi
     /** Standard errors are in brackets too, and open ranges end with a dash. Accounts have plain numbers as well. */
     private static final Lookalike ACCOUNTING = new Lookalike(
             Spellings::isAccountingNegative,
-            field -> !Spellings.isAccountingNegative(field),
+            field -> field.chars().anyMatch(Character::isDigit) && !Spellings.isAccountingNegative(field),
             Set.of(),
             "could be a code");
 

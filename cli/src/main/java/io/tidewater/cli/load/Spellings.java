@@ -105,13 +105,17 @@ final class Spellings {
 
     /** Whether it has the form that accounts give a negative number. Footnotes and grades have it too. */
     static boolean isAccountingNegative(String field) {
-        return ACCOUNTING_NEGATIVE.matcher(field.strip()).matches();
+        return ACCOUNTING_NEGATIVE.matcher(narrowed(field.strip())).matches();
     }
 
-    /** With ASCII for East Asian full-width characters, and with a minus in front. */
+    /** With ASCII for East Asian full-width characters. */
+    private static String narrowed(String text) {
+        return FULL_WIDTH.matcher(text).replaceAll(wide -> Normalizer.normalize(wide.group(), Normalizer.Form.NFKC));
+    }
+
+    /** In ASCII, and with a minus in front. */
     private static String inUsualForm(String text) {
-        String narrow =
-                FULL_WIDTH.matcher(text).replaceAll(wide -> Normalizer.normalize(wide.group(), Normalizer.Form.NFKC));
+        String narrow = narrowed(text);
         Matcher negative = ACCOUNTING_NEGATIVE.matcher(narrow);
         return negative.matches() ? "-" + Objects.requireNonNullElse(negative.group(1), negative.group(2)) : narrow;
     }
