@@ -13,6 +13,6 @@ so `load` wrote 2 rows of 1,001 and said nothing.
 In a file of one column any line could be a row, so the load names those lines and goes on.
 
 That rule still stopped `1,"Flat 4¶12, Rue Haute"`, and missed files of nothing but text. Prose has a space after its commas, so such a line is no row, unless the whole file is spaced.
-Where the first line has no number to line up, three lines of the header's width are enough. Quotes that join just two lines of such a file are read by the standard.
+Where the first line has no number to line up, three lines of the header's width are enough. Quotes that join just two lines of such a file were read by the standard, [which lost a row](load-joined-two-rows.md).
 
 **Test.** `FaithfulLoadTest.csvThatCouldLoseSomethingIsRefused`.
