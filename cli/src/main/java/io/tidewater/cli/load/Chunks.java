@@ -33,7 +33,7 @@ final class Chunks {
     }
 
     /** The results keep the chunks' order. */
-    static <R> Gatherer<Chunk, ?, R> mapping(Function<Chunk, R> work) {
+    static <C, R> Gatherer<C, ?, R> mapping(Function<C, R> work) {
         return Gatherers.mapConcurrent(MAX_AT_ONCE, work);
     }
 

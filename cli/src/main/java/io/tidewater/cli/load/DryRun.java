@@ -3,6 +3,7 @@ package io.tidewater.cli.load;
 import io.tidewater.core.batch.ColumnBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,14 @@ final class DryRun {
     /** One chunk's checked batch. */
     record Made(Conversion conversion, ColumnBatch batch) {}
 
+    /** What is left of a batch that is not kept, to know it by when the file is read again. */
+    private record Trace(int rowCount, int checksum) {
+        static Trace of(ColumnBatch batch) {
+            return new Trace(batch.rowCount(), batch.checksum());
+        }
+    }
+
+    private final List<Trace> traces = new ArrayList<>();
     private final List<ColumnBatch> batches = new ArrayList<>();
     private long roomBytes;
     private @Nullable Conversion conversion;
@@ -27,6 +36,7 @@ final class DryRun {
             conversion = made.conversion();
             roomBytes -= made.batch().sizeBytes();
             batches.add(made.batch());
+            traces.add(Trace.of(made.batch()));
         }
         if (!isUniform || roomBytes < 0) {
             batches.clear();
@@ -38,7 +48,20 @@ final class DryRun {
         return isUniform && (conversion == null || conversion.makesSameBatches(wanted));
     }
 
-    Optional<List<ColumnBatch>> batchesOf(Conversion wanted) {
-        return covers(wanted) && roomBytes >= 0 ? Optional.of(batches) : Optional.empty();
+    Optional<List<ColumnBatch>> keptBatches() {
+        return isUniform && roomBytes >= 0 ? Optional.of(batches) : Optional.empty();
+    }
+
+    int batchCount() {
+        return traces.size();
+    }
+
+    /** The batch of this number as it was checked, if the chunk still begins with its rows. */
+    Optional<ColumnBatch> remake(int number, Chunk chunk) {
+        Trace trace = traces.get(number);
+        boolean hasGrown = chunk.size() > trace.rowCount() && chunk.vectors().isEmpty();
+        return Objects.requireNonNull(conversion)
+                .tryBatch(hasGrown ? new Chunk(trace.rowCount(), chunk.rows(), chunk.vectors()) : chunk)
+                .filter(batch -> Trace.of(batch).equals(trace));
     }
 }

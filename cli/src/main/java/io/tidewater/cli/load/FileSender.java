@@ -4,14 +4,13 @@ import io.tidewater.client.Producer;
 import io.tidewater.client.Table;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.core.schema.Column;
-import io.tidewater.core.schema.Schema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -19,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends what earlier runs have not written of one checked file. One thread at a time uses it. */
 final class FileSender {
+    private static final String CHANGED = "changed while it was being loaded";
+
     private final ValidatedFile checked;
     private final Path file;
     private final Table table;
@@ -29,6 +30,9 @@ final class FileSender {
 
     /** The file, read as far as earlier runs have written it. */
     private @Nullable RecordReader rest;
+
+    private boolean isCutAsText;
+    private long sentRows;
 
     FileSender(ValidatedFile checked, Table table, Producer producer, LoadOptions options) {
         this.checked = checked;
@@ -41,6 +45,7 @@ final class FileSender {
 
     /** Fails unless earlier runs wrote just what this one would have. To go on from their count of batches would double or skip rows. */
     void skipWhatIsWritten() throws IOException {
+        checked.version().requireCurrent();
         if (!EarlierLoad.isComparable(producer)) {
             throw new IOException(file
                     + " was loaded before, wholly or in part, by a release before 0.4.0, and is too long to compare with what that wrote."
@@ -57,40 +62,79 @@ final class FileSender {
         return earlier.rows();
     }
 
-    /** Returns a token for all of the file's rows. */
+    /** Sends no row that the check has not seen, and returns a token for all that it has. */
     Token send(Consumer<String> progress) throws IOException {
-        Optional<List<ColumnBatch>> kept = checked.dryRun().batchesOf(conversion);
-        if (rest == null && kept.isPresent()) {
-            send(kept.get().stream(), progress);
-        } else {
-            try (RecordReader records = rest == null ? RecordReader.open(file, options, conversion.schema()) : rest) {
-                send(Chunks.of(records).gather(Chunks.mapping(conversion::toBatch)), progress);
+        Optional<List<ColumnBatch>> kept = checked.dryRun().keptBatches();
+        sentRows = earlier.rows();
+        try {
+            if (rest == null && kept.isPresent()) {
+                send(kept.get().stream(), progress);
+            } else {
+                try (RecordReader records =
+                        rest == null ? RecordReader.open(file, options, conversion.schema()) : rest) {
+                    send(readAgain(records).takeWhile(Optional::isPresent).map(Optional::orElseThrow), progress);
+                }
             }
+        } catch (IOException | UncheckedIOException e) {
+            throw unfinished(
+                    checked.version().isCurrent() ? "could not be read again (%s)".formatted(e.getMessage()) : CHANGED,
+                    e);
         }
-        return flush();
+        Token token = flush(file, table, producer);
+        if (sentRows != checked.findings().rowCount()) {
+            throw unfinished(CHANGED, null);
+        }
+        return token;
+    }
+
+    /** A batch is missing where the file has changed. */
+    private Stream<Optional<ColumnBatch>> readAgain(RecordReader records) {
+        if (isCutAsText) {
+            // The check cut the file elsewhere, so its batches cannot be compared with these.
+            return Chunks.of(records)
+                    .gather(Chunks.mapping(conversion::toBatch))
+                    .map(batch ->
+                            Optional.of(batch).filter(_ -> checked.version().isCurrent()));
+        }
+        AtomicInteger number = new AtomicInteger(Math.toIntExact(producer.nextSequence()));
+        return Chunks.of(records)
+                .limit(checked.dryRun().batchCount() - number.longValue())
+                .map(chunk -> Map.entry(number.getAndIncrement(), chunk))
+                .gather(Chunks.mapping(numbered -> checked.dryRun().remake(numbered.getKey(), numbered.getValue())));
     }
 
     private void send(Stream<ColumnBatch> batches, Consumer<String> progress) {
-        long rowCount = checked.findings().rowCount();
-        AtomicLong sent = new AtomicLong(earlier.rows());
         AtomicReference<PrefixDigest> digest = new AtomicReference<>(earlier.digest());
         batches.forEachOrdered(batch -> {
-            requireUnchanged(file, sent.addAndGet(batch.rowCount()) <= rowCount);
             producer.send(
                     batch,
                     digest.updateAndGet(before -> before.followedBy(batch)).bookmark());
-            progress.accept("%s: sent %,d of %,d rows".formatted(file, sent.get(), rowCount));
+            sentRows += batch.rowCount();
+            progress.accept("%s: sent %,d of %,d rows"
+                    .formatted(file, sentRows, checked.findings().rowCount()));
         });
-        requireUnchanged(file, sent.get() == rowCount);
+    }
+
+    private IOException unfinished(String why, @Nullable Exception cause) {
+        return new IOException(
+                ("%s %s. The first %,d of its %,d rows were sent. Load the same content again to add the rest;"
+                                + " other content counts as another file, and is loaded whole")
+                        .formatted(file, why, sentRows, checked.findings().rowCount()),
+                cause);
     }
 
     private boolean resume(boolean isAllText) throws IOException {
         RecordReader records = RecordReader.open(file, options, conversion.schema(), isAllText);
         try {
-            earlier =
-                    EarlierLoad.compare(records, conversion, checked.findings().rowCount(), table, producer);
-            rest = earlier.isSame() || wasReadWithLostColumns(earlier.rows(), isAllText) ? records : null;
-            return rest != null;
+            long rowCount = checked.findings().rowCount();
+            earlier = EarlierLoad.compare(records, conversion, rowCount, table, producer);
+            boolean isSame = earlier.isSame()
+                    || LostColumns.progressOf(file, options, table, producer, isAllText)
+                            .anyMatch(new LostColumns.Progress(earlier.rows(), rowCount)::equals);
+            checked.version().requireCurrent();
+            rest = isSame ? records : null;
+            isCutAsText = isAllText;
+            return isSame;
         } finally {
             if (rest == null) {
                 records.close();
@@ -98,43 +142,8 @@ final class FileSender {
         }
     }
 
-    /** Whether earlier runs wrote these first rows of the file, with columns that have been dropped or renamed since. */
-    private boolean wasReadWithLostColumns(long rows, boolean isAllText) {
-        long rowCount = checked.findings().rowCount();
-        List<Schema> schemas =
-                EarlierLoad.recall(table, producer, producer.nextSequence() - 1).schemas();
-        for (int index = schemas.size() - 2; index >= 0; index--) {
-            if (lostColumns(schemas.get(index), schemas.get(index + 1)).isEmpty()) {
-                continue;
-            }
-            Schema before = new Schema(
-                    1, schemas.get(index).columns(), schemas.getLast().lastFieldId());
-            LoadOptions then = options.keeping(lostColumns(before, table.schema()));
-            try (RecordReader surveyed = RecordReader.open(file, then, before, isAllText);
-                    RecordReader compared = RecordReader.open(file, then, before, isAllText)) {
-                Survey.Findings found =
-                        Survey.of(surveyed, before, then, null, _ -> {}).findings(List.of());
-                Conversion asThen = new Conversion(before, found.readings(), then);
-                EarlierLoad written = EarlierLoad.compare(compared, asThen, rowCount, table, producer);
-                if (found.rowCount() == rowCount && written.isSame() && written.rows() == rows) {
-                    return true;
-                }
-            } catch (IOException | UncheckedIOException _) {
-                // No run can have loaded the file under this schema.
-            }
-        }
-        return false;
-    }
-
-    private static List<String> lostColumns(Schema before, Schema after) {
-        return before.columns().stream()
-                .map(Column::name)
-                .filter(name -> after.find(name).isEmpty())
-                .toList();
-    }
-
     /** An earlier run may have written the last rows. */
-    private Token flush() throws IOException {
+    static Token flush(Path file, Table table, Producer producer) throws IOException {
         Token sent = producer.flush().join();
         if (!sent.marks().isEmpty() || producer.nextSequence() == 0) {
             return sent;
@@ -145,11 +154,5 @@ final class FileSender {
             throw new IOException(file + ": a restore has just lost rows of an earlier run; load it again");
         }
         return last;
-    }
-
-    static void requireUnchanged(Path file, boolean unchanged) {
-        if (!unchanged) {
-            throw new UncheckedIOException(new IOException(file + " changed while it was being loaded"));
-        }
     }
 }

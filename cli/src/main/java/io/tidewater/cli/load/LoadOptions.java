@@ -1,9 +1,12 @@
 package io.tidewater.cli.load;
 
 import io.tidewater.core.Level;
+import io.tidewater.core.schema.ColumnType;
+import java.math.BigDecimal;
 import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,27 @@ public record LoadOptions(
         List<String> nullTexts,
         List<String> skippedColumns,
         boolean keepsTotals) {
+    private static final Pattern NUMBER = Pattern.compile("-?(\\d+|\\d*\\.\\d+)([eE][-+]?\\d{1,4})?");
+
+    /** For a typed value in its standard spelling. A number goes by its value, so {@code -999} is also {@code -999.0}. */
+    boolean meansNull(String literal) {
+        for (String text : nullTexts) {
+            if (text.equals(literal)
+                    || (NUMBER.matcher(text).matches()
+                            && NUMBER.matcher(literal).matches()
+                            && new BigDecimal(text).compareTo(new BigDecimal(literal)) == 0)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether a value that a file declares to be of this type could mean null. */
+    boolean hasNullOf(ColumnType type) {
+        Convention usual = Convention.of(type).getFirst();
+        return nullTexts.stream().anyMatch(text -> Spellings.standard(text, type, usual) != null);
+    }
+
     boolean skips(String column) {
         return skippedColumns.stream().anyMatch(column::equalsIgnoreCase);
     }

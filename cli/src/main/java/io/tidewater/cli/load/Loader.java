@@ -11,6 +11,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.scan.engine.duck.EmbeddedDatabase;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -20,13 +21,17 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -46,9 +51,20 @@ public final class Loader {
     private static final long MAX_KEPT_BYTES = 1L << 30;
 
     /** A file with its producer's ID, and the one that it would have without its folders. */
-    private record Ready(ValidatedFile checked, String plainId, String id) {}
+    private record Identity(FileVersion version, String plainId, String id) {}
 
-    private record Sending(String plainId, List<String> summary, CompletableFuture<Token> result) {}
+    private sealed interface Prepared {
+        Identity identity();
+    }
+
+    private record Passed(Identity identity, ValidatedFile checked) implements Prepared {}
+
+    /** It is refused, unless earlier runs have loaded all of it. */
+    private record LacksValue(Identity identity, Throwable missing, IOException refusal) implements Prepared {}
+
+    private record Sent(Token token, List<String> summary) {}
+
+    private record Sending(String plainId, int partition, CompletableFuture<Sent> result) {}
 
     private final Queue<Sending> sending = new ArrayDeque<>();
     private final TidewaterClient client;
@@ -83,11 +99,10 @@ public final class Loader {
         }
         try {
             loadAll(files);
-        } catch (UncheckedIOException e) {
-            throw e.getCause();
-        } catch (CompletionException e) {
-            if (e.getCause() instanceof UncheckedIOException unchecked) {
-                throw unchecked.getCause();
+        } catch (UncheckedIOException | CompletionException | TidewaterException e) {
+            Stream.of(e.getSuppressed()).forEach(this::reportOtherFailure);
+            if (causeOf(e) instanceof IOException known) {
+                throw known;
             }
             throw TidewaterException.from(e);
         }
@@ -98,106 +113,185 @@ public final class Loader {
         }
     }
 
-    /** Files are checked and sent side by side, but none is sent before those ahead of it have passed. */
-    private void loadAll(List<Path> files) {
+    private void reportOtherFailure(Throwable failure) {
+        progress.println("Error: " + causeOf(failure).getMessage());
+        Stream.of(failure.getSuppressed()).forEach(this::reportOtherFailure);
+    }
+
+    private static Throwable causeOf(Throwable failure) {
+        return failure instanceof UncheckedIOException || failure instanceof CompletionException
+                ? causeOf(Objects.requireNonNull(failure.getCause()))
+                : failure;
+    }
+
+    /**
+     * Files are checked and sent side by side, but none is sent before those ahead of it have passed. Those of one partition are
+     * sent in their order, which decides between rows of one key.
+     */
+    private void loadAll(List<Path> files) throws IOException {
         Optional<Table> existing = findTable();
         long keptBytes = Math.min(MAX_KEPT_BYTES, Runtime.getRuntime().maxMemory() / 4)
                 / Math.min(files.size(), 2 * FILES_AT_ONCE + 1);
-        try {
-            Table table = existing.orElseGet(() -> createFrom(files, keptBytes));
-            ValidatedFile.Checker checker = new ValidatedFile.Checker(table.schema(), options, keptBytes, this::report);
-            files.stream()
-                    .skip(existing.isPresent() ? 0 : 1)
-                    .gather(Gatherers.mapConcurrent(FILES_AT_ONCE, file -> prepare(file, checker, List.of())))
-                    .forEachOrdered(ready -> Uncheck.run(() -> startSending(ready, table)));
-        } finally {
-            while (!sending.isEmpty()) {
-                finishOldest();
+        try (Closeable _ = this::finishAll) {
+            if (existing.isPresent()) {
+                loadInto(existing.get(), files.stream().map(FileVersion::of), keptBytes);
+            } else {
+                createAndLoad(files.stream().map(FileVersion::of).toList(), keptBytes);
             }
         }
     }
 
-    /** Also starts sending the first file. */
-    private Table createFrom(List<Path> files, long keptBytes) {
+    private void loadInto(Table table, Stream<FileVersion> files, long keptBytes) {
+        ValidatedFile.Checker checker = new ValidatedFile.Checker(table.schema(), options, keptBytes, this::report);
+        files.gather(Gatherers.mapConcurrent(FILES_AT_ONCE, file -> prepare(file, checker, List.of())))
+                .forEachOrdered(prepared -> Uncheck.run(() -> startSending(prepared, table)));
+    }
+
+    private void createAndLoad(List<FileVersion> files, long keptBytes) throws IOException {
         ValidatedFile.Checker checker = new ValidatedFile.Checker(null, options, keptBytes, this::report);
-        List<Survey.Later> later = files.stream()
+        List<LaterColumn> later = files.stream()
                 .skip(1)
+                .map(FileVersion::path)
                 .gather(Gatherers.mapConcurrent(FILES_AT_ONCE, checker::surveyLater))
+                .flatMap(List::stream)
+                .distinct()
                 .toList();
-        Ready first = prepare(files.getFirst(), checker, later);
-        Table table = createTable(first.checked().findings());
-        Uncheck.run(() -> startSending(first, table));
+        loadInto(
+                createFrom((Passed) prepare(files.getFirst(), checker, later)),
+                files.stream().skip(1),
+                keptBytes);
+    }
+
+    /** Also starts sending the file. */
+    private Table createFrom(Passed first) throws IOException {
+        Survey.Findings findings = first.checked().findings();
+        Table table = createTable(findings);
+        if (!first.checked().dryRun().covers(findings.conversion(table.schema(), options))) {
+            throw new IOException("The new table was altered at once. Nothing was added; run the load again");
+        }
+        startSending(first, table);
         return table;
     }
 
-    private static Ready prepare(Path file, ValidatedFile.Checker checker, List<Survey.Later> later) {
-        List<Object> version = Uncheck.get(() -> versionOf(file));
+    private static Prepared prepare(FileVersion version, ValidatedFile.Checker checker, List<LaterColumn> later) {
+        Path file = version.path();
         List<String> folders = FolderRecords.foldersOf(file);
         CompletableFuture<String> plainId = inBackground(() -> producerId(file, List.of()));
         CompletableFuture<String> id = folders.isEmpty() ? plainId : inBackground(() -> producerId(file, folders));
-        Ready ready = new Ready(checker.check(file, later), plainId.join(), id.join());
-        FileSender.requireUnchanged(file, version.equals(Uncheck.get(() -> versionOf(file))));
-        return ready;
-    }
-
-    private static List<Object> versionOf(Path file) throws IOException {
-        return List.of(Files.size(file), Files.getLastModifiedTime(file));
-    }
-
-    private void startSending(Ready ready, Table table) throws IOException {
-        // A second holder of a producer's ID would fence the first.
-        while (sending.size() >= FILES_AT_ONCE
-                || sending.stream()
-                        .anyMatch(other -> other.plainId().equals(ready.plainId())
-                                || other.result().isCompletedExceptionally())
-                || (!sending.isEmpty() && sending.element().result().isDone())) {
-            finishOldest();
+        Supplier<Identity> identity = () -> new Identity(version, plainId.join(), id.join());
+        try {
+            ValidatedFile checked = checker.check(version, later);
+            return new Passed(identity.get(), checked);
+        } catch (UncheckedIOException e) {
+            Throwable missing = Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+                    .filter(MissingValueException.class::isInstance)
+                    .findFirst()
+                    .orElseThrow(() -> e);
+            return new LacksValue(identity.get(), missing, Objects.requireNonNull(e.getCause()));
         }
-        ValidatedFile checked = ready.checked();
-        Producer producer = producerOf(ready, table);
+    }
+
+    private void startSending(Prepared prepared, Table table) throws IOException {
+        // A second holder of a producer's ID would fence the first.
+        finishThrough(other -> other.plainId().equals(prepared.identity().plainId()));
+        sending.add(
+                switch (prepared) {
+                    case Passed passed -> send(passed, table);
+                    case LacksValue lacking -> recognise(lacking, table);
+                });
+    }
+
+    private Sending send(Passed passed, Table table) throws IOException {
+        ValidatedFile checked = passed.checked();
+        Producer producer = producerOf(passed.identity(), checked.hasFolderColumns(), table);
         FileSender sender = new FileSender(checked, table, producer, options);
         try {
+            finishThrough(other -> other.partition() == producer.partition());
             sender.skipWhatIsWritten();
         } catch (IOException | RuntimeException e) {
             producer.close();
             throw e;
         }
-        sending.add(new Sending(ready.plainId(), summaryOf(checked, sender.skippedRows()), inBackground(() -> {
+        return new Sending(passed.identity().plainId(), producer.partition(), inBackground(() -> {
             try (producer) {
-                return sender.send(this::report);
+                Token token = sender.send(this::report);
+                long rowCount = checked.findings().rowCount();
+                return new Sent(token, summaryOf(checked.version(), rowCount, sender.skippedRows(), checked.notes()));
             }
-        })));
+        }));
+    }
+
+    private Sending recognise(LacksValue lacking, Table table) throws IOException {
+        FileVersion version = lacking.identity().version();
+        Path file = version.path();
+        try (Producer producer = producerOf(lacking.identity(), false, table)) {
+            LostColumns.Progress done = Stream.of(false, RecordReader.isParquet(file))
+                    .distinct()
+                    .flatMap(isAllText -> LostColumns.progressOf(file, options, table, producer, isAllText))
+                    .findFirst()
+                    .orElseThrow(lacking::refusal);
+            if (done.writtenRows() < done.rowCount()) {
+                throw new IOException(
+                        "%s: %s. An earlier run loaded %,d of its %,d rows; to add the rest, give the column its old name again"
+                                .formatted(file, lacking.missing().getMessage(), done.writtenRows(), done.rowCount()));
+            }
+            Sent sent = new Sent(
+                    FileSender.flush(file, table, producer),
+                    summaryOf(version, done.rowCount(), done.rowCount(), List.of()));
+            return new Sending(
+                    lacking.identity().plainId(), producer.partition(), CompletableFuture.completedFuture(sent));
+        }
+    }
+
+    /** Waits for the files that are in the way, and reports those that have ended. */
+    private void finishThrough(Predicate<Sending> isInTheWay) {
+        while (sending.size() >= FILES_AT_ONCE
+                || sending.stream()
+                        .anyMatch(isInTheWay.or(other -> other.result().isCompletedExceptionally()))
+                || (!sending.isEmpty() && sending.element().result().isDone())) {
+            finishOldest();
+        }
+    }
+
+    /** A file that fails does not cut off the others that are under way. */
+    private void finishAll() throws IOException {
+        if (!sending.isEmpty()) {
+            try (Closeable _ = this::finishAll) {
+                finishOldest();
+            }
+        }
     }
 
     private void finishOldest() {
-        Sending oldest = sending.remove();
-        loaded.add(oldest.result().join());
+        Sent oldest = sending.remove().result().join();
+        loaded.add(oldest.token());
         oldest.summary().forEach(out::println);
     }
 
-    private static List<String> summaryOf(ValidatedFile checked, long skipped) {
-        String count = "loaded %,d rows".formatted(checked.findings().rowCount() - skipped)
-                + (skipped == 0 ? "" : "; an earlier run had loaded %,d".formatted(skipped));
-        return Stream.concat(Stream.of(count), checked.notes().stream())
-                .map(line -> checked.path() + ": " + line)
-                .toList();
+    private static List<String> summaryOf(FileVersion version, long rowCount, long skipped, List<String> notes) {
+        List<String> lines = new ArrayList<>(notes);
+        lines.addFirst("loaded %,d rows".formatted(rowCount - skipped)
+                + (skipped == 0 ? "" : "; an earlier run had loaded %,d".formatted(skipped)));
+        if (!version.isCurrent()) {
+            lines.add("it has changed since those rows were read, so another run would load it whole again");
+        }
+        return lines.stream().map(line -> version.path() + ": " + line).toList();
     }
 
     /** Files that differ only in their {@code column=value} folders hold different rows. Releases before 0.3.0 ignored those. */
-    private static Producer producerOf(Ready ready, Table table) throws IOException {
-        Producer plain = table.producer(ready.plainId());
-        if (ready.id().equals(ready.plainId())
-                || (plain.nextSequence() > 0 && !ready.checked().hasFolderColumns())) {
+    private static Producer producerOf(Identity file, boolean hasFolderColumns, Table table) throws IOException {
+        Producer plain = table.producer(file.plainId());
+        if (file.id().equals(file.plainId()) || (plain.nextSequence() > 0 && !hasFolderColumns)) {
             return plain;
         }
         try (plain) {
             if (plain.nextSequence() > 0) {
                 throw new IOException(
                         "%s was loaded before without the values of its folders; to load it a second time, rename it"
-                                .formatted(ready.checked().path()));
+                                .formatted(file.version().path()));
             }
         }
-        return table.producer(ready.id());
+        return table.producer(file.id());
     }
 
     private static <T> CompletableFuture<T> inBackground(IOSupplier<T> work) {

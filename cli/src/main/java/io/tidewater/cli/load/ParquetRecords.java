@@ -96,7 +96,7 @@ final class ParquetRecords implements RecordReader {
             // Whatever needs a judgement of each value goes through text.
             boolean staysTyped = !isAllText
                     && !names.get(index).isBlank()
-                    && (options.nullTexts().isEmpty() || !column.type.equals(ColumnType.TEXT))
+                    && !options.hasNullOf(column.type)
                     && (target.isEmpty() || Collections.frequency(targets, target) == 1)
                     && column.staysTypedIn(
                             target.isEmpty() ? column.type : target.getFirst().type());

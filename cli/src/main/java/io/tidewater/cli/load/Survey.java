@@ -9,11 +9,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,9 +49,6 @@ final class Survey {
         }
     }
 
-    /** The survey, without a schema, of a file that will go into the same new table. */
-    record Later(Path file, Survey survey) {}
-
     /**
      * @param target null for a table that is yet to be made, and for a column that is left out
      * @param witnesses trials that only show how the file spells its other columns
@@ -77,6 +72,7 @@ final class Survey {
 
     private final TotalRowDetector totals;
     private long rowCount;
+    private @Nullable Set<Convention> proven;
     private DryRun.@Nullable Made made;
 
     private Survey(RecordReader records, @Nullable Schema schema, LoadOptions options) {
@@ -115,18 +111,13 @@ final class Survey {
                     progress.accept(whole.rowCount);
                 });
         if (whole.looksForTotals()) {
-            if (options.footerRows() == null) {
-                whole.totals.refuseAnywhere(true);
-                whole.totals.refuseFooter(whole::isTextByLastRow);
-            }
-            whole.totals.refuseAnywhere(false);
+            whole.totals.refuse(options.footerRows(), whole::isTextByLastRow);
         }
         return whole;
     }
 
-    /** {@code --footer-rows 0} says that every row is wanted. */
     private boolean looksForTotals() {
-        return records.mayHaveTotals() && !options.keepsTotals() && !Objects.equals(options.footerRows(), 0);
+        return records.mayHaveTotals() && !options.keepsTotals();
     }
 
     private boolean isTextByLastRow(int column) {
@@ -136,9 +127,9 @@ final class Survey {
                 && trials.stream().anyMatch(trial -> trial.failsFirstAt(totals.lastRowNumber()));
     }
 
-    /** @param others the files whose values a guess must hold too */
-    Findings findings(List<Later> others) throws IOException {
-        return new Findings(readings(others), rowCount);
+    /** @param later the columns of other files, whose values a guess must hold too */
+    Findings findings(List<LaterColumn> later) throws IOException {
+        return new Findings(readings(later), rowCount);
     }
 
     /** A line for each column that, read so, loses digits. */
@@ -162,78 +153,42 @@ final class Survey {
                 .findFirst();
     }
 
-    /** Whether a column of a type that another file declares would hold this one's values unchanged, or else refuse them. */
-    private boolean isKeptBy(String column, ColumnType type) {
-        return allows(column, type)
-                || switch (type.kind()) {
-                    case TEXT, BLOB -> true;
-                    case INTEGER, BIGINT, DECIMAL ->
-                        allows(column, ColumnType.BIGINT)
-                                || allows(column, ColumnType.DOUBLE)
-                                || has(column, trial -> trial.type.kind() == ColumnType.Kind.DECIMAL);
-                    case REAL, DOUBLE -> has(column, TypeTrial::isDeclaredWhole);
-                    case TIMESTAMP, TIMESTAMPTZ ->
-                        Stream.of(ColumnType.DATE, ColumnType.TIMESTAMP, ColumnType.TIMESTAMPTZ)
-                                .anyMatch(time -> allows(column, time));
-                    default -> false;
-                };
-    }
-
-    /** Whether this file's values for a column, if it has any, plainly have the type. */
-    private boolean allows(String column, ColumnType type) {
-        return has(column, trial -> trial.type.fitsIn(type));
-    }
-
-    private boolean has(String column, Predicate<TypeTrial> isWanted) {
-        return sourcesOf(column).stream()
-                .allMatch(source -> source.trials().stream().anyMatch(isWanted.and(this::isPossible)));
-    }
-
-    private List<Source> sourcesOf(String column) {
+    /** For a survey without a schema, of a file that will go into another's new table. */
+    List<LaterColumn> asLaterColumns(Path file) {
         return sources.stream()
-                .filter(source -> source.name().equalsIgnoreCase(column) || ColumnNames.areAlike(source.name(), column))
                 .filter(source -> source.trials().stream().anyMatch(TypeTrial::hasValues))
+                .map(source -> new LaterColumn(
+                        source.name(),
+                        source.trials().stream()
+                                .filter(this::isPossible)
+                                .map(trial -> fitOf(file, source, trial))
+                                .toList()))
                 .toList();
+    }
+
+    private LaterColumn.Fit fitOf(Path file, Source source, TypeTrial trial) {
+        try {
+            Optional<String> failure = trial.failure(source.name(), conventionOf(source, trial), options.given());
+            return new LaterColumn.Fit(trial.type, trial.isDeclaredWhole(), failure.isEmpty(), null);
+        } catch (IOException e) {
+            String question = "its new table is also for %s: %s".formatted(file, e.getMessage());
+            return new LaterColumn.Fit(trial.type, trial.isDeclaredWhole(), false, question);
+        }
     }
 
     private boolean isPossible(TypeTrial trial) {
         return !trial.isHopeless() && !trial.isDoubtful(options.given());
     }
 
-    /** Whether a type that they allow holds their values under the convention that each would have as the first file. It may ask. */
-    private static boolean holdsAsSpelled(List<Later> others, String column, ColumnType type) throws IOException {
-        for (Later other : others) {
-            try {
-                if (!other.survey.holdsAsSpelled(column, type)) {
-                    return false;
-                }
-            } catch (IOException e) {
-                throw new IOException("its new table is also for %s: %s".formatted(other.file, e.getMessage()), e);
-            }
-        }
-        return true;
-    }
-
-    private boolean holdsAsSpelled(String column, ColumnType type) throws IOException {
-        for (Source source : sourcesOf(column)) {
-            for (TypeTrial trial : source.trials()) {
-                if (trial.type.equals(type)
-                        && isPossible(trial)
-                        && trial.failure(column, conventionOf(source, trial), options.given())
-                                .isPresent()) {
-                    return false;
-                }
-            }
-        }
-        return true;
-    }
-
+    /** Call it after the last row. */
     private Convention conventionOf(Source source, TypeTrial trial) throws IOException {
-        Set<Convention> proven = sources.stream()
-                .flatMap(each -> each.allTrials().stream())
-                .filter(this::isPossible)
-                .flatMap(each -> each.provenConvention().stream())
-                .collect(Collectors.toSet());
+        if (proven == null) {
+            proven = sources.stream()
+                    .flatMap(each -> each.allTrials().stream())
+                    .filter(this::isPossible)
+                    .flatMap(each -> each.provenConvention().stream())
+                    .collect(Collectors.toSet());
+        }
         return trial.convention(source.name(), options.given(), proven, records.suggestsDecimalComma());
     }
 
@@ -385,7 +340,7 @@ final class Survey {
         }
         for (Column column : required) {
             if (lastRowWithValue[column.fieldId()] != rowCount) {
-                throw new IOException("%s, column %s: a value is required".formatted(row.place(), column.name()));
+                throw new MissingValueException(row.place(), column.name());
             }
         }
     }
@@ -401,15 +356,18 @@ final class Survey {
         lastRowWithValue[target.fieldId()] = rowCount;
     }
 
-    private List<Reading> readings(List<Later> others) throws IOException {
+    private List<Reading> readings(List<LaterColumn> later) throws IOException {
         List<Reading> readings = new ArrayList<>();
         for (int index = 0; index < sources.size(); index++) {
             Source source = sources.get(index);
+            List<LaterColumn> others = later.stream()
+                    .filter(column -> column.isNamed(source.name()))
+                    .toList();
             for (TypeTrial trial : source.trials()) {
                 boolean lastResort = trial.equals(source.trials().getLast());
                 boolean isGoodGuess = trial.hasValues()
                         && isPossible(trial)
-                        && others.stream().allMatch(other -> other.survey.allows(source.name(), trial.type));
+                        && others.stream().allMatch(other -> other.allows(trial.type));
                 if (!lastResort && !isGoodGuess) {
                     continue;
                 }
@@ -418,7 +376,7 @@ final class Survey {
                 }
                 Convention convention = conventionOf(source, trial);
                 Optional<String> failure = trial.failure(source.name(), convention, options.given());
-                if (failure.isEmpty() && (lastResort || holdsAsSpelled(others, source.name(), trial.type))) {
+                if (failure.isEmpty() && (lastResort || LaterColumn.areHeldAsSpelled(others, trial.type))) {
                     readings.add(new Reading(index, source.name(), trial.type, convention));
                     break;
                 } else if (lastResort) {
@@ -429,10 +387,10 @@ final class Survey {
         return readings;
     }
 
-    private static void requireKept(List<Later> others, String column, ColumnType declared) throws IOException {
+    private static void requireKept(List<LaterColumn> others, String column, ColumnType declared) throws IOException {
         ColumnType asGuessed = declared.equals(ColumnType.INTEGER) ? ColumnType.BIGINT : declared;
-        if (!others.stream().allMatch(other -> other.survey.isKeptBy(column, declared))
-                || !holdsAsSpelled(others, column, asGuessed)) {
+        if (!others.stream().allMatch(other -> other.isKeptBy(declared))
+                || !LaterColumn.areHeldAsSpelled(others, asGuessed)) {
             throw new IOException(
                     "its column %s is a %s, which could change the values of a later file; create the table first"
                             .formatted(column, declared));

@@ -1,188 +1,228 @@
 package io.tidewater.cli.load;
 
-import com.fasterxml.jackson.core.io.NumberInput;
+import io.tidewater.cli.load.Subtotals.Sign;
 import io.tidewater.core.schema.ColumnType;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
-import java.util.regex.Pattern;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Notices a spreadsheet's rows of totals, which would double every sum. It sees each row of a file, or of one chunk. */
+/**
+ * Notices a spreadsheet's rows of totals, which would double every sum. It sees each row of a file, or of one chunk, and asks about
+ *
+ * <ol>
+ *   <li>rows that add up, if a word or an empty field marks them, or they come last;
+ *   <li>rows that are labelled as totals, unless they stand among the others and are filled like them;
+ *   <li>a last row that alone makes a new column TEXT.
+ * </ol>
+ */
 final class TotalRowDetector {
-    private static final Set<String> TOTALS = Set.of(
-            "total totals totale totalt totaal subtotal subtotals subtotale subtotalt subtotaal sum summe suma soma somme gesamt gesamtsumme razem итого всего 合计 合計 总计 总計 總计 總計"
-                    .split(" "));
-    private static final Set<String> STATISTICS =
-            Set.of("average avg mean median count mittel mittelwert moyenne promedio".split(" "));
-    private static final Pattern LABEL =
-            Pattern.compile("(?iU)\\W*(grand |sub-)?(" + String.join("|", TOTALS) + ")\\W*");
-    private static final Pattern STATISTIC = Pattern.compile("(?i)\\W*(" + String.join("|", STATISTICS) + ")\\W*");
-    private static final int MAX_LABEL_CHARS = 20;
-    private static final int MAX_HEAD_CHARS = 60;
-    private static final int MAX_LONG_DIGITS = 18;
-
     /** An average or a remark may follow the totals. */
     private static final int MAX_FOOTER_ROWS = 3;
 
-    /** A column is searched for subtotals until a chunk has shown so many more texts in it than numbers. */
+    /** A column is added up until a chunk has shown so many more texts in it than amounts. */
     private static final int MAX_NOTES = 32;
 
+    private static final int SAMPLE_ROWS = 64;
+
+    /** A sum of fewer digits, such as 3 or 50, often comes by chance. */
+    private static final int TELLING_DIGITS = 3;
+
+    private static final String SUMS_ABOVE = "is the sum of the rows above";
     private static final List<Convention> CONVENTIONS = Convention.of(ColumnType.DOUBLE);
+    private static final List<Sign> SIGNS = List.of(Sign.values());
 
-    /** One column under one convention, with rows marked by a word for total, and apart from that by an empty first field. */
-    private record Marked<T>(T byWord, T byBlank) {
-        static <T> List<Marked<T>> byConvention(Supplier<T> empty) {
-            return CONVENTIONS.stream()
-                    .map(_ -> new Marked<>(empty.get(), empty.get()))
-                    .toList();
+    /** The first of so many rows that could be totals. */
+    private record Suspect(FileRow row, int column, String cause, long count) {}
+
+    /** One column's amounts under one convention. */
+    private static final class Sums {
+        final Convention convention;
+        final List<Subtotals.Chunk> seen =
+                SIGNS.stream().map(_ -> new Subtotals.Chunk()).toList();
+        final List<Subtotals> subtotals = SIGNS.stream().map(Subtotals::new).toList();
+        final Subtotals.Run aboveLast = new Subtotals.Run();
+        double last;
+        int excessTexts;
+
+        Sums(Convention convention) {
+            this.convention = convention;
+        }
+
+        /** Returns whether the field is an amount. */
+        boolean add(String field, FileRow row, Set<Sign> signs) {
+            double amount = excessTexts >= MAX_NOTES ? Double.NaN : Amounts.of(field, convention);
+            excessTexts += Double.isNaN(amount) ? 1 : -1;
+            if (Double.isNaN(amount)) {
+                return false;
+            }
+            for (int index = 0; index < SIGNS.size(); index++) {
+                seen.get(index).add(row, amount, signs.contains(SIGNS.get(index)));
+            }
+            endWith(amount);
+            return true;
+        }
+
+        void append(Sums later) {
+            for (int index = 0; index < SIGNS.size(); index++) {
+                subtotals.get(index).append(later.seen.get(index));
+            }
+            aboveLast.add(later.aboveLast);
+            endWith(later.last);
+        }
+
+        private void endWith(double amount) {
+            aboveLast.add(last);
+            last = amount;
         }
     }
 
-    /** What a row says to the left of a field. */
-    private static final class Head {
-        boolean isBlank;
-        boolean saysTotal;
-        boolean isStatistic;
-    }
+    /** How the rows of one sort are filled. */
+    private static final class Filling {
+        final long[] values;
+        long rows;
+        long rowsWithAmounts;
+        long lastWithAmount;
 
-    /** What one column holds. */
-    private static final class Tally {
-        /** By convention. NaN once a field is no number under it. */
-        final double[] sums = new double[CONVENTIONS.size()];
-
-        final int[] excessTexts = new int[CONVENTIONS.size()];
-        final List<Marked<Subtotals.Chunk>> seen = Marked.byConvention(Subtotals.Chunk::new);
-        final List<Marked<Subtotals>> subtotals = Marked.byConvention(Subtotals::new);
-
-        long values;
-        long addends;
-        long labels;
-
-        /** Puts the field's number under each convention, or NaN, into {@code numbers}, and tells whether it has any. */
-        boolean add(String field, double[] numbers) {
-            values++;
-            boolean isAddend = false;
-            boolean isNumber = false;
-            boolean isWhole = field.length() <= MAX_LONG_DIGITS && Spellings.isDigits(field, 0, field.length());
-            double whole = isWhole ? (double) Long.parseLong(field) : Double.NaN;
-            for (int index = 0; index < sums.length; index++) {
-                double number = excessTexts[index] >= MAX_NOTES
-                        ? Double.NaN
-                        : isWhole ? whole : numberOf(field, CONVENTIONS.get(index));
-                numbers[index] = number;
-                excessTexts[index] += Double.isNaN(number) ? 1 : -1;
-                isNumber |= !Double.isNaN(number);
-                isAddend |= number != 0 && !Double.isNaN(sums[index]);
-                sums[index] += number;
-            }
-            addends += isAddend ? 1 : 0;
-            labels += !isNumeric() && isLabel(field) ? 1 : 0;
-            return isNumber;
+        Filling(int columns) {
+            values = new long[columns];
         }
 
-        void addToRuns(FileRow row, Head head, double[] numbers) {
-            for (int index = 0; index < numbers.length; index++) {
-                if (!head.isStatistic && !Double.isNaN(numbers[index])) {
-                    seen.get(index).byWord().add(row, numbers[index], head.saysTotal);
-                    seen.get(index).byBlank().add(row, numbers[index], head.isBlank);
-                }
-            }
-        }
-
-        void append(Tally later) {
-            values += later.values;
-            addends += later.addends;
-            labels += later.labels;
-            for (int index = 0; index < sums.length; index++) {
-                sums[index] += later.sums[index];
-                subtotals.get(index).byWord().append(later.seen.get(index).byWord());
-                subtotals.get(index).byBlank().append(later.seen.get(index).byBlank());
-            }
-        }
-
-        boolean isNumeric() {
-            for (double sum : sums) {
-                if (!Double.isNaN(sum)) {
-                    return true;
-                }
-            }
-            return false;
-        }
-
-        /** Whether the first of its last fields is the sum of those above, which are at least so many. */
-        boolean isSum(List<String> lastFields, int leastAddends) {
-            return addends >= leastAddends + lastFields.size()
-                    && IntStream.range(0, sums.length).anyMatch(index -> {
-                        double[] numbers = lastFields.stream()
-                                .mapToDouble(field -> numberOf(field, CONVENTIONS.get(index)))
-                                .toArray();
-                        return Subtotals.agree(
-                                sums[index] - Arrays.stream(numbers).sum(), numbers[0]);
-                    });
-        }
-
-        Optional<Subtotals.Found> findSubtotals() {
-            return subtotals.stream()
-                    .flatMap(marked -> Stream.of(marked.byWord(), marked.byBlank()))
-                    .flatMap(each -> each.finish().stream())
-                    .filter(found -> !found.couldBeChance() || isLabelled(found.first()))
-                    .max(Comparator.comparingLong(Subtotals.Found::count));
+        void append(Filling later) {
+            Arrays.setAll(values, column -> values[column] + later.values[column]);
+            rows += later.rows;
+            rowsWithAmounts += later.rowsWithAmounts;
+            lastWithAmount = Math.max(lastWithAmount, later.lastWithAmount);
         }
     }
 
     private final List<String> names;
     private final int firstColumn;
-    private final List<Tally> tallies;
+    /** The file's own that have a name. */
+    private final int[] columns;
+
+    private final List<List<Sums>> sums;
+    private final Filling labelled;
+    private final Filling others;
+    private long firstRowNumber = Long.MAX_VALUE;
+    private @Nullable FileRow firstLabelled;
+    private @Nullable FileRow lastLabelled;
     private final List<FileRow> lastRows = new ArrayList<>();
-    private long rowCount;
 
     /** The columns before {@code firstColumn} are not the file's own. */
     TotalRowDetector(List<String> names, int firstColumn) {
         this.names = names;
+        columns = IntStream.range(firstColumn, names.size())
+                .filter(column -> !names.get(column).isBlank())
+                .toArray();
+        sums = names.stream()
+                .map(_ -> CONVENTIONS.stream().map(Sums::new).toList())
+                .toList();
+        labelled = new Filling(names.size());
+        others = new Filling(names.size());
         this.firstColumn = firstColumn;
-        this.tallies = names.stream().map(_ -> new Tally()).toList();
     }
 
     void see(Chunk chunk) {
-        double[] numbers = new double[CONVENTIONS.size()];
+        firstRowNumber = chunk.row(0).number();
+        // What every row has marks none.
+        int[] worded = IntStream.range(firstColumn, names.size())
+                .filter(column -> !isTrueOfAll(chunk, row -> TotalWords.in(row.value(column)) != TotalWords.NONE))
+                .toArray();
+        int[] filled = IntStream.of(columns)
+                .filter(column -> isMostlyFilled(chunk, column))
+                .toArray();
         for (int index = 0; index < chunk.size(); index++) {
-            FileRow row = chunk.row(index);
-            Head head = new Head();
-            head.isBlank = firstColumn < names.size() && valueOf(row, firstColumn) == null;
-            // Texts are read only once a number follows them, so last columns of prose cost nothing.
-            int unread = firstColumn;
-            for (int column = firstColumn; column < names.size(); column++) {
-                String field = valueOf(row, column);
-                if (field != null && tallies.get(column).add(field, numbers)) {
-                    readHead(row, unread, column, head);
-                    unread = column + 1;
-                    tallies.get(column).addToRuns(row, head, numbers);
-                }
-            }
+            see(chunk.row(index), worded, filled);
         }
-        rowCount += chunk.size();
         keepLast(IntStream.range(Math.max(0, chunk.size() - MAX_FOOTER_ROWS), chunk.size())
                 .mapToObj(chunk::row)
                 .toList());
     }
 
+    private static boolean isTrueOfAll(Chunk chunk, Predicate<FileRow> test) {
+        return chunk.size() > MAX_FOOTER_ROWS
+                && IntStream.range(0, chunk.size()).mapToObj(chunk::row).allMatch(test);
+    }
+
+    private static boolean isMostlyFilled(Chunk chunk, int column) {
+        int sample = Math.min(chunk.size(), SAMPLE_ROWS);
+        long empty = IntStream.range(0, sample)
+                .filter(row -> valueOf(chunk.row(row), column) == null)
+                .count();
+        return 2 * empty <= sample;
+    }
+
+    private void see(FileRow row, int[] worded, int[] filled) {
+        Set<Sign> signs = EnumSet.noneOf(Sign.class);
+        boolean isStatistic = false;
+        for (int column : worded) {
+            switch (TotalWords.in(row.value(column))) {
+                case LABEL -> signs.addAll(List.of(Sign.LABEL, Sign.MENTION));
+                case MENTION -> signs.add(Sign.MENTION);
+                case STATISTIC -> isStatistic = true;
+                case NONE -> {}
+            }
+        }
+        if (isStatistic && !signs.contains(Sign.LABEL)) {
+            return;
+        }
+        for (int column : filled) {
+            if (valueOf(row, column) == null) {
+                signs.add(Sign.EMPTY_FIELD);
+                if (column == filled[0]) {
+                    signs.add(Sign.EMPTY_FIRST_FIELD);
+                }
+            }
+        }
+        if (signs.contains(Sign.LABEL)) {
+            firstLabelled = firstLabelled == null ? row : firstLabelled;
+            lastLabelled = row;
+        }
+        count(row, signs, signs.contains(Sign.LABEL) ? labelled : others);
+    }
+
+    private void count(FileRow row, Set<Sign> signs, Filling filling) {
+        boolean hasAmount = false;
+        for (int column : columns) {
+            String field = valueOf(row, column);
+            if (field != null) {
+                filling.values[column]++;
+                for (Sums each : sums.get(column)) {
+                    hasAmount |= each.add(field, row, signs);
+                }
+            }
+        }
+        filling.rows++;
+        if (hasAmount) {
+            filling.rowsWithAmounts++;
+            filling.lastWithAmount = row.number();
+        }
+    }
+
     /** Goes on with what another saw in the next chunk. */
     void append(TotalRowDetector later) {
-        for (int column = 0; column < names.size(); column++) {
-            tallies.get(column).append(later.tallies.get(column));
+        for (int column : columns) {
+            for (int index = 0; index < CONVENTIONS.size(); index++) {
+                sums.get(column).get(index).append(later.sums.get(column).get(index));
+            }
         }
-        rowCount += later.rowCount;
+        firstRowNumber = Math.min(firstRowNumber, later.firstRowNumber);
+        labelled.append(later.labelled);
+        others.append(later.others);
+        firstLabelled = firstLabelled == null ? later.firstLabelled : firstLabelled;
+        lastLabelled = later.lastLabelled == null ? lastLabelled : later.lastLabelled;
         keepLast(later.lastRows);
     }
 
@@ -197,171 +237,149 @@ final class TotalRowDetector {
     }
 
     /**
-     * Fails if the file has totals anywhere.
+     * Fails if the file could have totals. Call it once, after the last chunk.
      *
-     * @param sparesFooter whether to pass over a single one among the last rows, which {@code --footer-rows} can leave out
-     */
-    void refuseAnywhere(boolean sparesFooter) throws IOException {
-        for (int column = firstColumn; column < names.size(); column++) {
-            Subtotals.Found found = tallies.get(column).findSubtotals().orElse(null);
-            if (found != null && !(sparesFooter && found.count() == 1 && isInFooter(found.first()))) {
-                throw new IOException(
-                        "%s, column %s: '%s' is a total of other rows, and would count them again; remove the rows of totals, or load them with --keep-totals"
-                                .formatted(found.first().place(), names.get(column), textOf(found.first(), column)));
-            }
-        }
-    }
-
-    private boolean isInFooter(FileRow row) {
-        return row.number() >= lastRows.getFirst().number();
-    }
-
-    /**
-     * Fails if the file could end with totals.
-     *
+     * @param footerRows how many last rows the user has left out, if any number was given
      * @param isTextByLastRow whether a new column would have another type without the last row
      */
-    void refuseFooter(IntPredicate isTextByLastRow) throws IOException {
-        if (rowCount < 2) {
+    void refuse(@Nullable Integer footerRows, IntPredicate isTextByLastRow) throws IOException {
+        if (others.rows == 0) {
             return;
         }
-        FileRow last = lastRows.getLast();
-        for (int count = (int) Math.min(lastRows.size(), rowCount - 1); count > 0; count--) {
-            List<FileRow> footer = lastRows.subList(lastRows.size() - count, lastRows.size());
-            int label = labelIn(footer);
-            if (label >= 0) {
-                throw question(footer.getFirst(), label, "could head a row of totals", count);
-            }
+        Stream<Optional<Suspect>> atTheEnd =
+                footerRows == null ? Stream.of(lastLabel(), lastWord(isTextByLastRow), lastSum()) : Stream.empty();
+        Suspect suspect = Stream.concat(Stream.of(markedSums(), oddLabels()), atTheEnd)
+                .flatMap(Optional::stream)
+                .filter(each -> !(isFooter(each.row, each.count) && Objects.equals(footerRows, 0)))
+                .findFirst()
+                .orElse(null);
+        if (suspect == null) {
+            return;
         }
-        int word = first(
-                last,
-                column -> tallies.get(column).values > 2
-                        && textOf(last, column).chars().anyMatch(Character::isLetter)
-                        && isTextByLastRow.test(column));
-        if (word >= 0) {
-            throw question(last, word, "alone makes the column TEXT, so it could head a row of totals", 1);
-        }
-        int sum = sumIn(last);
-        if (sum >= 0) {
-            throw question(last, sum, "is the sum of the rows above", 1);
-        }
+        String advice = isFooter(suspect.row, suspect.count) && footerRows == null
+                ? "leave it out with --footer-rows %d, or load it with --footer-rows 0"
+                        .formatted(lastRows.stream()
+                                .filter(row -> row.number() >= suspect.row.number())
+                                .count())
+                : "remove the rows of totals, or load them with --keep-totals";
+        throw new IOException("%s, column %s: '%s' %s; %s"
+                .formatted(
+                        suspect.row.place(),
+                        names.get(suspect.column),
+                        suspect.row.value(suspect.column),
+                        suspect.cause,
+                        advice));
     }
 
-    /** The column that calls the first of these last rows a total, or -1. Amid a full row that sums nothing, Total is a name. */
-    private int labelIn(List<FileRow> footer) {
-        FileRow row = footer.getFirst();
-        boolean standsOut = hasLoneBlank(row) || columnsOf(row).anyMatch(column -> isSum(footer, column, 2));
-        return numbersIn(row) == 0
-                ? -1
-                : first(
+    /** Whether {@code --footer-rows} can answer for so many totals, of which this is the first. */
+    private boolean isFooter(FileRow first, long count) {
+        return count == 1 && first.number() >= lastRows.getFirst().number() && first.number() > firstRowNumber;
+    }
+
+    private Optional<Suspect> markedSums() {
+        return IntStream.of(columns)
+                .boxed()
+                .flatMap(column -> sums.get(column).stream()
+                        .flatMap(each -> each.subtotals.stream())
+                        .flatMap(each -> each.finish().stream())
+                        .map(found -> isFooter(found.first(), found.count())
+                                ? labelIn(found.first(), 1).orElse(new Suspect(found.first(), column, SUMS_ABOVE, 1))
+                                : new Suspect(
+                                        found.first(),
+                                        column,
+                                        "is a total of other rows, and would count them again",
+                                        found.count())))
+                .max(Comparator.comparingLong(Suspect::count).thenComparing(each -> !isFooter(each.row, each.count)));
+    }
+
+    /** Labelled rows that lack a value which most others have, or whose figures, such as {@code 3:45}, cannot be added up. */
+    private Optional<Suspect> oddLabels() {
+        FileRow row = firstLabelled;
+        if (row == null) {
+            return Optional.empty();
+        }
+        boolean hasGap = IntStream.of(columns)
+                .anyMatch(column -> labelled.values[column] == 0 && 2 * others.values[column] > others.rows);
+        boolean isUnreadable = labelled.rowsWithAmounts == 0
+                && IntStream.of(columns).anyMatch(column -> has(row, column, Character::isDigit));
+        return hasGap || isUnreadable ? labelIn(row, labelled.rows) : Optional.empty();
+    }
+
+    /** A labelled row below which no other has an amount. */
+    private Optional<Suspect> lastLabel() {
+        return lastLabelled != null && labelled.lastWithAmount > others.lastWithAmount
+                ? labelIn(lastLabelled, 1)
+                : Optional.empty();
+    }
+
+    private Optional<Suspect> lastWord(IntPredicate isTextByLastRow) {
+        FileRow row = lastRows.getLast();
+        return IntStream.of(columns)
+                .filter(column -> others.values[column] >= (isCounted(row) ? 3 : 2)
+                        && has(row, column, Character::isLetter)
+                        && isTextByLastRow.test(column))
+                .mapToObj(column ->
+                        new Suspect(row, column, "alone makes the column TEXT, so it could head a row of totals", 1))
+                .findFirst();
+    }
+
+    private boolean isCounted(FileRow row) {
+        return wordsOf(row).noneMatch(words -> words == TotalWords.STATISTIC || words == TotalWords.LABEL);
+    }
+
+    /** By itself, the 3 below 1 and 2 is too little. So is a round sum beside an ID, a time or other amounts that are no sums. */
+    private Optional<Suspect> lastSum() {
+        FileRow row = lastRows.getLast();
+        if (others.lastWithAmount != row.number()) {
+            return Optional.empty();
+        }
+        String head = valueOf(row, columns[0]);
+        boolean isMarked = (head == null && others.values[columns[0]] == others.rows - 1)
+                || wordsOf(row).anyMatch(TotalWords.MENTION::equals);
+        Predicate<Sums> addsUp = each -> each.aboveLast.addendsOf(each.last, null) >= (isMarked ? 2 : 3);
+        int[] summed = columnsOf(row, addsUp).toArray();
+        boolean hasKey = head != null && CsvLayout.isValue(head) && (summed.length == 0 || summed[0] != columns[0]);
+        boolean isPlain = isMarked
+                || (!hasKey && 2L * summed.length > columnsOf(row, _ -> true).count());
+        return columnsOf(
                         row,
-                        column -> tallies.get(column).labels == 1
-                                && isLabel(textOf(row, column))
-                                && (standsOut || column == first(row, _ -> true)));
+                        addsUp.and(each -> isPlain
+                                || BigDecimal.valueOf(each.last)
+                                                .stripTrailingZeros()
+                                                .precision()
+                                        >= TELLING_DIGITS))
+                .mapToObj(column -> new Suspect(row, column, SUMS_ABOVE, 1))
+                .findFirst();
     }
 
-    /** The column that gives the row away, or -1. By itself, the 3 below 1 and 2 is too little, and totals have no ID or time. */
-    private int sumIn(FileRow row) {
-        String head = valueOf(row, firstColumn);
-        boolean isSetApart = (head == null && tallies.get(firstColumn).values == rowCount - 1)
-                || columnsOf(row).anyMatch(column -> hasWord(textOf(row, column), TOTALS));
-        IntPredicate isSum = column -> isSum(List.of(row), column, isSetApart ? 2 : 3);
-        boolean hasKey = head != null && CsvLayout.isValue(head) && !isSum.test(firstColumn);
-        return isSetApart || (!hasKey && 2 * columnsOf(row).filter(isSum).count() > numbersIn(row))
-                ? first(row, isSum)
-                : -1;
-    }
-
-    /** Whether the first of these last rows has the sum of the rows above. */
-    private boolean isSum(List<FileRow> footer, int column, int leastAddends) {
-        List<String> fields = footer.stream()
-                .map(row -> valueOf(row, column))
-                .filter(Objects::nonNull)
-                .toList();
-        return tallies.get(column).isSum(fields, leastAddends);
-    }
-
-    /** Whether the row lacks a value that nearly all others have. */
-    private boolean hasLoneBlank(FileRow row) {
-        return IntStream.range(firstColumn, names.size())
-                .anyMatch(column -> valueOf(row, column) == null
-                        && tallies.get(column).values >= Math.max(1, rowCount - MAX_FOOTER_ROWS));
-    }
-
-    /** Adds what these columns say, such as {@code Subtotal} or {@code North total}. */
-    private static void readHead(FileRow row, int from, int to, Head head) {
-        for (int column = from; column < to; column++) {
+    /** Those in which the row has an amount, and of whose sums the test is true. */
+    private IntStream columnsOf(FileRow row, Predicate<Sums> test) {
+        return IntStream.of(columns).filter(column -> {
             String field = valueOf(row, column);
-            if (field != null && field.length() <= MAX_HEAD_CHARS) {
-                head.saysTotal |= hasWord(field, TOTALS);
-                head.isStatistic |=
-                        hasWord(field, STATISTICS) && STATISTIC.matcher(field).matches();
-            }
-        }
+            return field != null
+                    && sums.get(column).stream()
+                            .anyMatch(test.and(each -> !Double.isNaN(Amounts.of(field, each.convention))));
+        });
     }
 
-    /** Whether one of these stands in the field as a whole word. A pattern would cost more than the rest of the row. */
-    private static boolean hasWord(String field, Set<String> words) {
-        int start = 0;
-        for (int end = 0; end <= field.length(); end++) {
-            if (end == field.length() || !(Character.isLetterOrDigit(field.charAt(end)) || field.charAt(end) == '_')) {
-                if (end - start > 1
-                        && Character.isLetter(field.charAt(start))
-                        && words.contains(field.substring(start, end).toLowerCase(Locale.ROOT))) {
-                    return true;
-                }
-                start = end + 1;
-            }
-        }
-        return false;
+    private Optional<Suspect> labelIn(FileRow row, long count) {
+        return IntStream.range(firstColumn, names.size())
+                .filter(column -> TotalWords.in(row.value(column)) == TotalWords.LABEL)
+                .mapToObj(column -> new Suspect(row, column, "could head a row of totals", count))
+                .findFirst();
     }
 
-    private long numbersIn(FileRow row) {
-        return columnsOf(row).filter(column -> tallies.get(column).isNumeric()).count();
+    private Stream<TotalWords> wordsOf(FileRow row) {
+        return IntStream.range(firstColumn, names.size()).mapToObj(column -> TotalWords.in(row.value(column)));
     }
 
-    /** Those in which the row has a value. */
-    private IntStream columnsOf(FileRow row) {
-        return IntStream.range(firstColumn, names.size()).filter(column -> valueOf(row, column) != null);
-    }
-
-    private int first(FileRow row, IntPredicate isWanted) {
-        return columnsOf(row).filter(isWanted).findFirst().orElse(-1);
-    }
-
-    private IOException question(FileRow row, int column, String cause, int footerRows) {
-        return new IOException(
-                "%s, column %s: '%s' %s; leave it out with --footer-rows %d, or load it with --footer-rows 0"
-                        .formatted(row.place(), names.get(column), textOf(row, column), cause, footerRows));
+    private static boolean has(FileRow row, int column, IntPredicate character) {
+        String field = valueOf(row, column);
+        return field != null && field.chars().anyMatch(character);
     }
 
     private static @Nullable String valueOf(FileRow row, int column) {
         String field = row.value(column);
         return field == null || TypeTrial.isNullWord(field) ? null : field;
-    }
-
-    private static String textOf(FileRow row, int column) {
-        return String.valueOf(row.value(column));
-    }
-
-    private static boolean isLabelled(FileRow row) {
-        return IntStream.range(0, row.width())
-                .anyMatch(column -> valueOf(row, column) != null && isLabel(textOf(row, column)));
-    }
-
-    private static boolean isLabel(String field) {
-        return field.length() <= MAX_LABEL_CHARS
-                && !Character.isDigit(field.charAt(0))
-                && hasWord(field, TOTALS)
-                && LABEL.matcher(field).matches();
-    }
-
-    private static double numberOf(String field, Convention convention) {
-        String standard = Spellings.standard(field, ColumnType.DOUBLE, convention);
-        try {
-            return standard == null ? Double.NaN : NumberInput.parseDouble(standard, true);
-        } catch (NumberFormatException _) {
-            return Double.NaN;
-        }
     }
 }

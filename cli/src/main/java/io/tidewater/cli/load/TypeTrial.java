@@ -108,10 +108,13 @@ final class TypeTrial {
 
     /** Whether a field stands for null in a column of this type. */
     static boolean isNull(@Nullable String field, RecordReader.Form form, ColumnType type, LoadOptions options) {
-        return field == null
-                || (!form.isLiteral()
-                        && form != RecordReader.Form.BYTES
-                        && (options.nullTexts().contains(field) || (type.widthBytes() > 0 && isNullWord(field))));
+        if (field == null) {
+            return true;
+        }
+        return form.isLiteral()
+                ? options.meansNull(field)
+                : form != RecordReader.Form.BYTES
+                        && (options.nullTexts().contains(field) || (type.widthBytes() > 0 && isNullWord(field)));
     }
 
     static boolean isNullWord(String field) {
@@ -127,7 +130,12 @@ final class TypeTrial {
             case FIELD, STRING -> Spellings.standard(field, type, convention);
             case FOLDER_NUMBER ->
                 Spellings.standard(field, type, convention == Convention.COMMA ? Convention.POINT : convention);
-            case LITERAL, WHOLE, DECIMAL, REAL, DOUBLE -> intoBytes ? null : field;
+            // pandas writes a date as a time at midnight.
+            case LITERAL ->
+                type.equals(ColumnType.DATE) && field.endsWith(" 00:00:00")
+                        ? Spellings.standard(field, type, convention)
+                        : intoBytes ? null : field;
+            case WHOLE, DECIMAL, REAL, DOUBLE -> intoBytes ? null : field;
             case TEXT ->
                 intoBytes
                         ? Base64.getEncoder().encodeToString(field.getBytes(UTF_8))

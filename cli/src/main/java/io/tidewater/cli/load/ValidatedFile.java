@@ -17,7 +17,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param notes what the user should know of how it is read
  */
-record ValidatedFile(Path path, Survey.Findings findings, DryRun dryRun, List<String> notes, boolean hasFolderColumns) {
+record ValidatedFile(
+        FileVersion version, Survey.Findings findings, DryRun dryRun, List<String> notes, boolean hasFolderColumns) {
+    Path path() {
+        return version.path();
+    }
+
     /**
      * Makes the passes over a file that write nothing. Each fails with an {@link UncheckedIOException} that names the file.
      *
@@ -26,11 +31,12 @@ record ValidatedFile(Path path, Survey.Findings findings, DryRun dryRun, List<St
      */
     record Checker(@Nullable Schema schema, LoadOptions options, long keptBytes, Consumer<String> progress) {
         /** For a file whose values a new table must hold, but which is not its first. */
-        Survey.Later surveyLater(Path file) {
-            return new Survey.Later(file, read(file, records -> survey(file, records, null)));
+        List<LaterColumn> surveyLater(Path file) {
+            return read(file, records -> survey(file, records, null).asLaterColumns(file));
         }
 
-        ValidatedFile check(Path file, List<Survey.Later> later) {
+        ValidatedFile check(FileVersion version, List<LaterColumn> later) {
+            Path file = version.path();
             return read(file, records -> {
                 DryRun first = new DryRun(keptBytes);
                 Survey survey = survey(file, records, first);
@@ -42,7 +48,7 @@ record ValidatedFile(Path path, Survey.Findings findings, DryRun dryRun, List<St
                 records.passedOver().ifPresent(lines -> notes.add("not taken for rows: " + lines));
                 Conversion conversion = findings.conversion(schema, options);
                 DryRun dryRun = first.covers(conversion) ? first : rehearse(file, conversion);
-                return new ValidatedFile(file, findings, dryRun, notes, records.folderColumnCount() > 0);
+                return new ValidatedFile(version, findings, dryRun, notes, records.folderColumnCount() > 0);
             });
         }
 

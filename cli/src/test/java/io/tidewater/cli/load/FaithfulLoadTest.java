@@ -102,7 +102,7 @@ class FaithfulLoadTest {
             t,s¶"Acme,¶Elm St,¶Leeds",Bo                 |                  |             | `Acme,↵Elm St,↵Leeds,Bo`
             s,t,u¶Bo,"Elm St, 4¶Salem, OR 97301",x       |                  |             | `Bo,Elm St, 4↵Salem, OR 97301,x`
             kind,v¶total,2¶net,1¶total,4                 |                  | footer0     | total,2¶net,1¶total,4
-            n,fn¶1,min¶2,max¶3,avg¶4,sum¶5,any           |                  |             | 1,min¶2,max¶3,avg¶4,sum¶5,any
+            n,fn¶1,min¶2,max¶3,abs¶4,sum¶5,any           |                  |             | 1,min¶2,max¶3,abs¶4,sum¶5,any
             a,b¶x,1¶Total,1¶y,4¶Total,4                  |                  | totals      | x,1¶Total,1¶y,4¶Total,4
             v,fn¶4,sum¶9,sum¶2,sum¶7,sum                 |                  |             | 4,sum¶9,sum¶2,sum¶7,sum
             v,s¶4.1,Urea¶92.0,Iron¶210.0,Total lipids    |                  |             | 4.1,Urea¶92.0,Iron¶210.0,Total lipids
@@ -163,7 +163,7 @@ class FaithfulLoadTest {
             a,b¶x,2¶y,3¶Total,5¶Notes,¶By,Bo¶Unit,kWh¶Draft, |   | line 4, column b: '5' is a total
             r;a;b¶E;x;0,5¶E;y;1,25¶E;Subtotal;1,75¶W;p;1¶W;q;7¶W;r;4 | | line 4, column b: '1,75' is a total
             a,b¶x,2¶y,3¶,5¶p,1¶q,7¶,8¶r,4  |                     | line 4, column b: '5' is a total
-            a,b¶x,2¶Sum,2¶y,3¶Sum,3¶Total,5¶p,¶q,¶r, |           | line 6, column b: '5' is a total
+            a,b¶x,2¶Sum,2¶y,3¶Sum,3¶Total,5¶p,¶q,¶r, |           | line 3, column b: '2' is a total
             n,a,b¶1,x,2¶2,y,4¶7,Total,6¶8,Mean,3 |               | --footer-rows 2
             n,a,b¶1,x,2¶2,y,4¶,Total,99    |                     | --footer-rows 1
             v¶10¶20¶30¶60                  |                     | line 5, column v: '60' is the sum

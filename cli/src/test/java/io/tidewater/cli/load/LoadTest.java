@@ -32,6 +32,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(NodeLogs.class)
 class LoadTest {
@@ -86,17 +88,22 @@ class LoadTest {
                 .isEqualTo("[[%d,%d,%d]]".formatted(rows, rows, rows / 2));
     }
 
-    @Test
-    void rowsThatARestoreHasLostAreNotCalledDurable() throws IOException {
-        cluster.sql("CREATE TABLE lost (id BIGINT)");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rowsThatARestoreHasLostAreNotCalledDurable(boolean areOfAnEarlierRun) throws IOException {
+        String table = "lost_" + areOfAnEarlierRun;
+        cluster.sql("CREATE TABLE %s (id BIGINT)".formatted(table));
         Path file = Files.writeString(files.resolve("lost.csv"), "id\n1\n");
         cluster.command(
                 "load",
-                "lost",
+                table,
                 Files.writeString(files.resolve("kept.csv"), "id\n0\n").toString(),
                 "--level",
                 "durable");
         cluster.setStoreFaults("{\"down\": true}");
+        if (areOfAnEarlierRun) {
+            assertThat(cluster.command("load", table, file.toString()).out()).contains("loaded 1 rows");
+        }
         PrintWriter restoresOnceLoaded = new PrintWriter(Writer.nullWriter()) {
             @Override
             public void write(String text, int offset, int length) {
@@ -112,7 +119,7 @@ class LoadTest {
                 restoresOnceLoaded,
                 new PrintWriter(err),
                 "load",
-                "lost",
+                table,
                 file.toString(),
                 "--level",
                 "durable",

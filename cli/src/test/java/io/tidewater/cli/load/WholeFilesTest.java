@@ -2,9 +2,11 @@ package io.tidewater.cli.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.cli.NodeLogs;
 import io.tidewater.cli.TestCluster;
+import io.tidewater.cli.Tidewater;
 import io.tidewater.client.Producer;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
@@ -14,25 +16,26 @@ import io.tidewater.core.batch.ColumnBatch;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.List;
 import java.util.ArrayList;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.io.Writer;
-import java.nio.file.StandardCopyOption;
-import io.tidewater.cli.Tidewater;
-import org.apache.commons.io.function.Uncheck;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -44,6 +47,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A file is loaded whole and unchanged, or not at all. */
 @ExtendWith(NodeLogs.class)
 class WholeFilesTest {
+    private static final String LONGER_THAN_IS_READ_AHEAD = "pad,v\n" + ("x".repeat(2_000) + ",1\n").repeat(8_000);
+
     private static TestCluster cluster;
 
     @TempDir
@@ -404,6 +409,46 @@ class WholeFilesTest {
         assertThat(err.toString()).contains("changed after its check", "Nothing was added");
         cluster.command("load", "swapped", file);
         assertThat(rowsOf("FROM swapped")).isEqualTo("[[2]]");
+    }
+
+    @Test
+    void aFileThatIsEditedWhileItIsSentAddsOnlyCheckedRows() throws IOException {
+        cluster.sql("CREATE TABLE edited (pad TEXT, v INTEGER)");
+        Path file = Path.of(write("edited.csv", LONGER_THAN_IS_READ_AHEAD));
+
+        assertThatThrownBy(() -> sendAndOverwrite("edited", file, Files.size(file) - 2, "2"))
+                .hasMessageContainingAll("changed while it was being loaded", "of its 8,000 rows were sent");
+
+        assertThat(rowsOf("SELECT max(v) FROM edited")).isEqualTo("[[1]]");
+        cluster.command("load", "edited", write("edited.csv", LONGER_THAN_IS_READ_AHEAD));
+        assertThat(rowsOf("SELECT sum(v) FROM edited")).isEqualTo("[[8000]]");
+    }
+
+    @Test
+    void aFileThatGrowsWhileItIsSentIsLoadedAsItWasChecked() throws IOException {
+        cluster.sql("CREATE TABLE grown (pad TEXT, v INTEGER)");
+        Path file = Path.of(write("grown.csv", LONGER_THAN_IS_READ_AHEAD));
+
+        sendAndOverwrite("grown", file, Files.size(file), "x,2\n");
+
+        assertThat(rowsOf("SELECT sum(v) FROM grown")).isEqualTo("[[8000]]");
+    }
+
+    /** Sends a file that is too large to keep, and writes into it after its first batch. */
+    private static void sendAndOverwrite(String name, Path file, long position, String text) throws IOException {
+        LoadOptions options = new LoadOptions(
+                false, Level.REPLICATED, null, null, 0, null, null, null, Set.of(), List.of(), List.of(), false);
+        try (TidewaterClient client =
+                        TidewaterClient.builder(cluster.nativeAddresses()).build();
+                FileChannel bytes = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            Table table = client.table(name);
+            ValidatedFile checked = new ValidatedFile.Checker(table.schema(), options, 0, _ -> {})
+                    .check(FileVersion.of(file), List.of());
+            try (Producer producer = table.producer(Loader.producerId(file, List.of()))) {
+                new FileSender(checked, table, producer, options)
+                        .send(_ -> Uncheck.run(() -> bytes.write(UTF_8.encode(text), position)));
+            }
+        }
     }
 
     @Test
