@@ -18,12 +18,12 @@ What every row has, such as a column that always says `sum`, marks none.
 
 | Generated files | Asked before | Asked now |
 |---|---|---|
-| 1,500 reports with totals, in any order of columns | 441 | 1,500 |
-| 2,000 small orders, donations, laboratory results and readings | 4 | 12 |
+| 1,500 reports with totals, in any order of columns | 441 | 1,499 |
+| 2,000 small orders, donations, laboratory results and readings | 4 | 5 |
 | 500 lists of fuel, a sixth of it from Total | 0 | 104, nearly all for their last row |
 
 **Cost.** Those questions, and about 15% more time to check a CSV file with three text columns, in one comparison on a busy machine.
 
-**What is left.** Amid a file, a full row under a word that the list lacks is data, and so is a labelled one that is far from the sum.
+**What is left.** Amid a file, a full row under a word that the list lacks is data, and so is a labelled one that is far from the sum. One round sum beside an empty field other than the first counts as chance.
 
 **Tests.** `FaithfulLoadTest.csvThatCouldLoseSomethingIsRefused`, `wantingTheLastRowDoesNotLetSubtotalsIn` and `aLargeValueThatComesAgainIsNoTotal`.

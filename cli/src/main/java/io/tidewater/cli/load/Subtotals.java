@@ -1,5 +1,6 @@
 package io.tidewater.cli.load;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +18,7 @@ final class Subtotals {
         /** Even small parts may have been rounded to whole numbers. */
         MENTION,
         EMPTY_FIRST_FIELD,
-        /** Ordinary rows have them too, so two ordinary sums may be chance. */
+        /** Ordinary rows have them too, so one round sum is too little. */
         EMPTY_FIELD
     }
 
@@ -134,9 +135,16 @@ final class Subtotals {
 
     /** Whether the sums are small counts like the column's others, or one ordinary sum of few rows, as the 3 after 1 and 2. */
     private boolean couldBeChance() {
-        boolean areFew =
-                sign == Sign.EMPTY_FIELD ? matches <= 2 : matches == 1 && addendsOfFirst <= MAX_ADDENDS_BY_CHANCE;
-        return largestMatch <= (areFew ? Math.max(SMALL, whole.largest) : Math.min(SMALL, whole.largest));
+        if (sign == Sign.EMPTY_FIELD && matches < misses + 2 && isRound(largestMatch)) {
+            return true;
+        }
+        boolean isLone = matches == 1 && addendsOfFirst <= MAX_ADDENDS_BY_CHANCE;
+        return largestMatch <= (isLone ? Math.max(SMALL, whole.largest) : Math.min(SMALL, whole.largest));
+    }
+
+    /** A sum of one or two digits apart from its last zeros, such as 3 or 250, often comes by chance. */
+    static boolean isRound(double sum) {
+        return BigDecimal.valueOf(sum).stripTrailingZeros().precision() <= 2;
     }
 
     /** A zero says nothing either way, and neither does a copy of a single row, unless it is labelled. */

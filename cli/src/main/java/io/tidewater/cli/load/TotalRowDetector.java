@@ -3,7 +3,6 @@ package io.tidewater.cli.load;
 import io.tidewater.cli.load.Subtotals.Sign;
 import io.tidewater.core.schema.ColumnType;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -35,9 +34,6 @@ final class TotalRowDetector {
     private static final int MAX_NOTES = 32;
 
     private static final int SAMPLE_ROWS = 64;
-
-    /** A sum of fewer digits, such as 3 or 50, often comes by chance. */
-    private static final int TELLING_DIGITS = 3;
 
     private static final String SUMS_ABOVE = "is the sum of the rows above";
     private static final List<Convention> CONVENTIONS = Convention.of(ColumnType.DOUBLE);
@@ -341,13 +337,7 @@ final class TotalRowDetector {
         boolean hasKey = head != null && CsvLayout.isValue(head) && (summed.length == 0 || summed[0] != columns[0]);
         boolean isPlain = isMarked
                 || (!hasKey && 2L * summed.length > columnsOf(row, _ -> true).count());
-        return columnsOf(
-                        row,
-                        addsUp.and(each -> isPlain
-                                || BigDecimal.valueOf(each.last)
-                                                .stripTrailingZeros()
-                                                .precision()
-                                        >= TELLING_DIGITS))
+        return columnsOf(row, addsUp.and(each -> isPlain || !Subtotals.isRound(each.last)))
                 .mapToObj(column -> new Suspect(row, column, SUMS_ABOVE, 1))
                 .findFirst();
     }
