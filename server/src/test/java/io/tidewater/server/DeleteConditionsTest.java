@@ -6,15 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.Query;
 import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.Token;
 import io.tidewater.server.sql.Answer;
+import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.sql.SqlDialect;
+import io.tidewater.spi.table.Erasures;
+import io.tidewater.spi.table.TableDefinition;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DeleteConditionsTest {
     private static InProcessCluster cluster;
     private static TidewaterClient client;
+    private static Cluster controller;
     private static int tableCount;
 
     private String table;
@@ -45,7 +51,14 @@ class DeleteConditionsTest {
                         "query.small_table_rows",
                         "50",
                         "query.part_bytes",
-                        "16KiB"));
+                        "16KiB"),
+                new Interposer() {
+                    @Override
+                    public Cluster clusterForTables(Cluster real) {
+                        controller = real;
+                        return real;
+                    }
+                });
         client = cluster.client().build();
         client.query("CREATE TABLE keep (name TEXT, address TEXT, factor DOUBLE) WITH (partitions = 1)");
         client.query("INSERT INTO keep (name, address) VALUES ('north', $1), ('south', $2)", "1\nNorth", "2\tSouth");
@@ -250,6 +263,30 @@ class DeleteConditionsTest {
                 .isNotNull();
 
         assertThat(rows("SELECT sql, error FROM system.queries")).doesNotContain("zqlisted");
+    }
+
+    @Test
+    void aWriteAfterAnEraseThatWasCutShortCountsAsLater() {
+        run("CREATE TABLE @ (id INTEGER) WITH (partitions = 1)", "INSERT INTO @ VALUES (1), (2)");
+        String holder = holdBackRewrite();
+        Token erased = remove(1, "ERASE FROM @ WHERE id = 1");
+        Supplier<TableDefinition> known = () ->
+                controller.state().table(erased.cuts().getFirst().tableId()).definition();
+        InProcessCluster.eventually(() -> known.get().erasures().fence().schemaVersion() > 0);
+        // As if the statement had ended before its last step.
+        TableDefinition fenced = known.get();
+        controller
+                .alterTable(
+                        fenced.withErasures(fenced.erasures().with(Erasures.NONE.fence())),
+                        Deadline.afterMillis(60_000))
+                .join();
+        run("CANCEL QUERY '" + holder + "'");
+        client.whenReached("erased", List.of(erased)).join();
+
+        Token written = Token.parse(
+                cluster.sql(0, named("INSERT INTO @ VALUES (3)")).get("token").asText());
+
+        assertThat(rows(Query.of(named("FROM @ ORDER BY id")).at(written))).isEqualTo("[[2], [3]]");
     }
 
     @Test
