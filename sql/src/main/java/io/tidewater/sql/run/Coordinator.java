@@ -94,7 +94,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
                 .toList());
         selects = new Selects(node, cluster, engine, readers, names, views, systemTables);
         inserts = new Inserts(names, parser, selects, writer, node.memory());
-        showCreate = new ShowCreate(names, catalogTables, parser, views);
+        showCreate = new ShowCreate(names, parser, views);
         ddl = new Ddl(cluster, readers, names, parser, views, selects, log, node.settings());
     }
 
@@ -169,7 +169,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
         private ParsedCommand begin() {
             ParsedCommand command = parse(query.sql());
             if (command instanceof ParsedCommand.Select || command instanceof ParsedCommand.Explain) {
-                abandoned.thenRun(() -> query.end(RunningQuery.cancelled()));
+                abandoned.thenRun(query::cancel);
             }
             return command;
         }
@@ -215,7 +215,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
 
     private RunningQuery begin(QueryRequest request, Access access, CompletableFuture<?> cancel) {
         RunningQuery query = log.begin(request, access);
-        cancel.thenRun(() -> query.end(RunningQuery.cancelled()));
+        cancel.thenRun(query::cancel);
         return query;
     }
 
@@ -347,6 +347,11 @@ public final class Coordinator implements SqlService, AutoCloseable {
     }
 
     private SqlResult run(ParsedCommand command, RunningQuery query) {
+        if (command instanceof ParsedCommand.Insert
+                || command instanceof ParsedCommand.Delete
+                || command instanceof ParsedCommand.Definition) {
+            query.noteChange();
+        }
         return switch (command) {
             case ParsedCommand.Select(int start) -> {
                 query.beginStep(QueryWait.Cause.PLANNING);

@@ -246,7 +246,11 @@ final class Ddl {
                         || outcome == Outcome.NOT_WRITTEN
                         || (e.code() == ErrorCode.NOT_FOUND && outcome == null);
                 long judged = version;
-                if (mayHaveRaced && attempt < MAX_ATTEMPTS && query.failure() == null) {
+                // A slower node loses every race for a definition for as long as the others have changes to make.
+                boolean mayTryAgain = attempt < MAX_ATTEMPTS
+                        || (e.code() == ErrorCode.UNAVAILABLE
+                                && !query.deadline().hasPassed());
+                if (mayHaveRaced && mayTryAgain && query.failure() == null) {
                     version = currentVersion(query, uncertain ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN);
                 }
                 if (version == judged) {
@@ -346,7 +350,7 @@ final class Ddl {
                 find(sources.getFirst(), false, query).orElseThrow().table();
         Optional<Entry> old = names.findKnown(create.name()).filter(_ -> create.orReplace());
         old.ifPresent(entry -> {
-            query.access().require(Access.Right.ADMIN, entry.table());
+            query.access().require(Access.Right.ADMIN, entry.table(), entry.name());
             entry.require(ObjectKind.PLAIN_VIEW);
         });
         if (old.isPresent() || isFree(create.name(), create.ifNotExists(), ObjectKind.PLAIN_VIEW)) {
@@ -493,7 +497,7 @@ final class Ddl {
     private Optional<Entry> find(String name, boolean mayBeMissing, RunningQuery query) {
         Optional<Entry> entry = names.findKnown(name);
         entry.ifPresentOrElse(
-                found -> query.access().require(Access.Right.ADMIN, found.table()),
+                found -> query.access().require(Access.Right.ADMIN, found.table(), found.name()),
                 () -> query.access().require(Access.Right.ADMIN, name));
         if (entry.isEmpty() && !mayBeMissing) {
             throw names.notFound(name, query.access());

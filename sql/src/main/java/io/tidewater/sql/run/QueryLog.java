@@ -218,7 +218,7 @@ final class QueryLog implements AutoCloseable {
     private Summaries answer(Inquiry inquiry) {
         RunningQuery doomed = running.get(inquiry.cancelId());
         if (doomed != null) {
-            doomed.end(RunningQuery.cancelled());
+            doomed.cancel();
         }
         synchronized (recent) {
             List<Summary> all = new ArrayList<>(slow);
@@ -253,6 +253,7 @@ final class QueryLog implements AutoCloseable {
     /** A caller that stops reading without closing must not keep its place for ever. */
     private void endAbandoned() {
         for (RunningQuery query : running.values()) {
+            query.endIfRevoked();
             if (query.elapsedMicros() / 1_000 > query.request().timeoutMillis() + 2 * RunningQuery.GRACE_MILLIS) {
                 query.end(new TidewaterException(ErrorCode.TIMEOUT, "The query's result was not read in time"));
             }
@@ -261,6 +262,8 @@ final class QueryLog implements AutoCloseable {
 
     private static Summary summarize(RunningQuery query) {
         TidewaterException failure = query.failure();
+        List<TableDefinition> tables = query.listedTables();
+        String doubt = query.isInDoubt() ? SqlService.OUTCOME_UNKNOWN : "";
 
         // Its condition names whose rows go, and its error may quote that.
         boolean erases = isErase(query.sql())
@@ -269,12 +272,12 @@ final class QueryLog implements AutoCloseable {
                 query.id(),
                 query.state().name().toLowerCase(Locale.ROOT),
                 erases ? "ERASE ..." : shorten(SqlTokenizer.condense(query.sql(), MAX_SQL_CHARS)),
-                query.tables().stream().map(TableDefinition::name).distinct().toList(),
-                query.tables().stream().map(TableDefinition::id).toList(),
+                tables.stream().map(TableDefinition::name).distinct().toList(),
+                tables.stream().map(TableDefinition::id).toList(),
                 query.startedAt().toEpochMilli(),
                 query.elapsedMicros(),
                 query.rows(),
-                failure == null ? null : shorten(failure.code() + (erases ? "" : ": " + failure.getMessage())),
+                failure == null ? null : shorten(failure.code() + (erases ? "" : ": " + failure.getMessage())) + doubt,
                 query.elapsedMicros() < SLOW_MICROS ? null : query.longestWait().describe(),
                 query.access().who());
     }

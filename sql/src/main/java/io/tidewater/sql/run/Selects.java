@@ -133,13 +133,12 @@ final class Selects {
             Map<String, Entry> entries = lookUp(parsed, query.access(), deadline);
             List<TableDefinition> tables =
                     entries.values().stream().map(Entry::table).toList();
-            // Whoever may read all the tables that are noted may see the statement and its error. So they are noted at
-            // once, and
-            // only if it reads no system table, whose rows are the caller's own.
-            if (entries.size() == parsed.references().size()) {
-                query.addTables(Stream.concat(Stream.ofNullable(target).map(Target::table), tables.stream())
-                        .toList());
+            if (entries.size() < parsed.references().size()) {
+                query.noteSystemTable();
             }
+            // They are noted together, since whoever may read all that are noted may see the statement.
+            query.addTables(Stream.concat(Stream.ofNullable(target).map(Target::table), tables.stream())
+                    .toList());
             SinceCuts.requireChangesAskedFor(query.request(), tables);
             SinceCuts.requireIncremental(
                     query.request(),
@@ -522,7 +521,7 @@ final class Selects {
                 ? Optional.empty()
                 : found.computeIfAbsent(Identifiers.fold(CommandParser.tableName(path)), names::findKnown)
                         .filter(entry -> entry.kind() == ObjectKind.PLAIN_VIEW)
-                        .map(entry -> entry.usedBy(access, Access.Right.READ))
+                        .map(entry -> names.admit(entry, access, Access.Right.READ))
                         .map(entry -> parse(entry.plainView().sql(), 0, deadline)));
     }
 

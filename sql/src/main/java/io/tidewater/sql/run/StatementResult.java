@@ -47,6 +47,7 @@ final class StatementResult implements SqlResult {
         }
         try {
             ColumnBatch batch = rows.next();
+            query.access().requireUnrevoked();
             if (batch == null) {
                 query.end(null);
             } else {
