@@ -9,6 +9,7 @@
 **Fix.** `Aggregation.mayAggregate` looks for an aggregate at any depth of every clause but FROM and WHERE, where DuckDB refuses such ones.
 
 **The same mistake elsewhere.** `follow` took `HAVING (SELECT sum(r.wh)) > 1000`, and tested each increment alone. It is refused now.
+My first rule took every name that a subquery was not known to have for an outer one, and so refused an average over `VALUES`. `IncrementsTest` caught that.
 I read the other rules that pass filters on, in `KeyFlow`, `InnerFilters`, `Filters`, `DynamicFilters` and `Pruning.rowFilters`, and found none that loses a row.
 A block that aggregates in this way can show no plain column, so no filter can enter it.
 

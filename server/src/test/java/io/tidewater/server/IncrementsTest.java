@@ -128,6 +128,8 @@ class IncrementsTest {
             SELECT wh FROM r JOIN highest USING (meter) WHERE wh > cap                            | [[600]]
             SELECT wh FROM r ASOF JOIN highest h ON r.meter = h.meter AND wh >= cap               | [[600]]
             SELECT wh FROM r WHERE wh > (SELECT avg(cap) FROM caps WHERE caps.meter = r.meter)    | [[600]]
+            SELECT wh FROM r WHERE wh > (SELECT max(meter) FROM caps)                             | [[600]]
+            SELECT wh FROM r WHERE wh > (SELECT max(range) FROM range(5))                         | [[600]]
             SELECT wh FROM r WHERE wh NOT IN (SELECT cap FROM caps)                               | [[600]]
             SELECT meter FROM caps WHERE meter IN (SELECT meter FROM used)                        | [[1]]
             SELECT n FROM r JOIN (SELECT meter, rank() OVER (ORDER BY meter) AS n FROM caps) USING (meter) | [[1]]

@@ -59,7 +59,8 @@ public final class IncrementalCheck {
 
         /** Whether it may mean a column of new rows, or such a row. */
         boolean isIncremental(Expr.Name name) {
-            return own.isIncremental() || (!own.has(name) && outer != null && outer.isIncremental(name));
+            return (own.isIncremental() && own.mayHave(name))
+                    || (!own.has(name) && outer != null && outer.isIncremental(name));
         }
     }
 
@@ -269,6 +270,7 @@ public final class IncrementalCheck {
                 case Relation.Derived derived -> ofQuery(derived.query(), names).as(derived.alias());
                 case Relation.Values values ->
                     made(values.rows().stream().flatMap(List::stream).toList(), names)
+                            .withColumns(values.rows().getFirst().size())
                             .as(values.alias());
                 case Relation.TableFunction function ->
                     made(List.of(function.call()), names).as(function.alias());

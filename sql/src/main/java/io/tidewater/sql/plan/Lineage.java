@@ -4,6 +4,7 @@ import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Relation;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,6 +40,11 @@ record Lineage(List<Field> fields, boolean isOrdered, boolean isIncremental) {
         return new Lineage(List.of(new Field("", "", hasSubtotals)), false, isIncremental);
     }
 
+    /** The same rows as so many columns, which an alias can name. */
+    Lineage withColumns(int count) {
+        return new Lineage(Collections.nCopies(count, new Field("", "", hasSubtotals())), true, isIncremental);
+    }
+
     boolean hasSubtotals() {
         return fields.stream().anyMatch(Field::isSubtotal);
     }
@@ -51,14 +57,20 @@ record Lineage(List<Field> fields, boolean isOrdered, boolean isIncremental) {
         return !named(name).isEmpty();
     }
 
-    /** A name that no field has can mean one whose name is unknown, or a relation's whole row. */
+    boolean mayHave(Expr.Name name) {
+        return meantBy(name).findAny().isPresent();
+    }
+
     boolean mayBeSubtotal(Expr.Name name) {
-        List<String> path = folded(name);
-        Stream<Field> meant = has(name)
+        return meantBy(name).anyMatch(Field::isSubtotal);
+    }
+
+    /** A name that no field has can mean one whose name is unknown, or a relation's whole row. */
+    private Stream<Field> meantBy(Expr.Name name) {
+        String last = folded(name).getLast();
+        return has(name)
                 ? named(name).stream()
-                : fields.stream()
-                        .filter(field -> field.name.isEmpty() || path.getLast().equals(field.relation));
-        return meant.anyMatch(Field::isSubtotal);
+                : fields.stream().filter(field -> field.name.isEmpty() || last.equals(field.relation));
     }
 
     private List<Field> named(Expr.Name name) {
