@@ -370,7 +370,7 @@ public final class Stages implements Cuts {
     /** Both readers and writers of a table may know how far it has got. */
     public static void requireAnyRight(Access access, TableDefinition table) {
         if (!access.allows(Access.Right.WRITE, table)) {
-            access.require(Access.Right.READ, table);
+            access.require(Access.Right.READ, table, "this table");
         }
     }
 
