@@ -21,4 +21,4 @@ A `SELECT DISTINCT` that hides a key can make one row of several groups, so such
 **Cost.** Three reads for one, of which two cover the changed groups' whole history. The groups' keys narrow those, unless one is null. The rows differ from the last release's, but `sum(_sign * wh)` of a sum is the same.
 
 **Test.** `ViewChangesTest`. It compares a table and nine views with a plain DuckDB over seeded histories of corrections, DELETEs, ERASEs and retention, which the model works out by itself.
-`CorrectionsTest` had the old rule in its model, and now takes the difference of the two cuts.
+`CorrectionsTest` and the checker's `CorrectionsExact` had the old rule in their models, and now take the difference of the two cuts.

@@ -149,9 +149,13 @@ final class CorrectionsExact implements Rule {
                 .values());
     }
 
-    /** What the read shows of those rows that are not among the others. */
+    /** What the read shows of these rows, and not of the others. */
     private static Stream<List<Long>> linesOf(KeyedRead read, Set<Row> rows, Set<Row> others, long sign) {
-        Stream<ObservedRead> readings = rows.stream()
+        if (read.form() == KeyedRead.Form.VIEW) {
+            List<List<Long>> shared = groupsOf(others, sign).toList();
+            return groupsOf(rows, sign).filter(group -> !shared.contains(group));
+        }
+        return rows.stream()
                 .filter(row -> !others.contains(row))
                 .map(Row::reading)
                 .filter(reading -> switch (read.form()) {
@@ -159,11 +163,13 @@ final class CorrectionsExact implements Rule {
                     case METER -> reading.meter() == read.subject();
                     case FEEDER -> reading.feeder() == read.subject();
                     case SEARCH -> reading.leaks();
-                });
-        if (read.form() != KeyedRead.Form.VIEW) {
-            return readings.map(reading -> line(reading.meter(), reading.slot(), reading.wh(), sign));
-        }
-        return readings
+                })
+                .map(reading -> line(reading.meter(), reading.slot(), reading.wh(), sign));
+    }
+
+    private static Stream<List<Long>> groupsOf(Set<Row> rows, long sign) {
+        return rows.stream()
+                .map(Row::reading)
                 .collect(Collectors.groupingBy(ObservedRead::feeder, Collectors.summarizingLong(ObservedRead::wh)))
                 .entrySet()
                 .stream()
