@@ -1,5 +1,6 @@
 """The console, in a real browser."""
 
+import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -64,6 +65,17 @@ SEND_STATEMENTS_TWICE = """
     };
 """
 
+FAKE_STATEMENTS = """
+    const send = window.fetch;
+    window.listed = arguments[0];
+    window.cancelled = [];
+    window.fetch = async (path, request) => {
+      if (path === "/console/data/queries") return Response.json({ queries: listed, may_cancel: true });
+      if (path === "/v1/sql") cancelled.push(JSON.parse(request.body).sql);
+      return send(path, request);
+    };
+"""
+
 HOLD_PROGRESS = """
     const send = window.fetch;
     window.fetch = (path, request) => (path === "/v1/progress" ? new Promise(() => {}) : send(path, request));
@@ -94,6 +106,15 @@ def frozen(cluster, *node_ids: str):
             cluster.kill(node_id, signal.SIGCONT)
 
 
+@contextmanager
+def frozen_store(cluster):
+    os.kill(cluster.record["store"]["pid"], signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(cluster.record["store"]["pid"], signal.SIGCONT)
+
+
 def text_of(browser, element_id: str) -> str:
     return browser.find_element(By.ID, element_id).text
 
@@ -111,6 +132,10 @@ def chart_labels(browser, sql: str) -> list[str]:
     browser.execute_script(RECORD_LABELS)
     run(browser, sql)
     return WebDriverWait(browser, 60).until(lambda _: browser.execute_script("return labels"))
+
+
+def name_lines_by(browser, column: str) -> None:
+    browser.find_element(By.XPATH, f"//*[@id='chart']//label[.='{column}']").click()
 
 
 def test_stages_nodes_and_a_token_are_shown(browser, client, table):
@@ -216,6 +241,7 @@ def test_lines_are_in_utc_with_one_for_each_group_and_break_at_gaps(browser):
     labels = chart_labels(browser, sql)
 
     assert {"00:00", "02:00", "07:00"} <= set(labels) and "08:00" not in labels
+    name_lines_by(browser, "feeder")
     assert legend(browser) == ["wh, feeder 0", "wh, feeder 1"]
     points = browser.execute_script(
         """return import("/console/series.js").then(({ seriesOf }) =>
@@ -368,24 +394,117 @@ def test_a_repeated_row_keeps_the_lines_of_its_groups(browser):
         ) ORDER BY ALL""",
     )
 
+    name_lines_by(browser, "feeder")
     assert legend(browser) == ["wh, feeder 0", "volts, feeder 0", "wh, feeder 1", "volts, feeder 1"]
 
 
-@pytest.mark.parametrize(
-    ("values", "rows", "lines"),
-    [
-        ("j AS meter, 10 * i + j AS wh", "j = 0 OR i < 4", ["wh, meter 0", "wh, meter 1"]),
-        ("i + 100 * j AS wh, 230 + i AS volts", "true", ["wh", "volts"]),
-    ],
-)
-def test_a_number_names_lines_if_it_recurs_however_many_times_repeat(browser, values, rows, lines):
-    chart_labels(
-        browser,
-        f"""SELECT TIMESTAMP '2027-01-05' + i * INTERVAL 1 MINUTE AS ts, {values}
-        FROM range(20) AS t(i), range(2) AS u(j) WHERE {rows} ORDER BY ALL""",
-    )
+def test_no_line_runs_across_meters(browser):
+    def draws_between_the_times(_=None) -> bool:
+        return any(0.3 < x < 0.7 for x, _ in browser.execute_script(FIRST_SERIES_PIXELS, "chart"))
 
-    assert legend(browser) == lines
+    sql = """SELECT TIMESTAMP '2027-01-05 12:00' + to_minutes(m) AS ts, {} AS meter, wh
+        FROM (VALUES (0, 7, 420), (0, 8, 600), (15, 7, 430)) AS t(m, id, wh) ORDER BY ALL"""
+    chart_labels(browser, sql.format("id"))
+    assert not draws_between_the_times()
+
+    name_lines_by(browser, "meter")
+    assert legend(browser) == ["wh, meter 7", "wh, meter 8"]
+    WebDriverWait(browser, 60).until(draws_between_the_times)
+
+    chart_labels(browser, sql.format("'m' || id"))
+    assert legend(browser) == ["wh, meter m7", "wh, meter m8"]
+
+
+def test_rows_of_one_time_get_an_axis_around_it(browser):
+    labels = chart_labels(browser, "SELECT TIMESTAMP '2027-01-05 12:00' AS ts, i FROM range(20) AS t(i)")
+
+    assert {label for label in labels if label.count("-") == 2} == {"2027-01-05"}
+
+
+def test_a_chart_says_what_it_leaves_out(browser):
+    run(browser, "SELECT i, i AS v FROM range(20001) AS t(i)")
+    wait_for_text(browser, "query-status", "20001 rows")
+    assert "at most 20,000 rows" in text_of(browser, "chart")
+
+    run(browser, "FROM (VALUES ('a', 1::DOUBLE), ('b', 'inf'::DOUBLE))")
+    wait_for_text(browser, "chart", "NaN and infinity")
+
+
+def test_a_cancel_button_stays_with_its_statement_under_the_pointer(browser):
+    redraw = """window.listed = arguments[0];
+        return import("/console/queries.js").then(({ refreshQueries }) => refreshQueries())"""
+    first, second = (
+        {"query_id": name, "sql": name, "state": "running", "active": True, "elapsed_ms": 1}
+        | {"node_id": "n1", "principal": "admin"}
+        for name in ("first", "second")
+    )
+    browser.execute_script(FAKE_STATEMENTS, [first, second])
+    wait_for_text(browser, "queries", "admin second")
+    buttons = browser.find_elements(By.CSS_SELECTOR, "#queries button")
+    ActionChains(browser).move_to_element(buttons[0]).perform()
+
+    ended = [second, first | {"state": "finished", "active": False}]
+    browser.execute_script(redraw, ended)
+    ActionChains(browser).click().perform()
+    assert browser.execute_script("return cancelled") == []
+
+    ActionChains(browser).move_to_element(browser.find_element(By.ID, "run")).perform()
+    browser.execute_script("arguments[0].focus()", buttons[1])
+    browser.execute_script(redraw, ended)
+    ActionChains(browser).send_keys(" ").perform()
+    assert browser.execute_script("return cancelled") == ["CANCEL QUERY 'second'"]
+
+
+def test_a_cancelled_change_is_not_listed_as_failed(browser, cluster, client, table):
+    running = f"SELECT query_id FROM system.queries WHERE sql LIKE 'CREATE TABLE {table}%' AND elapsed_ms > 100"
+    with ThreadPoolExecutor() as threads, frozen_store(cluster):
+        body = {"sql": f"CREATE TABLE {table} (id BIGINT)", "timeout_ms": 60_000}
+        threads.submit(urllib3.request, "POST", f"{cluster.urls[1]}/v1/sql", json=body, timeout=90)
+        (found,) = WebDriverWait(browser, 60, 0.1).until(lambda _: client.query(running).to_dicts())
+        client.query(f"CANCEL QUERY '{found['query_id']}'")
+
+    row = """return [...document.querySelectorAll("#queries tr")]
+        .find((row) => row.lastChild.textContent.startsWith(arguments[0]) && row.textContent.includes(": "))
+        ?.cells[1].textContent"""
+    state = WebDriverWait(browser, 60).until(lambda _: browser.execute_script(row, f"CREATE TABLE {table}"))
+    assert state == "outcome unknown"
+
+
+def test_an_erase_s_token_waits_for_erased(browser, client, table):
+    client.query(f"CREATE TABLE {table} (id BIGINT) WITH (partitions = 1)")
+    client.query(f"INSERT INTO {table} VALUES (1)")
+
+    run(browser, f"ERASE FROM {table}")
+
+    wait_for_text(browser, "token-progress", "durable")
+    assert "erased: waiting" in text_of(browser, "token-progress")
+
+
+def test_a_delete_of_no_rows_is_as_durable_as_it_says(browser, client, table):
+    client.query(f"CREATE TABLE {table} (id BIGINT) WITH (partitions = 1)")
+    client.query(f"INSERT INTO {table} VALUES (1)")
+
+    run(browser, f"DELETE FROM {table} WHERE id = 2")
+
+    wait_for_text(browser, "token-progress", "durable")
+    assert text_of(browser, "query-status").endswith("durable")
+    assert "durable: waiting" not in text_of(browser, "token-progress")
+
+
+def test_nothing_of_a_write_passes_for_the_next_statement_s(browser, client, table):
+    client.query(f"CREATE TABLE {table} (id BIGINT) WITH (partitions = 1)")
+    run(browser, f"INSERT INTO {table} SELECT 1")
+    wait_for_text(browser, "query-status", "1 written")
+    token = browser.find_element(By.ID, "token").get_property("value")
+    browser.find_element(By.ID, "run").click()
+    wait_for_text(browser, "repeat", "has just been run")
+
+    browser.find_element(By.ID, "sql").send_keys(" WHERE false")
+    assert not text_of(browser, "repeat")
+    browser.find_element(By.ID, "run").click()
+
+    WebDriverWait(browser, 60).until(lambda _: text_of(browser, "query-status").startswith(("0 written", "Done")))
+    assert browser.find_element(By.ID, "token").get_property("value") != token
 
 
 def test_a_chart_draws_every_row_or_says_how_many_it_lacks(browser):

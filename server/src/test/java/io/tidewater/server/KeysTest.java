@@ -15,19 +15,27 @@ import io.tidewater.server.InProcessCluster.Answer;
 import io.tidewater.server.http.Json;
 import io.tidewater.spi.testing.Waiting;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
+import org.postgresql.copy.PGCopyInputStream;
 
 class KeysTest {
     private static final String ADMIN = "the-admin-key";
@@ -172,6 +180,88 @@ class KeysTest {
         }
         sql(key, "SELECT 1").error(401, "UNAUTHENTICATED");
         assertThat(sql(ADMIN, "FROM watched").ok().get("rows")).hasSize(1);
+    }
+
+    @Test
+    void aRevocationBreaksOffACopy() throws SQLException {
+        createTables("copied");
+        write(ADMIN, "copied", "p", 0).ok();
+        String key = key("copier", "read", "copied");
+        try (Connection connection = DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:%d/tidewater".formatted(cluster.port(1) + 2), "tidewater", key)) {
+            // It is more than the sockets hold.
+            CopyOut copy = connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyOut("COPY (SELECT id, repeat('x', 1000) FROM copied, generate_series(1, 100000)) TO STDOUT");
+            assertThat(copy.readFromCopy()).isNotEmpty();
+
+            revoke(key);
+
+            assertThatThrownBy(() -> new PGCopyInputStream(copy).transferTo(OutputStream.nullOutputStream()))
+                    .isInstanceOf(IOException.class);
+        }
+        // The error ends the connection, and the driver then tells only of that.
+        String listing = "SELECT error FROM system.queries WHERE principal = 'copier'";
+        assertThat(sql(ADMIN, listing).ok().toString()).contains("has been revoked");
+    }
+
+    @Test
+    void aRevocationEndsAReadThatHasSentNothingYet() {
+        createTables("followed");
+        String key = key("follower", "read", "followed");
+        String cut = sql(key, "FROM followed").ok().get("cut").asText();
+        CompletableFuture<Answer> following = CompletableFuture.supplyAsync(() -> post(
+                key,
+                "/v1/sql",
+                Map.of("sql", "FROM followed", "since", cut, "follow", "replicated", "timeout_ms", 240_000)));
+        String listing = "FROM system.queries WHERE state = 'planning' AND principal = 'follower'";
+        InProcessCluster.eventually(() -> !sql(ADMIN, listing).ok().get("rows").isEmpty());
+
+        revoke(key);
+
+        Deadline.afterMillis(60_000).await(following).error(401, "UNAUTHENTICATED");
+    }
+
+    @Test
+    void aRefusalNamesOnlyWhatTheCallerNamed() {
+        createTables("staff", "layoffs");
+        Stream.of(
+                        "CREATE VIEW report AS SELECT id FROM staff JOIN layoffs USING (id)",
+                        "CREATE VIEW layoffs_list AS FROM layoffs",
+                        "CREATE VIEW digest AS SELECT id FROM staff JOIN layoffs_list USING (id)",
+                        "CREATE MATERIALIZED VIEW tally AS SELECT id, count(*) AS n FROM layoffs GROUP BY id")
+                .forEach(statement -> sql(ADMIN, statement).ok());
+        String key = key("clerk", "admin", "staff");
+
+        for (String view : List.of("report", "digest", "tally")) {
+            for (String start : List.of(
+                    "FROM ",
+                    "DESCRIBE ",
+                    "EXPLAIN FROM ",
+                    "SHOW CREATE VIEW ",
+                    "INSERT INTO staff SELECT id FROM ",
+                    "CREATE VIEW peek AS SELECT 1 AS n FROM staff, ")) {
+                assertThat(sql(key, start + view).error(403, "FORBIDDEN").toString())
+                        .contains(view)
+                        .doesNotContain("layoffs");
+            }
+        }
+        assertThat(sql(key, "DROP VIEW tally").error(403, "FORBIDDEN").toString())
+                .doesNotContain("layoffs");
+    }
+
+    @Test
+    void aTokenDoesNotGiveItsTablesNameAway() {
+        createTables("mergers", "menus");
+        String key = key("cook", "read", "menus");
+        String token = write(ADMIN, "mergers", "p", 0).ok().get("token").asText();
+
+        assertThat(List.of(
+                        post(key, "/v1/progress", Map.of("tokens", token)),
+                        post(key, "/v1/wait", Map.of("tokens", token, "stage", "durable")),
+                        post(key, "/v1/wait", Map.of("tokens", token, "stage", "erased"))))
+                .noneMatch(answer -> answer.error(403, "FORBIDDEN").toString().contains("mergers"));
     }
 
     @Test
