@@ -90,13 +90,16 @@ function slotsOf(series) {
 const valueAt = ({ points, repeats }, [place, number]) =>
   number ? repeats.get(place)?.[number - 1] : points.get(place);
 
-/** Around a single place, uPlot would span from zero to twice its value. */
-function rangeOf({ kind, labels }, places) {
+/** uPlot would span from zero to twice a single place, and leave out the repeats at the very end of a range. */
+function rangeOf({ kind, labels, hasRepeats }, places) {
   if (kind === "bars") {
     return { range: [-0.5, labels.size - 0.5] };
   }
-  const reach = kind === "times" ? 300 : 1;
-  return places[0] === places.at(-1) ? { range: [places[0] - reach, places[0] + reach] } : {};
+  if (places[0] === places.at(-1)) {
+    const reach = kind === "times" ? 300 : 1;
+    return { range: [places[0] - reach, places[0] + reach] };
+  }
+  return hasRepeats ? { range: (_plot, low, high) => [low - (high - low) / 100, high + (high - low) / 100] } : {};
 }
 
 /** Rows that share a place may be of different things, and so may their neighbours. No line joins any of those. */
