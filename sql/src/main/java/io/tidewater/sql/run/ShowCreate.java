@@ -38,10 +38,6 @@ final class ShowCreate {
     private final Parser parser;
     private final ViewCompiler views;
 
-    ShowCreate(NameResolver names, @SuppressWarnings("unused") CatalogTables all, Parser parser, ViewCompiler views) {
-        this(names, parser, views);
-    }
-
     ShowCreate(NameResolver names, Parser parser, ViewCompiler views) {
         this.names = names;
         this.parser = parser;
