@@ -5,6 +5,7 @@ import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -31,7 +32,8 @@ final class MemoryBudget {
                 while (usedBytes.get() >= limitBytes) {
                     long leftNanos = endNanos - System.nanoTime();
                     if (leftNanos <= 0) {
-                        throw refusal("The client's %,d bytes of buffer are still full".formatted(limitBytes));
+                        throw refusal(String.format(
+                                Locale.ROOT, "The client's %,d bytes of buffer are still full", limitBytes));
                     }
                     TimeUnit.NANOSECONDS.timedWait(this, leftNanos);
                 }

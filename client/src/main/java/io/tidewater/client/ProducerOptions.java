@@ -7,6 +7,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.Utf8;
 import io.tidewater.core.protocol.WriteRequest;
 import java.time.Duration;
+import java.util.Locale;
 
 /**
  * How a {@link Producer} writes. Start from {@link #named}.
@@ -24,14 +25,14 @@ public record ProducerOptions(
     public ProducerOptions {
         if (id.isEmpty() || id.getBytes(UTF_8).length > WriteRequest.MAX_PRODUCER_BYTES) {
             throw new IllegalArgumentException(
-                    "A producer ID takes 1 to %d bytes".formatted(WriteRequest.MAX_PRODUCER_BYTES));
+                    "A producer ID takes 1 to %s bytes".formatted(WriteRequest.MAX_PRODUCER_BYTES));
         }
         if (!Utf8.canEncode(id)) {
             throw new IllegalArgumentException("A producer ID has half of a surrogate pair");
         }
         if (batchBytes < 1 || batchBytes > ColumnBatch.MAX_WRITE_BYTES / 2) {
             throw new IllegalArgumentException(
-                    "batchBytes must be from 1 to %,d".formatted(ColumnBatch.MAX_WRITE_BYTES / 2));
+                    String.format(Locale.ROOT, "batchBytes must be from 1 to %,d", ColumnBatch.MAX_WRITE_BYTES / 2));
         }
         if (linger.isNegative() || !deliveryTimeout.isPositive()) {
             throw new IllegalArgumentException("linger cannot be negative, and deliveryTimeout must be positive");

@@ -272,7 +272,7 @@ final class SendWindow {
             giveUp(
                     Problem.of(
                             ErrorCode.TIMEOUT,
-                            "Batch %d was not replicated within the delivery timeout: %s"
+                            "Batch %s was not replicated within the delivery timeout: %s"
                                     .formatted(
                                             oldest.batch.sequence(),
                                             oldest.problem == null

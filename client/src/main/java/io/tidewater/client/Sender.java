@@ -243,7 +243,7 @@ final class Sender implements Router.Follower {
         if (leader == null) {
             onFailure.accept(Problem.of(
                             ErrorCode.UNAVAILABLE,
-                            "Partition %d of %s has no leader".formatted(partition, table.name()))
+                            "Partition %s of %s has no leader".formatted(partition, table.name()))
                     .withOutcome(Outcome.NOT_WRITTEN));
             return;
         }

@@ -2,6 +2,7 @@ package io.tidewater.core;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 
 /**
@@ -95,6 +96,6 @@ public record Cut(long tableId, long[] positions, int schemaVersion, Floors floo
 
     @Override
     public String toString() {
-        return "Cut[table %x, %s]".formatted(tableId, Arrays.toString(positions));
+        return String.format(Locale.ROOT, "Cut[table %x, %s]", tableId, Arrays.toString(positions));
     }
 }

@@ -256,7 +256,7 @@ final class CutChooser {
             if (covered < table.partitionCount()) {
                 throw new TidewaterException(
                         ErrorCode.INVALID_TOKEN,
-                        "The 'at' tokens cover %d of the %d partitions of table %s; use a query's cut or a watermark's token, or pass them as 'after'"
+                        "The 'at' tokens cover %s of the %s partitions of table %s; use a query's cut or a watermark's token, or pass them as 'after'"
                                 .formatted(covered, table.partitionCount(), table.name()));
             }
         } else if (joined.floors().all().size() > Floors.MAX_COUNT) {

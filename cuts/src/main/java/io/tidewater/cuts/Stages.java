@@ -425,7 +425,7 @@ public final class Stages implements Cuts {
     private TableDefinition known(long tableId) {
         TablePlacement table = cluster.state().tables().get(tableId);
         if (table == null) {
-            throw new TidewaterException(ErrorCode.NOT_LEADER, "This node does not know table %d".formatted(tableId));
+            throw new TidewaterException(ErrorCode.NOT_LEADER, "This node does not know table %s".formatted(tableId));
         }
         return table.definition();
     }

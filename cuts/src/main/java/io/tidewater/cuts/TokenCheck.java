@@ -102,7 +102,7 @@ record TokenCheck(ClusterState state) {
     private static TidewaterException lost(Token.Mark mark) {
         return new TidewaterException(
                 ErrorCode.POSITION_LOST,
-                "Position %s of partition %d is lost: it is not in the backup or copy that this cluster was restored from"
+                "Position %s of partition %s is lost: it is not in the backup or copy that this cluster was restored from"
                         .formatted(Position.describe(mark.position()), mark.partition()));
     }
 }

@@ -242,7 +242,7 @@ final class PartitionOffsets {
 
     private static ConnectException lost(TopicPartition partition, long from, Log log) {
         return new ConnectException(
-                "%s has lost offset %d, which the table needs next: it now starts at %d. To go on without those records, stop the connector, set this partition's offset to %d with Connect's offsets API, and resume it"
+                "%s has lost offset %s, which the table needs next: it now starts at %s. To go on without those records, stop the connector, set this partition's offset to %s with Connect's offsets API, and resume it"
                         .formatted(partition, from, log.start(), log.start()));
     }
 }

@@ -259,7 +259,7 @@ final class PartitionSink {
             }
         }
         var bad = new DataException(
-                "The record at offset %d of %s does not fit the table %s. %s"
+                "The record at offset %s of %s does not fit the table %s. %s"
                         .formatted(offset, partition, table, reason),
                 cause);
         ErrantRecordReporter reporter = context.errantRecordReporter();

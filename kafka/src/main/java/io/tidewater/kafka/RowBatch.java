@@ -6,6 +6,7 @@ import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.connect.errors.DataException;
@@ -59,8 +60,8 @@ final class RowBatch {
             fillWithNulls();
             long grown = builder.sizeBytes();
             if (grown > ColumnBatch.MAX_WRITE_BYTES) {
-                throw new DataException(
-                        "It passes the limit of %,d bytes for one write".formatted(ColumnBatch.MAX_WRITE_BYTES));
+                throw new DataException(String.format(
+                        Locale.ROOT, "It passes the limit of %,d bytes for one write", ColumnBatch.MAX_WRITE_BYTES));
             }
             sizeBytes = grown;
             rows++;

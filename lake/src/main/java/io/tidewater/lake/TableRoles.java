@@ -222,7 +222,7 @@ final class TableRoles implements AutoCloseable {
         CommitterRole committerRole = committerRoles.get(tableId);
         if (committerRole == null) {
             throw new TidewaterException(
-                    ErrorCode.UNAVAILABLE, "Node %s does not commit to table %d".formatted(node.nodeId(), tableId));
+                    ErrorCode.UNAVAILABLE, "Node %s does not commit to table %s".formatted(node.nodeId(), tableId));
         }
         return committerRole;
     }

@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Locale;
 import java.util.zip.CRC32C;
 
 /** A node's folder, locked against a second process and marked with the node's ID, since its logs are that node's votes. */
@@ -57,7 +58,7 @@ record NodeFolder(Path path, FileChannel lock) implements AutoCloseable {
     private static String markOf(String nodeId) {
         CRC32C checksum = new CRC32C();
         checksum.update(nodeId.getBytes(UTF_8));
-        return "%s\n%08x\n".formatted(nodeId, checksum.getValue());
+        return String.format(Locale.ROOT, "%s\n%08x\n", nodeId, checksum.getValue());
     }
 
     @Override

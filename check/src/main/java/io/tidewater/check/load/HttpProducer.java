@@ -240,7 +240,7 @@ final class HttpProducer {
         double choice = random.nextDouble() / SHORT_TIMEOUTS;
         long timeoutMillis = choice < 0.5 ? shortMillis() : Sql.TIMEOUT_MILLIS;
         long patienceMillis = choice >= 0.5 && choice < 1 ? shortMillis() : timeoutMillis + HttpCalls.SLACK_MILLIS;
-        String path = "%s/rows?producer=%s&sequence=%d&level=%s&generation=%d&timeout_ms=%d"
+        String path = "%s/rows?producer=%s&sequence=%s&level=%s&generation=%s&timeout_ms=%s"
                 .formatted(
                         CheckSchema.TABLE_PATH,
                         CheckSession.nameOf(number),

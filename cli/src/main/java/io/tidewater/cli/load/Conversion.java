@@ -50,7 +50,7 @@ record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions opti
             Matcher inRow = IN_ROW.matcher(String.valueOf(e.getMessage()));
             String problem = inRow.matches()
                     ? chunk.row(Integer.parseInt(inRow.group(1)) - 1).place() + inRow.group(2)
-                    : "%s to %d: %s"
+                    : "%s to %s: %s"
                             .formatted(
                                     chunk.row(0).place(),
                                     chunk.row(chunk.size() - 1).number(),

@@ -112,7 +112,7 @@ record CsvLayout(char delimiter, List<CsvLine> above, CsvLine header, List<CsvLi
             }
             // Two lines with delimiters in them are a table of their own.
             if (couldBeRow(line) || (severalParts && line.extent() > 1)) {
-                throw doubt("line %d could be a row, but the header seems to be line %d"
+                throw doubt("line %s could be a row, but the header seems to be line %s"
                         .formatted(line.number(), header.number()));
             }
             severalParts |= line.extent() > 1;
@@ -131,7 +131,7 @@ record CsvLayout(char delimiter, List<CsvLine> above, CsvLine header, List<CsvLi
 
     private void verifyWithoutKnownNames() throws IOException {
         if (hasValues(header)) {
-            throw doubt("line %d looks like a row of values; add a header line that names the columns"
+            throw doubt("line %s looks like a row of values; add a header line that names the columns"
                     .formatted(header.number()));
         }
         if (!above.isEmpty() && header.number() == above.getLast().number() + 1 && !headsValues(header, below)) {
@@ -187,12 +187,12 @@ record CsvLayout(char delimiter, List<CsvLine> above, CsvLine header, List<CsvLi
     }
 
     static IOException twoHeaders(CsvLine first, CsvLine second) {
-        return new IOException("lines %d and %d look like headers of different columns; split the file above line %<d"
+        return new IOException("lines %s and %s look like headers of different columns; split the file above line %<s"
                 .formatted(first.number(), second.number()));
     }
 
     private static IOException eitherCouldBeHeader(CsvLine first, CsvLine second) {
-        return doubt("the header could be line %d or line %d".formatted(first.number(), second.number()));
+        return doubt("the header could be line %s or line %s".formatted(first.number(), second.number()));
     }
 
     private static IOException doubt(String cause) {

@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
@@ -219,7 +220,7 @@ final class CsvRecords implements RecordReader {
 
     private static IOException emptyRow(CsvLine line) {
         return new IOException(
-                "line %d could be a row without values or a gap between rows; say which with --empty-rows keep or --empty-rows skip"
+                "line %s could be a row without values or a gap between rows; say which with --empty-rows keep or --empty-rows skip"
                         .formatted(line.number()));
     }
 
@@ -251,7 +252,7 @@ final class CsvRecords implements RecordReader {
 
     private void verifyWidth(CsvLine line) throws IOException {
         if (line.size() < header.extent() || line.extent() > names.size()) {
-            throw new IOException("line %d has %d fields, but the header on line %d has %d"
+            throw new IOException("line %s has %s fields, but the header on line %s has %s"
                     .formatted(line.number(), line.size(), header.number(), header.extent()));
         }
     }
@@ -259,7 +260,7 @@ final class CsvRecords implements RecordReader {
     private void verifyEncoding(CsvLine line) throws IOException {
         for (int index = 0; refusesReplacement && index < line.size(); index++) {
             if (line.fields().get(index).indexOf(REPLACEMENT) >= 0) {
-                throw new IOException("line %d is not %s; name the file's encoding, as in --encoding windows-1252"
+                throw new IOException("line %s is not %s; name the file's encoding, as in --encoding windows-1252"
                         .formatted(line.number(), options.encoding() == null ? "UTF-8" : options.encoding()));
             }
         }
@@ -292,8 +293,12 @@ final class CsvRecords implements RecordReader {
                 : Optional.of(
                         passedOver.getCount() == 1
                                 ? "line " + passedOver.getMin()
-                                : "%,d lines between %d and %d"
-                                        .formatted(passedOver.getCount(), passedOver.getMin(), passedOver.getMax()));
+                                : String.format(
+                                        Locale.ROOT,
+                                        "%,d lines between %s and %s",
+                                        passedOver.getCount(),
+                                        passedOver.getMin(),
+                                        passedOver.getMax()));
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -110,16 +111,25 @@ final class FileSender {
                     batch,
                     digest.updateAndGet(before -> before.followedBy(batch)).bookmark());
             sentRows += batch.rowCount();
-            progress.accept("%s: sent %,d of %,d rows"
-                    .formatted(file, sentRows, checked.findings().rowCount()));
+            progress.accept(String.format(
+                    Locale.ROOT,
+                    "%s: sent %,d of %,d rows",
+                    file,
+                    sentRows,
+                    checked.findings().rowCount()));
         });
     }
 
     private IOException unfinished(String why, @Nullable Exception cause) {
         return new IOException(
-                ("%s %s. The first %,d of its %,d rows were sent. Load the same content again to add the rest;"
-                                + " other content counts as another file, and is loaded whole")
-                        .formatted(file, why, sentRows, checked.findings().rowCount()),
+                String.format(
+                        Locale.ROOT,
+                        ("%s %s. The first %,d of its %,d rows were sent. Load the same content again to add the rest;"
+                                + " other content counts as another file, and is loaded whole"),
+                        file,
+                        why,
+                        sentRows,
+                        checked.findings().rowCount()),
                 cause);
     }
 

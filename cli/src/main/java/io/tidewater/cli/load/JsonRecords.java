@@ -62,7 +62,7 @@ final class JsonRecords implements RecordReader {
             return token == null ? null : readRow();
         } catch (JsonProcessingException e) {
             throw new IOException(
-                    "line %d is not valid JSON: %s"
+                    "line %s is not valid JSON: %s"
                             .formatted(parser.currentLocation().getLineNr(), e.getOriginalMessage()),
                     e);
         }
@@ -71,7 +71,7 @@ final class JsonRecords implements RecordReader {
     private FileRow readRow() throws IOException {
         int line = parser.currentTokenLocation().getLineNr();
         if (parser.currentToken() != JsonToken.START_OBJECT) {
-            throw new IOException("line %d: a row must be a JSON object".formatted(line));
+            throw new IOException("line %s: a row must be a JSON object".formatted(line));
         }
         List<@Nullable String> values = new ArrayList<>(Collections.nCopies(names.size(), null));
         BitSet strings = new BitSet();

@@ -24,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
@@ -231,9 +232,13 @@ public final class Loader {
                     .findFirst()
                     .orElseThrow(lacking::refusal);
             if (done.writtenRows() < done.rowCount()) {
-                throw new IOException(
-                        "%s: %s. An earlier run loaded %,d of its %,d rows; to add the rest, give the column its old name again"
-                                .formatted(file, lacking.missing().getMessage(), done.writtenRows(), done.rowCount()));
+                throw new IOException(String.format(
+                        Locale.ROOT,
+                        "%s: %s. An earlier run loaded %,d of its %,d rows; to add the rest, give the column its old name again",
+                        file,
+                        lacking.missing().getMessage(),
+                        done.writtenRows(),
+                        done.rowCount()));
             }
             Sent sent = new Sent(
                     FileSender.flush(file, table, producer),
@@ -270,8 +275,8 @@ public final class Loader {
 
     private static List<String> summaryOf(FileVersion version, long rowCount, long skipped, List<String> notes) {
         List<String> lines = new ArrayList<>(notes);
-        lines.addFirst("loaded %,d rows".formatted(rowCount - skipped)
-                + (skipped == 0 ? "" : "; an earlier run had loaded %,d".formatted(skipped)));
+        lines.addFirst(String.format(Locale.ROOT, "loaded %,d rows", rowCount - skipped)
+                + (skipped == 0 ? "" : String.format(Locale.ROOT, "; an earlier run had loaded %,d", skipped)));
         if (!version.isCurrent()) {
             lines.add("it has changed since those rows were read, so another run would load it whole again");
         }

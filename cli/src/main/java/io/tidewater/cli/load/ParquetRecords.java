@@ -117,7 +117,7 @@ final class ParquetRecords implements RecordReader {
             return "NULL::TEXT";
         }
         spelled.set(index, isAllText);
-        return "(%s)[1:%d]".formatted(column.spelled(), ParquetChunks.CHUNK_BYTES);
+        return "(%s)[1:%s]".formatted(column.spelled(), ParquetChunks.CHUNK_BYTES);
     }
 
     /** Why a column cannot be read to its end, if it cannot. */
@@ -134,7 +134,7 @@ final class ParquetRecords implements RecordReader {
     /** DuckDB's messages name no column. */
     private IOException blame(TidewaterException failure) {
         if (failure.code() == ErrorCode.TOO_LARGE) {
-            return new IOException("a row after the first %d is too large for one write".formatted(rowCount), failure);
+            return new IOException("a row after the first %s is too large for one write".formatted(rowCount), failure);
         }
         for (int index = 0; index < columns.size(); index++) {
             Optional<String> fault = faultOf(index);
@@ -176,7 +176,7 @@ final class ParquetRecords implements RecordReader {
         long digits = numberOf(field.get(2));
         if (digits > MAX_DECIMAL_DIGITS && !options.skips(column)) {
             throw new IOException(
-                    "its schema, column %s: a decimal of %d digits cannot be read exactly; write it with at most %d or as text, or leave it out with --skip"
+                    "its schema, column %s: a decimal of %s digits cannot be read exactly; write it with at most %s or as text, or leave it out with --skip"
                             .formatted(column, digits, MAX_DECIMAL_DIGITS));
         }
         Set<String> seen = new HashSet<>();

@@ -58,7 +58,7 @@ final class StrayQuotes {
         }
         if ((delimiter != ',' && delimiter != ';') || !isProse(text, delimiter, spaced, rows.getFirst(), others)) {
             throw new IOException(
-                    "lines %d to %d could be one row with a quoted text, or rows of their own; say which with --quotes enclosing or --quotes literal"
+                    "lines %s to %s could be one row with a quoted text, or rows of their own; say which with --quotes enclosing or --quotes literal"
                             .formatted(record.number(), record.number() + lines.size() - 1));
         }
     }

@@ -315,7 +315,7 @@ final class Survey {
             String field = row.value(index);
             if (source.name().isEmpty() && field != null && !field.isBlank() && !options.skips("")) {
                 throw new IOException(
-                        "%s: column %d has the value '%s' but no name in %s; give it one, or leave it out with --skip ''"
+                        "%s: column %s has the value '%s' but no name in %s; give it one, or leave it out with --skip ''"
                                 .formatted(
                                         row.place(),
                                         index + 1 - records.folderColumnCount(),

@@ -253,7 +253,7 @@ final class TotalRowDetector {
             return;
         }
         String advice = isFooter(suspect.row, suspect.count) && footerRows == null
-                ? "leave it out with --footer-rows %d, or load it with --footer-rows 0"
+                ? "leave it out with --footer-rows %s, or load it with --footer-rows 0"
                         .formatted(lastRows.stream()
                                 .filter(row -> row.number() >= suspect.row.number())
                                 .count())

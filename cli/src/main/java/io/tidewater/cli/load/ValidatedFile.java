@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -58,7 +59,7 @@ record ValidatedFile(
                     schema,
                     options,
                     dryRun,
-                    rows -> progress.accept("%s: checked %,d rows".formatted(file, rows)));
+                    rows -> progress.accept(String.format(Locale.ROOT, "%s: checked %,d rows", file, rows)));
         }
 
         private DryRun rehearse(Path file, Conversion conversion) throws IOException {
@@ -67,8 +68,11 @@ record ValidatedFile(
             try (RecordReader records = RecordReader.open(file, options, schema)) {
                 Chunks.of(records).gather(Chunks.mapping(conversion::rehearse)).forEachOrdered(made -> {
                     dryRun.add(made);
-                    progress.accept("%s: converted %,d rows"
-                            .formatted(file, rows.addAndGet(made.batch().rowCount())));
+                    progress.accept(String.format(
+                            Locale.ROOT,
+                            "%s: converted %,d rows",
+                            file,
+                            rows.addAndGet(made.batch().rowCount())));
                 });
             }
             return dryRun;

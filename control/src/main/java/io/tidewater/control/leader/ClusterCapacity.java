@@ -4,6 +4,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -33,18 +34,20 @@ public final class ClusterCapacity {
     static @Nullable Problem refusal(List<TableDefinition> before, List<TableDefinition> after, long memoryBytes) {
         long allowedBytes = memoryBytes / MEMORY_SHARE;
         if (growsBeyond(allowedBytes, ClusterCapacity::heapBytes, before, after)) {
-            return full(
+            return full(String.format(
+                    Locale.ROOT,
                     ("its tables, partitions, columns, views and indexes would take %,d MiB on a node, and the smallest "
-                                    + "allows %,d MiB, an eighth of its node.memory. Use fewer partitions, drop or purge something (see system.dropped_tables), or "
-                                    + "give the nodes more memory")
-                            .formatted(
-                                    Math.ceilDiv(sum(after, ClusterCapacity::heapBytes), 1 << 20), allowedBytes >> 20));
+                            + "allows %,d MiB, an eighth of its node.memory. Use fewer partitions, drop or purge something (see system.dropped_tables), or "
+                            + "give the nodes more memory"),
+                    Math.ceilDiv(sum(after, ClusterCapacity::heapBytes), 1 << 20),
+                    allowedBytes >> 20));
         }
         if (growsBeyond(MAX_PARTITIONS, TableDefinition::partitionCount, before, after)) {
-            return full("all tables together may have %,d partitions".formatted(MAX_PARTITIONS));
+            return full(String.format(Locale.ROOT, "all tables together may have %,d partitions", MAX_PARTITIONS));
         }
         if (growsBeyond(MAX_DEFINITION_CHARS, ClusterCapacity::definitionChars, before, after)) {
-            return full("all definitions together may take %,d characters".formatted(MAX_DEFINITION_CHARS));
+            return full(String.format(
+                    Locale.ROOT, "all definitions together may take %,d characters", MAX_DEFINITION_CHARS));
         }
         return null;
     }

@@ -12,6 +12,7 @@ import io.tidewater.spi.table.PlainView;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -55,7 +56,10 @@ final class DefinitionEdits {
                 credential.applyTo(draft.credentials()).toString().length() > MAX_CREDENTIAL_CHARACTERS
                         ? Problem.of(
                                 ErrorCode.TOO_LARGE,
-                                "All credentials together may take %,d characters".formatted(MAX_CREDENTIAL_CHARACTERS))
+                                String.format(
+                                        Locale.ROOT,
+                                        "All credentials together may take %,d characters",
+                                        MAX_CREDENTIAL_CHARACTERS))
                         : null;
         };
     }
@@ -112,7 +116,7 @@ final class DefinitionEdits {
         if (level < draft.metadata().featureLevel()) {
             return Problem.of(
                     ErrorCode.INVALID_REQUEST,
-                    "The cluster is at feature level %d, which cannot be lowered"
+                    "The cluster is at feature level %s, which cannot be lowered"
                             .formatted(draft.metadata().featureLevel()));
         }
         List<String> behind = draft.members().values().stream()
@@ -124,7 +128,7 @@ final class DefinitionEdits {
                 ? null
                 : Problem.of(
                         ErrorCode.INVALID_REQUEST,
-                        "Feature level %d is unknown to %s. Start them on a release that has it, or remove them"
+                        "Feature level %s is unknown to %s. Start them on a release that has it, or remove them"
                                 .formatted(level, String.join(", ", behind)));
     }
 
@@ -159,7 +163,11 @@ final class DefinitionEdits {
         if (table.partitionCount() < 1 || table.partitionCount() > MAX_PARTITIONS) {
             return Problem.of(
                     ErrorCode.INVALID_SQL,
-                    "A table has 1 to %,d partitions, not %,d".formatted(MAX_PARTITIONS, table.partitionCount()));
+                    String.format(
+                            Locale.ROOT,
+                            "A table has 1 to %,d partitions, not %,d",
+                            MAX_PARTITIONS,
+                            table.partitionCount()));
         }
         StateDraft.Table current = draft.tables().get(table.id());
         if (current != null
@@ -167,8 +175,11 @@ final class DefinitionEdits {
                 && Records.toBytes(table).length > MAX_BYTES_AFTER_DELETE) {
             return Problem.of(
                     ErrorCode.TOO_LARGE,
-                    "%s has no room for this DELETE. Each keeps its condition and the list of columns in the table's definition, which they may fill to %,d bytes. Copy its rows to a new table"
-                            .formatted(table.name(), MAX_BYTES_AFTER_DELETE));
+                    String.format(
+                            Locale.ROOT,
+                            "%s has no room for this DELETE. Each keeps its condition and the list of columns in the table's definition, which they may fill to %,d bytes. Copy its rows to a new table",
+                            table.name(),
+                            MAX_BYTES_AFTER_DELETE));
         }
         boolean needsRoom = current == null || !advancesErasures(current.definition(), table);
         // A restore, a drop and a floor each add a little, and must leave the next drop or floor possible.
@@ -177,7 +188,11 @@ final class DefinitionEdits {
                 && Records.toBytes(table).length > MAX_DEFINITION_BYTES) {
             return Problem.of(
                     ErrorCode.TOO_LARGE,
-                    "The definition of %s takes over %,d bytes".formatted(table.name(), MAX_DEFINITION_BYTES));
+                    String.format(
+                            Locale.ROOT,
+                            "The definition of %s takes over %,d bytes",
+                            table.name(),
+                            MAX_DEFINITION_BYTES));
         }
         Map<String, String> kinds = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         draft.tables().values().stream()
@@ -238,6 +253,6 @@ final class DefinitionEdits {
     }
 
     private static Problem noSuchTable(long tableId) {
-        return Problem.of(ErrorCode.NOT_FOUND, "No table has ID %d; it may have been dropped".formatted(tableId));
+        return Problem.of(ErrorCode.NOT_FOUND, "No table has ID %s; it may have been dropped".formatted(tableId));
     }
 }

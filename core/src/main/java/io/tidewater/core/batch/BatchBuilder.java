@@ -11,6 +11,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +86,7 @@ public final class BatchBuilder {
         if (values.length != columns.size()) {
             throw new TidewaterException(
                     ErrorCode.INVALID_ROW,
-                    "Row %d has %d values for %d columns".formatted(row + 1, values.length, columns.size()));
+                    "Row %s has %s values for %s columns".formatted(row + 1, values.length, columns.size()));
         }
         for (int index = 0; index < values.length; index++) {
             try {
@@ -180,8 +181,11 @@ public final class BatchBuilder {
         if (capacityBytes + newCapacity > maxBytes && sizeBytes() + addedBytes > maxBytes) {
             throw new TidewaterException(
                     ErrorCode.TOO_LARGE,
-                    "The rows pass the limit of %,d bytes for one write at row %,d; split them"
-                            .formatted(ColumnBatch.MAX_WRITE_BYTES, Math.max(1, rowCount())));
+                    String.format(
+                            Locale.ROOT,
+                            "The rows pass the limit of %,d bytes for one write at row %,d; split them",
+                            ColumnBatch.MAX_WRITE_BYTES,
+                            Math.max(1, rowCount())));
         }
         heap.accept(capacityBytes + newCapacity);
         capacityBytes += newCapacity - oldCapacity;

@@ -9,6 +9,7 @@ import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.IntPredicate;
 
 /** The gate that every batch passes before it is sequenced. What it lets through, every later stage can read. */
@@ -29,8 +30,11 @@ public final class BatchCheck {
         if (batch.sizeBytes() > ColumnBatch.MAX_WRITE_BYTES) {
             throw new TidewaterException(
                     ErrorCode.TOO_LARGE,
-                    "The batch takes %,d bytes and the limit is %,d; split it"
-                            .formatted(batch.sizeBytes(), ColumnBatch.MAX_WRITE_BYTES));
+                    String.format(
+                            Locale.ROOT,
+                            "The batch takes %,d bytes and the limit is %,d; split it",
+                            batch.sizeBytes(),
+                            ColumnBatch.MAX_WRITE_BYTES));
         }
         try {
             verifyColumns(batch, schema);
@@ -74,7 +78,7 @@ public final class BatchCheck {
     /** The error for one bad value. {@code row} counts from 0, and the message from 1. */
     public static TidewaterException invalidValue(long row, Column column, String cause) {
         return new TidewaterException(
-                ErrorCode.INVALID_ROW, "Row %d, column %s: %s".formatted(row + 1, column.name(), cause));
+                ErrorCode.INVALID_ROW, "Row %s, column %s: %s".formatted(row + 1, column.name(), cause));
     }
 
     private static void verifyColumns(ColumnBatch batch, Schema schema) {

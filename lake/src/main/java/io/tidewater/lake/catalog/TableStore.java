@@ -288,7 +288,7 @@ public final class TableStore {
     public static void requireTime(long tableId, Deadline deadline) {
         if (deadline.hasPassed()) {
             throw new TidewaterException(
-                    ErrorCode.UNAVAILABLE, "The catalog of table %d was not reached in time".formatted(tableId));
+                    ErrorCode.UNAVAILABLE, "The catalog of table %s was not reached in time".formatted(tableId));
         }
     }
 
@@ -312,6 +312,6 @@ public final class TableStore {
     }
 
     public static TidewaterException dropped(long tableId) {
-        return new TidewaterException(ErrorCode.NOT_FOUND, "Table %d has been dropped".formatted(tableId));
+        return new TidewaterException(ErrorCode.NOT_FOUND, "Table %s has been dropped".formatted(tableId));
     }
 }

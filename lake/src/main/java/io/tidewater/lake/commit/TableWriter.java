@@ -337,7 +337,7 @@ public final class TableWriter {
     private void requireNotFenced(Pointer pointer) {
         new CatalogIncarnation(() -> incarnation, catalog.incarnation().onReplaced()).require(tableId, pointer);
         if (term != NO_TERM && pointer.incarnation() == incarnation && pointer.term() > term) {
-            throw new TidewaterException(ErrorCode.UNAVAILABLE, "Table %d has a newer committer".formatted(tableId));
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "Table %s has a newer committer".formatted(tableId));
         }
     }
 }

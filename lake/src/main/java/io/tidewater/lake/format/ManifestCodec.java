@@ -78,7 +78,7 @@ public final class ManifestCodec {
             throw CorruptObjects.of("Manifest %s is damaged: %s".formatted(ref.key(), e));
         }
         if (entries.size() != ref.files()) {
-            throw CorruptObjects.of("Manifest %s is damaged: it lists %d files of %d"
+            throw CorruptObjects.of("Manifest %s is damaged: it lists %s files of %s"
                     .formatted(ref.key(), entries.size(), ref.files()));
         }
         return entries;

@@ -1,5 +1,6 @@
 package io.tidewater.lake.format;
 
+import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,13 +22,14 @@ public final class PublishedKeys {
 
     /** A name that has never been used, for an object of this version's publication with this number. */
     public static String fresh(Root root, long number, String suffix) {
-        return "%s%012x-%016x-%012x.%s"
-                .formatted(
-                        folder(root.table().id()),
-                        root.version(),
-                        ThreadLocalRandom.current().nextLong(),
-                        number,
-                        suffix);
+        return String.format(
+                Locale.ROOT,
+                "%s%012x-%016x-%012x.%s",
+                folder(root.table().id()),
+                root.version(),
+                ThreadLocalRandom.current().nextLong(),
+                number,
+                suffix);
     }
 
     /** The version for which an object with a {@link #fresh} name was written. */

@@ -153,7 +153,7 @@ final class Sequencer {
             } else {
                 call.refuse(Problem.of(
                         ErrorCode.POSITION_LOST,
-                        "Position %s of partition %d is lost: it was not replicated when its leader failed, or not durable at a restore"
+                        "Position %s of partition %s is lost: it was not replicated when its leader failed, or not durable at a restore"
                                 .formatted(Position.describe(position), partition)));
             }
         } else if (position > replica.last().position()) {
@@ -161,7 +161,7 @@ final class Sequencer {
                     hasLease(leadership) && Position.epoch(position) == leadership.epoch()
                             ? Problem.of(
                                     ErrorCode.INVALID_TOKEN,
-                                    "Partition %d has never issued position %s"
+                                    "Partition %s has never issued position %s"
                                             .formatted(partition, Position.describe(position)))
                             : LogNode.notLeader(context.nodeId(), partition));
         } else if (level == Level.ACCEPTED && hasLease(leadership)) {
@@ -228,7 +228,7 @@ final class Sequencer {
     private static Problem unknown(StatusRequest request, int generation, ProducerStateEntry producer) {
         return Problem.of(
                         ErrorCode.FENCED,
-                        "Sequence %d of producer '%s' is written, but it is no longer known whether generation %d wrote it"
+                        "Sequence %s of producer '%s' is written, but it is no longer known whether generation %s wrote it"
                                 .formatted(request.sequence(), ProducerNames.idOf(request.producer()), generation))
                 .withGeneration(producer.generation())
                 .withNextSequence(producer.nextSequence())
@@ -413,10 +413,10 @@ final class Sequencer {
             int generation,
             long incarnation,
             ProducerStateEntry producer) {
-        String write = "Sequence %d of producer '%s' ".formatted(sequence, ProducerNames.idOf(name));
+        String write = "Sequence %s of producer '%s' ".formatted(sequence, ProducerNames.idOf(name));
         long next = producer.nextSequence();
         if (generation < producer.generation()) {
-            String why = "has generation %d, but a status call has raised that to %d"
+            String why = "has generation %s, but a status call has raised that to %s"
                     .formatted(generation, producer.generation());
             return refusal(ErrorCode.FENCED, write + why, producer).withGeneration(producer.generation());
         }
@@ -445,7 +445,7 @@ final class Sequencer {
     /** Its generation is not above the write's, which tells it from a fence. */
     private static Problem restored(String name, long sequence, long incarnation, ProducerStateEntry producer) {
         String message =
-                "Sequence %d of producer '%s' names incarnation %d, but the cluster has been restored since; ask for its status"
+                "Sequence %s of producer '%s' names incarnation %s, but the cluster has been restored since; ask for its status"
                         .formatted(sequence, ProducerNames.idOf(name), incarnation);
         return refusal(ErrorCode.FENCED, message, producer).withGeneration(producer.generation());
     }
@@ -479,7 +479,7 @@ final class Sequencer {
     private static Problem invalid(long sequence, int generation) {
         return Problem.of(
                         ErrorCode.INVALID_REQUEST,
-                        "Sequence %d must be at least 0, and generation %d from 0 to %d"
+                        "Sequence %s must be at least 0, and generation %s from 0 to %s"
                                 .formatted(sequence, generation, MAX_CLAIMED_GENERATION))
                 .withOutcome(Outcome.NOT_WRITTEN);
     }

@@ -129,7 +129,7 @@ public final class Wal {
     /** @param isForDraining whether no seal or trim may be possible without the entry, so that it may take the disk's last bytes */
     public boolean makeRoom(long payloadBytes, boolean isForDraining) {
         if (payloadBytes > Segment.MAX_PAYLOAD_BYTES) {
-            throw new IllegalArgumentException("A log entry cannot hold %d bytes".formatted(payloadBytes));
+            throw new IllegalArgumentException("A log entry cannot hold %s bytes".formatted(payloadBytes));
         }
         int entryBytes = Segment.entryBytes(payloadBytes);
         if (open != null && entryBytes <= open.capacity() - open.end) {
@@ -225,7 +225,7 @@ public final class Wal {
         segment.resident = true;
         WalBlock block = new WalBlock(segment.mask(), segment.file.bytes().asSlice(offsetOf(from), through - from));
         if (!block.forEach((_, _) -> true)) {
-            throw new IllegalStateException("An entry from offset %d of log segment %d on fails its checksum"
+            throw new IllegalStateException("An entry from offset %s of log segment %s on fails its checksum"
                     .formatted(offsetOf(from), segment.number()));
         }
         return block;

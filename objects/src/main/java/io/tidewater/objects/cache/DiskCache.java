@@ -336,7 +336,7 @@ public final class DiskCache implements FileCache, AutoCloseable {
         if (bytes.length != length) {
             throw new TidewaterException(
                     ErrorCode.INTERNAL,
-                    "Object %s gave %d of %d bytes at offset %d, so it is not of the size recorded for it"
+                    "Object %s gave %s of %s bytes at offset %s, so it is not of the size recorded for it"
                             .formatted(key, bytes.length, length, offset));
         }
         shared.fetched().add(length);

@@ -60,7 +60,7 @@ public final class SplitResult implements BatchStream {
 
     /** For EXPLAIN ANALYZE. */
     public synchronized String summary() {
-        return "parts by node: %s; %d ran again".formatted(partsByNode, reruns);
+        return "parts by node: %s; %s ran again".formatted(partsByNode, reruns);
     }
 
     @Override

@@ -39,7 +39,7 @@ final class JsonParameters {
                 values.add(value.isArray() ? elements(value, JsonParameters::single) : parameter(value));
             } catch (IllegalArgumentException | DateTimeParseException e) {
                 throw new TidewaterException(
-                        ErrorCode.INVALID_REQUEST, "Parameter $%d: %s".formatted(values.size() + 1, e.getMessage()), e);
+                        ErrorCode.INVALID_REQUEST, "Parameter $%s: %s".formatted(values.size() + 1, e.getMessage()), e);
             }
         }
         return values;

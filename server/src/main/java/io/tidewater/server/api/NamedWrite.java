@@ -85,7 +85,7 @@ final class NamedWrite {
         }
         if (match == Match.UNKNOWN) {
             String message =
-                    "Sequence %d holds these values, but columns have passed their names on, so it is not known whether it holds these rows. Read it at its token"
+                    "Sequence %s holds these values, but columns have passed their names on, so it is not known whether it holds these rows. Read it at its token"
                             .formatted(terms.sequence());
             throw refusal.problem()
                     .withCode(ErrorCode.SEQUENCE_REUSED, message)

@@ -148,7 +148,7 @@ public final class StageEndpoints {
         long tableId = tableId(exchange, names, end);
         if (!streams.tryAcquire()) {
             throw new TidewaterException(
-                    ErrorCode.OVERLOADED, "This node already serves %d watermark streams".formatted(MAX_STREAMS));
+                    ErrorCode.OVERLOADED, "This node already serves %s watermark streams".formatted(MAX_STREAMS));
         }
         try {
             exchange.setHeader("cache-control", "no-store");

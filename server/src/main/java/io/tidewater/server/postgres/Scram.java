@@ -37,7 +37,7 @@ final class Scram {
         header = parts.group(1);
         clientFirstBare = parts.group(2);
         nonce = parts.group(3) + base64(randomBytes());
-        serverFirst = "r=%s,s=%s,i=%d".formatted(nonce, base64(salt), ScramKeys.ITERATIONS);
+        serverFirst = "r=%s,s=%s,i=%s".formatted(nonce, base64(salt), ScramKeys.ITERATIONS);
     }
 
     static byte[] randomBytes() {

@@ -422,7 +422,7 @@ public final class WriteGateway implements RowWriter {
         if (ByteBufUtil.utf8Bytes(producer) > WriteRequest.MAX_PRODUCER_BYTES) {
             throw new TidewaterException(
                     ErrorCode.INVALID_REQUEST,
-                    "A producer ID has at most %d bytes".formatted(WriteRequest.MAX_PRODUCER_BYTES));
+                    "A producer ID has at most %s bytes".formatted(WriteRequest.MAX_PRODUCER_BYTES));
         }
         if (producer.indexOf(ProducerNames.SEPARATOR) >= 0) {
             throw new TidewaterException(ErrorCode.INVALID_REQUEST, "A producer ID cannot hold the character U+0000");
@@ -517,7 +517,7 @@ public final class WriteGateway implements RowWriter {
             if (problem == null || problem.code() == ErrorCode.NOT_LEADER) {
                 problem = Problem.of(
                         ErrorCode.UNAVAILABLE,
-                        cluster.explain("Partition %d has no leader that answers".formatted(request.partition())));
+                        cluster.explain("Partition %s has no leader that answers".formatted(request.partition())));
             }
             if (problem.outcome() != Outcome.WRITTEN) {
                 problem = problem.withOutcome(uncertain.get() > 0 ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN);

@@ -95,7 +95,7 @@ public record ClusterState(
             return new TidewaterException(ErrorCode.UNAVAILABLE, "This node has not yet heard of the cluster's tables");
         }
         return new TidewaterException(
-                ErrorCode.NOT_FOUND, "No table has ID %d; it may have been dropped".formatted(tableId));
+                ErrorCode.NOT_FOUND, "No table has ID %s; it may have been dropped".formatted(tableId));
     }
 
     private Optional<TablePlacement> find(Predicate<TableDefinition> wanted) {

@@ -35,20 +35,20 @@ public record MemoryPlan(long nodeBytes, long sqlBytes) {
         long onHeap = sum(MemoryShare.Place.HEAP, nodeBytes);
         if (onHeap > heapBytes) {
             throw new IllegalArgumentException(
-                    "With node.memory at %d MiB, the node may keep %d MiB on its heap, which has only %d. Lower node.memory or raise -Xmx"
+                    "With node.memory at %s MiB, the node may keep %s MiB on its heap, which has only %s. Lower node.memory or raise -Xmx"
                             .formatted(nodeBytes >> 20, onHeap >> 20, heapBytes >> 20));
         }
         if (ownBytes(nodeBytes) + engineBytes() > nodeBytes) {
             long mostSqlBytes = mostSqlBytes(nodeBytes);
             throw new IllegalArgumentException(
-                    "node.memory is %d MiB, but the node may take %d and its SQL engine %d. Raise node.memory%s"
+                    "node.memory is %s MiB, but the node may take %s and its SQL engine %s. Raise node.memory%s"
                             .formatted(
                                     nodeBytes >> 20,
                                     ownBytes(nodeBytes) >> 20,
                                     engineBytes() >> 20,
                                     mostSqlBytes < MIN_SQL_BYTES
                                             ? ""
-                                            : ", or lower query.memory_bytes to %dMiB".formatted(mostSqlBytes >> 20)));
+                                            : ", or lower query.memory_bytes to %sMiB".formatted(mostSqlBytes >> 20)));
         }
     }
 

@@ -38,7 +38,7 @@ public final class Arguments {
     public Arguments(List<@Nullable Object> given, int expectedCount, Instant now) {
         if (given.size() != expectedCount) {
             throw SqlErrors.invalid(
-                    "The statement has %d parameters, but %d values were given", expectedCount, given.size());
+                    "The statement has %s parameters, but %s values were given", expectedCount, given.size());
         }
         for (Object value : given) {
             values.add(
@@ -104,7 +104,7 @@ public final class Arguments {
             default ->
                 throw new TidewaterException(
                         ErrorCode.INVALID_REQUEST,
-                        "Parameter $%d must be null, a boolean, a number, a string or bytes"
+                        "Parameter $%s must be null, a boolean, a number, a string or bytes"
                                 .formatted(parameter.number()));
         };
     }

@@ -19,6 +19,7 @@ import io.tidewater.sql.tree.SqlErrors;
 import io.tidewater.sql.tree.SqlPrinter;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -97,8 +98,10 @@ public final class DeletePlan {
         if (chars > MAX_PREDICATE_CHARS) {
             throw new TidewaterException(
                     ErrorCode.TOO_LARGE,
-                    "With the values of its subqueries, the condition can have at most %,d characters"
-                            .formatted(MAX_PREDICATE_CHARS));
+                    String.format(
+                            Locale.ROOT,
+                            "With the values of its subqueries, the condition can have at most %,d characters",
+                            MAX_PREDICATE_CHARS));
         }
     }
 

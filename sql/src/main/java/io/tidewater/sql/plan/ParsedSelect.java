@@ -71,7 +71,7 @@ public final class ParsedSelect {
                 Stream.concat(hoistedViews.stream(), renamed.ctes().stream()).toList());
         clockWords = ClockWords.in(written, writtenViews);
         if (references.size() > MAX_TABLE_REFERENCES) {
-            throw SqlErrors.invalid("A statement can name tables at most %d times", MAX_TABLE_REFERENCES);
+            throw SqlErrors.invalid("A statement can name tables at most %s times", MAX_TABLE_REFERENCES);
         }
         parameterCount = parameters(query.allNodes()).max(Integer::compare).orElse(0);
         joins = query.blocks()
@@ -291,7 +291,7 @@ public final class ParsedSelect {
         writtenViews.add(view.written);
         if (writtenViews.size() > MAX_TABLE_REFERENCES) {
             throw SqlErrors.invalid(
-                    "Views are named over %d times here, or %s reads itself", MAX_TABLE_REFERENCES, name);
+                    "Views are named over %s times here, or %s reads itself", MAX_TABLE_REFERENCES, name);
         }
         Query rows = rename(FunctionAllowlist.apply(view.written, view.dialect), Map.of(), true);
         viewDialects.put(rows, view.dialect);

@@ -268,7 +268,7 @@ final class Conversions {
                                 && value.sqlType().startsWith("DECIMAL")
                                 && scaleOf(value) < scale
                                 && decimalOf(value).precision() - scaleOf(value) + scale > 38
-                        ? terms.cast(value, "DECIMAL(38,%d)".formatted(scale))
+                        ? terms.cast(value, "DECIMAL(38,%s)".formatted(scale))
                         : value)
                 .toList();
     }

@@ -4,6 +4,7 @@ import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.SqlErrors;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -171,7 +172,8 @@ final class Numerics {
                         terms.string(
                                 values.size() == 1
                                         ? " "
-                                        : " %09d ".formatted(isGreatest ? values.size() - index : index)),
+                                        : String.format(
+                                                Locale.ROOT, " %09d ", isGreatest ? values.size() - index : index)),
                         digits(values.get(index))))
                 .toList());
         return of(terms.fill("string_split($1, ' ')[-1]", chosen));
@@ -276,6 +278,6 @@ final class Numerics {
     }
 
     static String decimal(int scale) {
-        return "DECIMAL(38,%d)".formatted(scale);
+        return "DECIMAL(38,%s)".formatted(scale);
     }
 }

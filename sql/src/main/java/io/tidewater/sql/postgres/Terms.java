@@ -110,7 +110,7 @@ final class Terms {
         int length = number.precision() - number.scale();
         return number.scale() > 0
                 ? digits
-                : cast(digits, "DECIMAL(%d,0)".formatted(Math.clamp(length, LONG_DIGITS + 1, 38)));
+                : cast(digits, "DECIMAL(%s,0)".formatted(Math.clamp(length, LONG_DIGITS + 1, 38)));
     }
 
     Term cast(Term value, String type) {

@@ -250,19 +250,19 @@ public final class DeadRows {
                         : "(%s)::INTEGER - (%s AND %s)::INTEGER".formatted(isLive, wasWritten, wasLive);
             case NEWLY_DEAD -> "-(NOT (%s) AND (NOT %s OR (%s)))::INTEGER".formatted(isLive, wasWritten, wasLive);
             case ALL ->
-                hasDeletions() ? "CASE WHEN hidden_by > %d THEN 1 ELSE -1 END".formatted(deletions.size()) : "1";
+                hasDeletions() ? "CASE WHEN hidden_by > %s THEN 1 ELSE -1 END".formatted(deletions.size()) : "1";
         };
     }
 
     /** Each becomes a list. In a join by partition DuckDB may hash the stored rows, whose few values make that a hundred times slower. */
     private String withBoundaries() {
         return IntStream.rangeClosed(0, deletions.size())
-                .mapToObj("list(b%1$d ORDER BY partition_id) AS b%1$d"::formatted)
+                .mapToObj("list(b%1$s ORDER BY partition_id) AS b%1$s"::formatted)
                 .collect(Collectors.joining(", ", STORED + " CROSS JOIN (SELECT ", " FROM " + BOUNDARIES + ")"));
     }
 
     private static String isWithin(int boundary) {
-        return "(%s <= b%d[%s + 1])".formatted(nameOf(Column.POSITION), boundary, nameOf(Column.PARTITION));
+        return "(%s <= b%s[%s + 1])".formatted(nameOf(Column.POSITION), boundary, nameOf(Column.PARTITION));
     }
 
     /** Whether a row is the first of those that agree with it in the key and in these expressions, and outlives so many deletions. */
@@ -281,7 +281,7 @@ public final class DeadRows {
         return with(
                 key.isEmpty()
                         ? Integer.toString(deletions.size() + 1)
-                        : "coalesce(min(seen_by) OVER (%s ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING), %d)"
+                        : "coalesce(min(seen_by) OVER (%s ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING), %s)"
                                 .formatted(byRank(List.of()), deletions.size() + 1),
                 "beaten_by",
                 with(first(DeadRows::isWithin), "seen_by", stored));
@@ -290,7 +290,7 @@ public final class DeadRows {
     /** Adds the number of the first deletion that hides each row, or else one beyond the last. */
     private String withHiddenBy(String stored) {
         String rows = withBeatenBy(stored);
-        String markedBy = first(number -> "CASE WHEN seen_by <= %1$d AND %1$d < beaten_by THEN %2$s END"
+        String markedBy = first(number -> "CASE WHEN seen_by <= %1$s AND %1$s < beaten_by THEN %2$s END"
                 .formatted(number, conditions().sql(number)));
         return version.isEmpty()
                 ? with(markedBy, "hidden_by", rows)
@@ -303,8 +303,8 @@ public final class DeadRows {
     /** The number of the first deletion for which the condition holds. */
     private String first(IntFunction<String> condition) {
         return IntStream.rangeClosed(1, deletions.size())
-                .mapToObj(number -> "WHEN %s THEN %d".formatted(condition.apply(number), number))
-                .collect(Collectors.joining(" ", "CASE ", " ELSE %d END".formatted(deletions.size() + 1)));
+                .mapToObj(number -> "WHEN %s THEN %s".formatted(condition.apply(number), number))
+                .collect(Collectors.joining(" ", "CASE ", " ELSE %s END".formatted(deletions.size() + 1)));
     }
 
     private String byRank(List<String> alike) {

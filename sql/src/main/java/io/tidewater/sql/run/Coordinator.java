@@ -414,7 +414,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
             for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {
                 count += batch.rowCount();
             }
-            totals.add("Result: %d rows in %s, of which cuts and planning took %s"
+            totals.add("Result: %s rows in %s, of which cuts and planning took %s"
                     .formatted(count, Explanation.millis(query.elapsedMicros()), Explanation.millis(plannedMicros)));
         }
         Stream<String> lines = Stream.concat(Explanation.of(select).stream(), totals.stream());
@@ -460,7 +460,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
         if (sql.length() > MAX_SQL_CHARS) {
             throw new TidewaterException(
                     ErrorCode.TOO_LARGE,
-                    "A statement can have at most %d characters; send many rows as a write".formatted(MAX_SQL_CHARS));
+                    "A statement can have at most %s characters; send many rows as a write".formatted(MAX_SQL_CHARS));
         }
         return CommandParser.parse(sql);
     }

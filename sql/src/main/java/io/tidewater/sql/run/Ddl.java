@@ -142,7 +142,7 @@ final class Ddl {
         Erases.Prepared prepared = withoutEffect(() -> erases.prepare(command, table, query), query);
         AuditLog.run(
                 query.access(),
-                "erase %d rows of %s as its version %d"
+                "erase %s rows of %s as its version %s"
                         .formatted(
                                 prepared.done().rows(),
                                 table.name(),
@@ -206,7 +206,7 @@ final class Ddl {
         if (deletion != null) {
             AuditLog.run(
                     query.access(),
-                    "delete %d rows of %s as its version %d"
+                    "delete %s rows of %s as its version %s"
                             .formatted(prepared.done().rows(), table.name(), deletion.schemaVersion()),
                     () -> replace(latestLike(table).withDeletion(deletion), query));
         }

@@ -86,7 +86,7 @@ final class Deletes {
         if (table.deletions().size() >= MAX_DELETIONS) {
             throw new TidewaterException(
                     ErrorCode.TOO_LARGE,
-                    "A table can have %d DELETEs, since each read applies them all. Copy its rows to a new table"
+                    "A table can have %s DELETEs, since each read applies them all. Copy its rows to a new table"
                             .formatted(MAX_DELETIONS));
         }
         return new Prepared(

@@ -55,7 +55,7 @@ final class Erases {
         if (pending.size() >= maxPending
                 || pending.stream().mapToLong(Erasure::conditionBytes).sum() >= MAX_PENDING_BYTES) {
             throw QueryErrors.overloaded(
-                    "%d ERASEs wait for the files of %s to be rewritten. Try again later, with many values in one statement"
+                    "%s ERASEs wait for the files of %s to be rewritten. Try again later, with many values in one statement"
                             .formatted(pending.size(), table.name()));
         }
         Deletes.Survey survey = deletes.survey(erase, table, query);

@@ -320,7 +320,7 @@ final class Inserts {
 
     private static void requireWidth(int width, List<Column> columns) {
         if (width != columns.size()) {
-            throw SqlErrors.invalid("INSERT has %d values for %d columns", width, columns.size());
+            throw SqlErrors.invalid("INSERT has %s values for %s columns", width, columns.size());
         }
     }
 
@@ -336,7 +336,7 @@ final class Inserts {
             if (rows.sizeBytes() > ColumnBatch.MAX_WRITE_BYTES) {
                 throw Problem.of(
                                 ErrorCode.TOO_LARGE,
-                                "An INSERT is one atomic batch of at most %d MiB; insert the rows in parts"
+                                "An INSERT is one atomic batch of at most %s MiB; insert the rows in parts"
                                         .formatted(ColumnBatch.MAX_WRITE_BYTES >> 20))
                         .toException();
             }

@@ -119,7 +119,7 @@ final class QueryLog implements AutoCloseable {
     }
 
     private String nextId() {
-        return "%s:%s-%d"
+        return "%s:%s-%s"
                 .formatted(node.nodeId(), Long.toHexString(node.runId() & 0xFFFF), lastNumber.incrementAndGet());
     }
 

@@ -391,7 +391,7 @@ public final class SqlPrinter {
     private SqlPrinter text(String text) {
         if (out.append(text).length() > MAX_CHARS) {
             throw SqlErrors.invalid(
-                    "The statement is too large: with its parameters it passes %d MiB", MAX_CHARS >> 20);
+                    "The statement is too large: with its parameters it passes %s MiB", MAX_CHARS >> 20);
         }
         return this;
     }

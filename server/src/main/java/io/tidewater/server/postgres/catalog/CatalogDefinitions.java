@@ -28,7 +28,7 @@ final class CatalogDefinitions {
         relations.put(
                 "pg_known_types",
                 Arrays.stream(PostgresType.values())
-                        .map(type -> "(%d, %s, %d, %d)"
+                        .map(type -> "(%s, %s, %s, %s)"
                                 .formatted(
                                         type.oid(),
                                         Lexer.quote(type.catalogName()),
@@ -44,8 +44,8 @@ final class CatalogDefinitions {
         StringBuilder names = new StringBuilder("CASE CAST($1 AS BIGINT)");
         StringBuilder oids = new StringBuilder("CASE $1");
         for (PostgresType type : PostgresType.values()) {
-            names.append(" WHEN %d THEN %s".formatted(type.oid(), Lexer.quote(type.displayName())));
-            type.sqlNames().forEach(name -> oids.append(" WHEN %s THEN %d".formatted(Lexer.quote(name), type.oid())));
+            names.append(" WHEN %s THEN %s".formatted(type.oid(), Lexer.quote(type.displayName())));
+            type.sqlNames().forEach(name -> oids.append(" WHEN %s THEN %s".formatted(Lexer.quote(name), type.oid())));
         }
         functions.put("pg_name_of_type", names + " END");
         functions.put("pg_oid_of_type", oids + " END");

@@ -88,7 +88,7 @@ final class BinaryCopyDecoder extends CopyRows {
                 } else if (count == columns.size()) {
                     expect(Part.LENGTH, Integer.BYTES);
                 } else {
-                    throw malformed("it has %d fields for %d columns".formatted(count, columns.size()));
+                    throw malformed("it has %s fields for %s columns".formatted(count, columns.size()));
                 }
             }
             case LENGTH -> {

@@ -166,7 +166,7 @@ final class CopyDecoder extends CopyRows {
         }
         endField();
         if (fieldIndex < columns.size() && !skipsLine()) {
-            throw malformed("it has %d fields for %d columns".formatted(fieldIndex, columns.size()));
+            throw malformed("it has %s fields for %s columns".formatted(fieldIndex, columns.size()));
         }
         if (!inHeader) {
             rows.endRow();
@@ -182,7 +182,7 @@ final class CopyDecoder extends CopyRows {
     private void endField() {
         if (!skipsLine()) {
             if (fieldIndex == columns.size()) {
-                throw malformed("it has more fields than the %d columns".formatted(columns.size()));
+                throw malformed("it has more fields than the %s columns".formatted(columns.size()));
             }
             addValue(columns.get(fieldIndex));
         }

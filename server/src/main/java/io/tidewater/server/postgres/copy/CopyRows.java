@@ -10,6 +10,7 @@ import io.tidewater.server.format.RowAssembler;
 import io.tidewater.server.postgres.wire.SqlState;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -82,8 +83,10 @@ public abstract sealed class CopyRows permits CopyDecoder, BinaryCopyDecoder {
     }
 
     RuntimeException tooLarge() {
-        return SqlState.LIMIT_EXCEEDED.error(
-                "A COPY is one atomic write of at most %d MiB, which these rows pass at row %,d; send them in parts, or use 'tidewater load'"
-                        .formatted(ColumnBatch.MAX_WRITE_BYTES >> 20, rows.rowCount() + 1));
+        return SqlState.LIMIT_EXCEEDED.error(String.format(
+                Locale.ROOT,
+                "A COPY is one atomic write of at most %s MiB, which these rows pass at row %,d; send them in parts, or use 'tidewater load'",
+                ColumnBatch.MAX_WRITE_BYTES >> 20,
+                rows.rowCount() + 1));
     }
 }

@@ -245,7 +245,7 @@ public final class NumericFunctions implements ScalarFunction.Library {
         if ((number.scale() > scale && number.stripTrailingZeros().scale() > scale)
                 || number.precision() - number.scale() > DECIMAL_DIGITS - scale) {
             throw outOfRange(
-                    "a numeric here holds %d digits before the point and %d after it, and %s has more; round it, or cast it to float8"
+                    "a numeric here holds %s digits before the point and %s after it, and %s has more; round it, or cast it to float8"
                             .formatted(DECIMAL_DIGITS - scale, scale, number.toPlainString()));
         }
         return number;

@@ -1,6 +1,7 @@
 package io.tidewater.server.postgres.functions;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -74,7 +75,8 @@ final class Patterns {
                                     case null -> found.group().length() == 1 ? "\\" + found.group() : found.group();
                                     case "xdigit" -> "\\p{XDigit}";
                                     case "ascii" -> "\\p{ASCII}";
-                                    case String name -> "\\p{%S%s}".formatted(name.charAt(0), name.substring(1));
+                                    case String name ->
+                                        String.format(Locale.ROOT, "\\p{%S%s}", name.charAt(0), name.substring(1));
                                 }));
     }
 

@@ -10,6 +10,7 @@ import io.tidewater.server.postgres.wire.SqlState;
 import java.math.BigDecimal;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -219,7 +220,8 @@ final class Casts {
                 throw badEscape();
             }
             // As itself, it could end the string or join an escape before it.
-            return Matcher.quoteReplacement(code < 128 ? "\\%03o".formatted(code) : Character.toString(code));
+            return Matcher.quoteReplacement(
+                    code < 128 ? String.format(Locale.ROOT, "\\%03o", code) : Character.toString(code));
         });
         if (changed.codePoints().anyMatch(code -> Character.getType(code) == Character.SURROGATE)) {
             throw badEscape();

@@ -20,6 +20,7 @@ import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 
 /** The exchanges of COPY, in both directions. Each returns the number of rows. */
@@ -129,7 +130,8 @@ final class CopyProtocol {
         }
         if (silentMillis >= 2 * in.pauseMillis() && memory.connectionHoldsMuch()) {
             throw new TidewaterException(
-                    ErrorCode.TIMEOUT, "The COPY holds many rows, and no more came for %,d ms".formatted(silentMillis));
+                    ErrorCode.TIMEOUT,
+                    String.format(Locale.ROOT, "The COPY holds many rows, and no more came for %,d ms", silentMillis));
         }
     }
 

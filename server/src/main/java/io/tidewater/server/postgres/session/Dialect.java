@@ -196,7 +196,7 @@ final class Dialect implements CatalogRewriter.Context {
                     "%s is both a float and a numeric here; write %<s::float8::numeric".formatted(operand.value()));
         }
         int scale = Casts.scaleOf(String.valueOf(value));
-        return Optional.of("CAST(%s AS DECIMAL(%d,%d))"
+        return Optional.of("CAST(%s AS DECIMAL(%s,%s))"
                 .formatted(operand.value(), MAX_PRECISION, Math.clamp(scale, 0, MAX_PRECISION)));
     }
 

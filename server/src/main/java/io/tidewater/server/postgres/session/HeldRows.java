@@ -114,7 +114,7 @@ final class HeldRows implements AutoCloseable {
     private static void requireRoom(long sizeBytes) {
         if (sizeBytes > ColumnBatch.MAX_WRITE_BYTES) {
             throw SqlState.LIMIT_EXCEEDED.error(
-                    "A transaction's rows are one write of at most %d MiB; commit more often, or send smaller batches"
+                    "A transaction's rows are one write of at most %s MiB; commit more often, or send smaller batches"
                             .formatted(ColumnBatch.MAX_WRITE_BYTES >> 20));
         }
     }

@@ -38,7 +38,7 @@ public final class NamedObjects<T> {
         } else if (entries.containsKey(name)) {
             throw duplicate.error("The %s \"%s\" already exists".formatted(kind, name));
         } else if (entries.size() >= limit) {
-            throw SqlState.LIMIT_EXCEEDED.error("A connection can have %d %ss; close some".formatted(limit, kind));
+            throw SqlState.LIMIT_EXCEEDED.error("A connection can have %s %ss; close some".formatted(limit, kind));
         }
         memory.resize(name.isEmpty() && messageBytes < Short.MAX_VALUE ? 0 : (long) EXPANSION * messageBytes);
         entries.put(name, new Entry<>(value, memory, nextSerial++));

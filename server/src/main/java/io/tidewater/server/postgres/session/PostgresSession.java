@@ -444,7 +444,7 @@ public final class PostgresSession implements AutoCloseable {
     private String earlierChanges() {
         return finalStatements == 0
                 ? "Earlier statements of this request took effect and are not undone, even if the driver reports them as failed. Only a transaction block makes a batch all or nothing."
-                : "%d earlier statement(s) of this request took effect and are not undone: the first %d of the %d in this message."
+                : "%s earlier statement(s) of this request took effect and are not undone: the first %s of the %s in this message."
                         .formatted(finalStatements, finalStatements, statementsInMessage);
     }
 

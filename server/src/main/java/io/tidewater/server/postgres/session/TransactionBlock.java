@@ -223,7 +223,7 @@ final class TransactionBlock {
 
     void save(String name, SessionVariables current, long portalMark) {
         if (savepoints.size() == MAX_SAVEPOINTS) {
-            throw SqlState.LIMIT_EXCEEDED.error("A block can have %d savepoints".formatted(MAX_SAVEPOINTS));
+            throw SqlState.LIMIT_EXCEEDED.error("A block can have %s savepoints".formatted(MAX_SAVEPOINTS));
         }
         Savepoint last = savepoints.isEmpty() ? new Savepoint("", before, before, 0, 0, 0) : savepoints.getLast();
         long bytes = 2L * name.length() + current.weightBeyond(last.current) + lasting.weightBeyond(last.lasting);

@@ -173,7 +173,7 @@ public record UnrolledStatement(
         if (characters > MAX_CHARS) {
             throw Problem.of(
                             ErrorCode.TOO_LARGE,
-                            "A statement can have at most %d characters, and each element of an array adds about 8 wherever it is named"
+                            "A statement can have at most %s characters, and each element of an array adds about 8 wherever it is named"
                                     .formatted(MAX_CHARS))
                     .withOutcome(Outcome.NOT_WRITTEN)
                     .toException();

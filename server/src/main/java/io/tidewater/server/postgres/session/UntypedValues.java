@@ -212,7 +212,7 @@ final class UntypedValues {
                 || (instant instanceof TimeText(String given, String inUtc)
                         && (inUtc == null || !inUtc.regionMatches(0, given, 0, "YYYY-MM-DD".length())))) {
             throw SqlState.SYNTAX_ERROR.error(
-                    "date($%d) could be the day that is written or the day in UTC; write $%<d::date or $%<d::timestamptz::date"
+                    "date($%s) could be the day that is written or the day in UTC; write $%<s::date or $%<s::timestamptz::date"
                             .formatted(use.parameter() + 1));
         }
     }

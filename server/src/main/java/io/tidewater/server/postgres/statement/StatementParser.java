@@ -36,7 +36,7 @@ public final class StatementParser {
     public static List<Statement> parse(String source) {
         if (source.length() > MAX_CHARS) {
             throw SqlState.LIMIT_EXCEEDED.error(
-                    "SQL text can have at most %d characters; send many rows with COPY".formatted(MAX_CHARS));
+                    "SQL text can have at most %s characters; send many rows with COPY".formatted(MAX_CHARS));
         }
         List<Statement> statements = new ArrayList<>();
         List<Lexeme> current = new ArrayList<>();

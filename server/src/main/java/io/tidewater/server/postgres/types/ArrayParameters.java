@@ -6,6 +6,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,7 +33,7 @@ public final class ArrayParameters {
     public static void requireFew(long elements) {
         if (elements > MAX_ELEMENTS) {
             throw SqlState.LIMIT_EXCEEDED.error(
-                    "A statement's arrays can have at most %,d elements".formatted(MAX_ELEMENTS));
+                    String.format(Locale.ROOT, "A statement's arrays can have at most %,d elements", MAX_ELEMENTS));
         }
     }
 

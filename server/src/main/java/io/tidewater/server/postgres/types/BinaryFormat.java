@@ -82,7 +82,7 @@ public final class BinaryFormat {
                 case TIME ->
                     LocalTime.ofNanoOfDay(Math.multiplyExact(in.getLong(), 1_000))
                             .toString();
-                case INTERVAL -> "%d microseconds %d days %d months".formatted(in.getLong(), in.getInt(), in.getInt());
+                case INTERVAL -> "%s microseconds %s days %s months".formatted(in.getLong(), in.getInt(), in.getInt());
                 case UUID -> new UUID(in.getLong(), in.getLong());
                 case BYTEA -> readBytes(in);
                 case TEXT, JSON, NAME, BPCHAR, VARCHAR -> FrontendMessage.decode(in);

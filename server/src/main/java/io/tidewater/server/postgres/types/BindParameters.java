@@ -55,7 +55,7 @@ public final class BindParameters {
                     .map(type -> BinaryFormat.read(type, bytes))
                     .or(() -> PostgresType.withArrayOid(oid).map(type -> ArrayParameters.fromBinary(type, bytes)))
                     .orElseThrow(() -> SqlState.NOT_SUPPORTED.error(
-                            "A parameter cannot have the type with OID %d; send text and cast it".formatted(oid)));
+                            "A parameter cannot have the type with OID %s; send text and cast it".formatted(oid)));
         }
         String text = FrontendMessage.decode(bytes);
         boolean mayBeOther = ArrayParameters.mayBeArray(text) || (text.startsWith("\\x") && !isHex(text));

@@ -40,7 +40,7 @@ public final class RowEncoder {
     public static boolean[] spread(List<Boolean> formats, int count) {
         if (formats.size() > 1 && formats.size() != count) {
             throw SqlState.PROTOCOL_VIOLATION.error(
-                    "Bind has %d formats for %d values".formatted(formats.size(), count));
+                    "Bind has %s formats for %s values".formatted(formats.size(), count));
         }
         boolean[] binary = new boolean[count];
         for (int index = 0; index < count && !formats.isEmpty(); index++) {

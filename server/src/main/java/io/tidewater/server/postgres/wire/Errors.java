@@ -55,7 +55,7 @@ public final class Errors {
                     });
         }
         Long millis = problem.withRetryHint().retryAfterMillis();
-        return millis == null ? error : error.withDetail("Retry after %d ms.".formatted(millis));
+        return millis == null ? error : error.withDetail("Retry after %s ms.".formatted(millis));
     }
 
     /** A call between nodes that broke off has an unknown outcome, whatever it was for. Work that writes nothing must not pass that on. */

@@ -137,7 +137,7 @@ public final class MessageReader {
         try {
             if (length > MAX_MESSAGE_BYTES) {
                 throw SqlState.LIMIT_EXCEEDED.error(
-                        "A message can have at most %d MiB".formatted(MAX_MESSAGE_BYTES >> 20));
+                        "A message can have at most %s MiB".formatted(MAX_MESSAGE_BYTES >> 20));
             }
             memory.resize(length > SMALL_BYTES ? length : 0);
         } catch (PostgresException e) {
