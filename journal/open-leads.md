@@ -32,16 +32,13 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Links | A read's call to a mirror's owner takes no detour | Reading |
 | Memory | With `query.long_concurrency` raised and the spill folder full, one of 16 paused cursors was refused with `OVERLOADED`. A task that goes on after a long pause fails with `UNAVAILABLE` if its rows have moved to files | Seen once; reading |
 | Memory | An index keeps nulls at their full width | Seen |
-| Memory | A native result stays for up to 60 s if its client's host vanishes without closing the socket. Each read of a view may hold back 64 MiB of unsaved rows that no budget counts; 32 such readers ended no node | Reading |
+| Memory | A native result stays for up to 60 s if its client's host vanishes without closing the socket | Reading |
 | Controller | After a voter's disk had been full for 10 s, that voter lacked committed changes for over 90 s, and `system.failures` said so. Its log was not kept, and five more runs did not repeat it | Seen once |
 | PostgreSQL | A cancel just before pgJDBC's own Sync may be lost | Reading |
 | Refusals | `system.queries` gives `TIMEOUT` at a deadline of 2 s or less while a node is paused. `follow` refuses a filter over `* EXCLUDE` of a view, and `CASE WHEN count(*) > 0`, which are harmless | Seen |
-| Reads | While one node's disk is full, reads of views and indexes whose pieces it must fetch get `OVERLOADED` on every node. Another node could read those pieces | Seen in three of four full disks |
 | Kafka | The sink stops, even with a dead-letter queue, if a record among those that create its table has a name that no column can have. A record with 1,500 new fields held its partition for over a minute | Seen |
-| Kafka | Without `topic_id`, a token is for the earlier topic of a name until a sink has seen the new one. A record that gives no row has no token until a later one does | Reading |
 | PostgreSQL | A view's latest rows with nulls first and no start time need a mirror of the whole view, and a search's ranking does not take nulls first. A driver's INSERTs were not tested under overload | Reading |
 | PostgreSQL | asyncpg is told text for `ts + $1` and for `n > $1::numeric AND n < $1 + 2`. Its floats are refused in `unnest($1::numeric[])`, and as a `numeric` in a set operation | Seen |
-| Upgrades | Each node translates a view from the PostgreSQL port itself, so a change of that translation needs a feature level, and `ViewFormatTest` has few such views. That of JSON changed just before 0.5.0 | Reading |
 | Log | No simulation reaches a block whose record is of an epoch that its own leader has fenced (`Upstream.follow`) | Planted bugs |
 | Reads | Scans and pieces still have page messages of their own. A flood can delay one node's answers to probes, so that it is found slow | Reading; seen once |
 | Hubs | If all mirrors miss at once, and reading for each alone takes over a core, they cannot catch up. A leader could read once for all parts of a call. A new leader that lacks a mirror's next rows ends it, though a follower may have them | Simulated; reading |
@@ -49,7 +46,6 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | 300 nodes | [Real-time threads freeze a two-core node](priority-inversion.md); keeping them off one core is untried. Searches take seconds after leaders move. Nodes whose hosts take their CPU keep moving leaderships. Second copies move 100 MB a second | Seen |
 | Reads | On saturated cores lookups are [slower than 0.4.0's](reads-on-saturated-cores.md), for an unknown reason | Four pairs of runs |
 | Log | On 12 nodes the burst's rounds are an eighth as long as on three, and cost 3.7 cores more. At middling rates, ack p99 is [worse than 0.4.0's](row-path-roofline.md#costs-elsewhere-against-040) | One run; three runs |
-| Keys | A read that meets a damaged list of dead rows gets `UNAVAILABLE` until the resolver's next sweep. When a list's file was removed behind the stand-in store, scans timed out for minutes | Seen |
 | Tests | The log's simulation finds `failed-block-acknowledged` only at seed 2,017. Growth of roles by CPU has run only in simulation, and the benchmark's verdict on a growing durable lag has no test | Planted bugs; reading |
 | ERASE | It could make only the pieces in its footprint again, and keep mirrors and the Iceberg catalog while it is pending. Neither it nor `published` is in a simulation, and `check` lacks `published` | Reading |
 | Keys | A scattered backfill's cost to the resolver grows with the square of its size. One node writes all position deletes | Reading |
@@ -57,9 +53,9 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Log | Copies and checksums of rows take 0.4 cores in the burst. While syncs are slow, `Proofs` takes up to 13% of the log's threads | Seen |
 | Split queries | Text and UUID keys split only by hashes, so each part reads all rows. Filters do not pass into UNION ALL. A slow node's part is not hedged | Reading |
 | Warm-up | It could replay peers' recent statements. The Python client does not prefer nodes that are ready | Reading |
-| Loading | One file goes to one partition, and one thread splits a CSV file into fields. The rule for totals refused 6 of 4,000 random small tables | Seen |
+| Loading | One file goes to one partition, and one thread splits a CSV file into fields | Seen |
 | Lake | Durable acknowledgments still miss 1 s at p99, mostly through the commit's round trips. New mirrors and saved pieces are not paced. `HandoffSimulation` makes only seals of one file, and only its first node hurries a whole table | Seen; reading |
-| Split queries | A recursive step that reads a table in place hangs DuckDB for an unknown reason, so such statements are not split. `FROM c, c PIVOT (...) p` is refused as ambiguous | Seen |
+| Split queries | Recursive statements are not split, though their hang is mended. `FROM c, c PIVOT (...) p` is refused as ambiguous | Seen |
 | PostgreSQL | A quotient of a subquery's average is refused unless rounded: beside `*`, as a GROUP BY key, and over a materialized view, UNION or DISTINCT | Seen |
 | Warm-up | A node that is killed in it and restarts with `node.warm_up=never` keeps its folder. Its private controller writes to the real node's log. A node that goes on duty takes leaderships, reads and hot files all at once | Seen |
 | DELETE | Of 48 sent twelve at a time, five got `UNAVAILABLE` with `not_written`. Writes' tokens could carry their count of DELETEs, so that `at` need not refuse them | Seen |
@@ -67,8 +63,36 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Warm-up | A new node gets replicas while it warms up, which may be why `grow` stalls for 10 s. Moves for balance could wait until it is fit to lead | One run; reading |
 | Reads | No node borrows a file from a writer that is off duty, so lookups once stood for 3 s. A flood's refusals share a thread with writes and probes | Seen once; reading |
 | Views | A slow store counts toward the minute after which a handoff runs out | Seen once |
-| CREATE TABLE AS | No test has given it the outcome `unknown`, or erased rows of a source during the copy | Reading |
 | Controller | An ALTER had no success in 400 s of faults on full cores, and for seven minutes the nodes were not seen steadily caught up. Record this again on idle cores | [Seen once](runs-release-checks.md) |
 | Small machines | All three cold starts with the new task queues had a freeze of 0.9 s in their first 45 s, and none of three without | Too few runs |
 
 No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension could not be installed; 48 or more running nodes; the systemd unit; and Parquet files from fastparquet, which could not be installed either.
+
+## From the fixes of 0.5.0
+
+| Part | Lead | From |
+|---|---|---|
+| Views | During an upgrade, or while lost lists are made again, a view read at a cut at which a failing row still lived can lack that row instead of failing | Reading; 360 comparisons did not show it |
+| Views | Retention and ERASE give no changes, so a client's copy of a view goes stale in the groups that they reach | Reading |
+| Cuts | A committer that took over in an outage may lack its predecessor's last commit, and `stale_ok` takes its word. The `resolved` watermark's token can name a DELETE that is still being listed | Reading |
+| Store | A copy from the middle of an ERASE's rewrite passes if it is put in place before that ERASE has reached `erased` | Reading |
+| ERASE | A subquery that has an aggregate, is within `ARRAY(...)` or reads another table sees only live rows. Nothing scans the footprint again before an ERASE is removed. A condition that fails on very many dead rows takes a statement for each | Reading |
+| ERASE | A node that went from 0.4.0 through the preview scrubs tables that 0.4.0 purged only when someone waits for one. The retry after 32 lost races has no deterministic test | Reading |
+| Stored conditions | They rest on DuckDB's zone data and `hash`. In a CASE's condition, DuckDB adapts the order of operands, so a failing one could depend on the batch | Reading |
+| Outside readers | Those of a plain table see rows that retention hides until their files are rewritten. polars skips a file without bounds on a wide decimal, as beyond the 32nd column. A publication uses an earlier delete file without looking for it | Reading |
+| Kafka | Until a sink has seen that Kafka lost a tail, the reused offsets get tokens. A Kafka that is put back can repeat an epoch. A stale broker can give an earlier topic's ID | Reading |
+| Kafka | A second principal's connector is not stopped if the rows are an earlier release's and their principal has no key. A principal that never wrote may keep a producer ID for good | Reading |
+| Python | A repeated split write to a keyed table overwrites a later correction, and may bring back erased keys. Lost batches are sent again under names that may have changed. `follow(since="")` starts from the first row. A polars `Object` column is stored as pointers | Reading; the last two seen |
+| Producers | After a restore, a status call without `generation` may fence below a generation that was lost. A fenced producer gets an acknowledgment if its batch equals its successor's. A status call that reaches no leader has no `outcome`, and the Java client's own refusals have no hint | Reading; the last two seen |
+| Java | A batch of only some columns is refused after a harmless rename. `flush` on a resumed, idle producer fails once the client is closed | Seen once |
+| Loading | Amid a file, a full row under an unlisted word, or labelled but far from the sum, is data. Quotes around two lines of prose join them. The Parquet reader holds 2,048 rows whatever their size | Seen; reading |
+| PostgreSQL | Clauses are compared by examples, and not refused by default. Results' types, untyped strings as arguments and aggregates of two types are not compared | Reading |
+| PostgreSQL | A bare `user` can be a column. `65::"char"` gives `6`. A quoted `"numeric"` column is not refused. `SET TRANSACTION ISOLATION LEVEL` without BEGIN gives no one cut. In an autocommit batch, a DELETE before a failing INSERT stays but counts as failed | Seen once; reading |
+| SQL | A conversion in ON, `strptime`, or text against a numeric parameter can fail on rows that a join leaves out. DuckDB 2.0.1's outer ASOF join may lose rows, so upgrade only to a release with its commit `fe9ee98b391` | Reading |
+| Memory | No share counts the lists of dead rows that travel with scans, or `ConditionTester`'s 16 MiB. With every share full the collector has no room. Two caches in `lake` still follow the heap | Reading |
+| Log | A leader with a full disk that lacks many records cannot fetch them | Reading |
+| Views | A resting cursor can outlive a replaced piece. After a restart in an outage, `resolved` waits if the table's files are in no cache. A view that does not compile stops DROP COLUMN | Reading |
+| Controller | A voter tells a full disk from damage by English error text. Syncs of 2 s on the leader in an outage cost a sound node its lease. A voter that is given five names in place of three does not vote, and a moved one does not say why it waits | Reading; seen once |
+| Backups | `restore` gives up after one dropped PUT of the cluster's record | Seen once |
+| Rights | `FORBIDDEN` against `NOT_FOUND` tells whether a name exists, and a native write by a table's ID is refused in the table's name | Reading |
+| Console | It shows a struct's whole-number keys first, and two statements at once get a message about PIVOT | Seen |

@@ -97,6 +97,14 @@ class PlainViewHomesTest {
         assertThat(rows("FROM dues")).isEqualTo("[[0]]");
     }
 
+    /** A known issue: while the name means nothing, the views still belong to the table that had it. */
+    @Test
+    void expectedFailureViewsGoWithATableThatIsDroppedBetweenTheRenamesOfASwap() {
+        run("DROP TABLE old PURGE", "ALTER TABLE keyed RENAME TO readings");
+
+        assertThat(homes()).isEqualTo("[]");
+    }
+
     private static String homes() {
         return rows("SELECT #1, #3 FROM system.tables WHERE #1 IN ('archive', 'charges', 'dues') ORDER BY 1");
     }
