@@ -222,3 +222,23 @@ SELECT {{r IN (price, 0.1)|r NOT IN (price, 0.1, 1.1)|(r, id) IN (SELECT 1.1, 1)
 SELECT string_agg(s, NULL) OVER (ORDER BY id) FROM compared ORDER BY id
 SELECT to_json('{{0044-03-15 BC|2027-01-05|infinity}}'::{{date|timestamp|timestamptz}})
 REFUSED SELECT {{to_json(ROW(1, 'a'))|to_json(ARRAY[ROW(1, 2)])|g FROM generate_series(1, 2) g(i)|count(*) FROM compared JOIN (SELECT 1.1 AS r) q USING (r)}}
+SELECT upper(string_agg(DISTINCT {{s|n::text|'k'|NULL::text|json_build_object('k', s) ->> 'k'|(SELECT max(s) FROM compared)}}, {{','|NULL}}) {{|FILTER (WHERE id = 4)|FILTER (WHERE id < 0)}}) FROM compared
+SELECT a, array_to_string(a, ','), cardinality(a), 7 = ANY (a) FROM (SELECT array_agg(DISTINCT n {{|ORDER BY n|ORDER BY n DESC|ORDER BY n NULLS FIRST|ORDER BY n DESC NULLS LAST}}) {{|FILTER (WHERE id < 0)}} a FROM compared) q
+SELECT string_agg(DISTINCT j ->> 'k', ',' ORDER BY j ->> 'k' DESC) FROM (SELECT json_build_object('k', s) j FROM compared) q
+REFUSED SELECT string_agg(b, '\x2c') {{|OVER ()}} FROM compared WHERE id = 1
+REFUSED SELECT date_trunc({{'century'::text|upper('millennium')}}, {{ts|tz|day|tz, 'UTC'}}) FROM compared ORDER BY id
+SELECT date_trunc({{'month'::text|upper('hour')|NULL}}, {{ts|tz|day|tz, 'Europe/Berlin'}}), count(*) FROM compared GROUP BY 1 ORDER BY 1
+SELECT array_to_string({{array_agg(s)|array_agg(n)|ARRAY[NULL, 'a']|ARRAY(SELECT s FROM compared ORDER BY id)|array_agg(s) FILTER (WHERE id < 0)}}, {{', '|''|NULL}}) FROM compared WHERE id = 4
+INSERT INTO spelled (s, b) SELECT {{grouping(n)|string_agg(DISTINCT s, ',' ORDER BY compared.s)}}, 'grouped' FROM compared GROUP BY ROLLUP (n)
+SELECT s FROM spelled WHERE b = 'grouped' ORDER BY s
+
+-- Rules that may fail for a value
+CREATE TABLE documents (id INTEGER, j TEXT, code TEXT)
+INSERT INTO documents VALUES (1, '{"k":"v","o":{"n":1.50},"b":1,"b":2}', '12'), (2, '{"k":"w"}', '78'), (3, NULL, NULL)
+SELECT a.id FROM {{documents a JOIN compared c USING (id) WHERE|(SELECT * FROM documents) a WHERE|documents a WHERE id IN (SELECT id FROM compared) AND}} {{j::json ->> 'k' = 'v'|(j::json -> 'o') ->> 'n' = '1.50'|j::json ->> code IS NULL|code::int = substr(code, a.id, a.id + 1)::int}} ORDER BY 1
+SELECT rank() OVER ({{PARTITION|ORDER}} BY {{j::json ->> 'k'|json_extract_path_text(j::json, 'k')|json_build_object('a', id, 'b', id)::text|substr(code, id, id)}}) FROM documents ORDER BY id
+REFUSED SELECT j::json ->> 'b' FROM documents ORDER BY id
+FAILS SELECT {{json_build_object(code, id)|substr(code, 1, -id)}} FROM documents
+CREATE MATERIALIZED VIEW by_field AS SELECT j::json ->> 'k' AS k, max(array_to_string(ARRAY[code], ',')) AS codes, array_to_string(ARRAY[min(id)], ',') AS low FROM documents GROUP BY 1
+SELECT * FROM by_field ORDER BY k
+SELECT count(w) FROM documents d LEFT JOIN (SELECT id + 1 AS other, n FROM compared) w ON other = d.id

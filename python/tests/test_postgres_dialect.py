@@ -453,6 +453,7 @@ def test_no_parameter_beside_a_fraction_is_described_as_whole(
         "V BETWEEN $1 AND 11",
         "(V, 1) >= ($1, 1)",
         "coalesce($1, V)",
+        "coalesce(V, $1)",
         "CASE WHEN n < 0 THEN V ELSE $1 END",
         "greatest(V, $1)",
         "nullif($1, V)",
@@ -478,6 +479,18 @@ def test_no_parameter_beside_a_fraction_is_described_as_whole(
     assert not wrong, "\n".join(wrong)
 
 
+def test_a_product_with_a_long_whole_numeric_parameter(port: psycopg.Connection) -> None:
+    found = port.execute("SELECT 1234567.89::numeric(12,2) * %s", [Decimal(10**10)]).fetchall()
+    assert found == [(Decimal("12345678900000000.00"),)]
+
+
+def test_a_condition_that_converts_and_calls_error_beside_a_join(port: psycopg.Connection) -> None:
+    port.execute("CREATE TABLE coded (id INTEGER, code TEXT)")
+    port.execute("INSERT INTO coded VALUES (1, '7'), (2, 'none')")
+    checked = "CASE WHEN code::int < 0 THEN error('negative') ELSE true END"
+    assert ask(port, f"SELECT id FROM coded JOIN (VALUES (1), (3)) v(id) USING (id) WHERE {checked}").rows == [["1"]]
+
+
 def test_untyped_parameters(real: psycopg.Connection, port: psycopg.Connection) -> None:
     early = "2027-01-05 01:00:00+02"
     for item, text in {
@@ -492,12 +505,16 @@ def test_untyped_parameters(real: psycopg.Connection, port: psycopg.Connection) 
         "age(DATE '2027-01-05', %s)": early,
         "date(%s)": "2027-01-05 10:00:00+02",
         "date(%s::timestamptz)": early,
+        "date_trunc(%s, TIMESTAMP '2027-01-05 10:00')::text": "month",
     }.items():
         want, got = (each.execute(f"SELECT {item}", [text]).fetchall() for each in (real, port))
         assert got == want, item
     for text in early, "2020-01-01 24:00:00", "2020-01-01T23:59:59.9999999":
         with pytest.raises(psycopg.Error, match="the day in UTC"):
             port.execute("SELECT date(%s)", [text])
+    for unit in "century", "Millennium":
+        with pytest.raises(psycopg.Error, match="make_date"):
+            port.execute("SELECT date_trunc(%s, TIMESTAMP '2027-01-05')", [unit])
 
 
 @pytest.mark.parametrize("mark", ["t", "b"])

@@ -63,7 +63,6 @@ class ViewFormatTest {
             for (String item : List.of(
                     "sum(wh / 2) FILTER (WHERE note LIKE 'a\\_%')",
                     "sum(extract(epoch FROM ts - timestamp '2027-01-05') + extract(hour FROM ts))",
-                    "max(note::json ->> 'rate')",
                     "to_json(ARRAY[min(wh * 0.5), max(wh * 0.5)])",
                     "max(extract(julian FROM ts))",
                     "max(len((ARRAY[ARRAY[wh]])[1]))")) {

@@ -47,6 +47,19 @@ class TypedParametersTest {
     }
 
     @Test
+    void aFloatsZeroKeepsItsSign() {
+        for (String type : List.of("DOUBLE", "REAL")) {
+            for (String zero : List.of("-0.0", "-0", "-0e0", "0.0", "0")) {
+                assertThat(post("SELECT signbit($1)", "{'type': '%s', 'value': %s}".formatted(type, zero)))
+                        .as("%s %s", type, zero)
+                        .isEqualTo("[[%s]]", zero.startsWith("-"));
+            }
+        }
+        String exact = "{'type': 'INTEGER', 'value': -0}, {'type': 'DECIMAL(2,1)', 'value': -0.0}, -0";
+        assertThat(post("SELECT concat_ws(' ', $1, $2, $3)", exact)).isEqualTo("[[\"0 0.0 0\"]]");
+    }
+
+    @Test
     void aJavaValueHasTheTypeOfItsClassAloneAndInAList() {
         Map.of(
                         LocalDate.parse("2027-01-05"),

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 /** The values of one statement's parameters, and its one reading of the clock. A value acts as its literal would. */
 public final class Arguments {
     private static final int MAX_DECIMAL_DIGITS = 38;
+    private static final int INTEGER_DIGITS = 10;
+    private static final int BIGINT_DIGITS = 19;
 
     /** These have literals, which a short read is spared the making of. */
     private static final Set<Class<?>> COMMON = Set.of(
@@ -85,9 +87,7 @@ public final class Arguments {
             // Digits without a point would be an integer.
             case BigDecimal whole
             when whole.scale() <= 0 && (long) whole.precision() - whole.scale() <= MAX_DECIMAL_DIGITS ->
-                Cast.of(
-                        new Literal(Literal.Kind.INTEGER, whole.toPlainString()),
-                        "DECIMAL(" + (whole.precision() - whole.scale()) + ",0)");
+                wholeDecimal(whole);
             case BigDecimal number
             when Math.abs(number.scale()) <= MAX_DECIMAL_DIGITS ->
                 new Literal(Literal.Kind.NUMERIC, number.toPlainString());
@@ -107,6 +107,13 @@ public final class Arguments {
                         "Parameter $%s must be null, a boolean, a number, a string or bytes"
                                 .formatted(parameter.number()));
         };
+    }
+
+    /** DuckDB keeps a product within 18 digits unless a factor has more. So a number of a BIGINT's size is as wide as one. */
+    private static Expr wholeDecimal(BigDecimal whole) {
+        int digits = whole.precision() - whole.scale();
+        int width = digits < INTEGER_DIGITS ? digits : Math.max(digits, BIGINT_DIGITS);
+        return Cast.of(new Literal(Literal.Kind.INTEGER, whole.toPlainString()), "DECIMAL(" + width + ",0)");
     }
 
     private static Expr typed(Object value, String type) {

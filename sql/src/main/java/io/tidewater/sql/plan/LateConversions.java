@@ -61,7 +61,10 @@ final class LateConversions {
         for (Expr condition : Exprs.conjuncts(select.where())) {
             if (Functions.isPerRow(condition) && condition.contains(node -> mayFailToConvert(node, types))) {
                 Expr passes = Operator.NOT_DISTINCT_FROM.of(Expr.Cast.of(condition, "BOOLEAN"), Expr.Literal.of(true));
-                conditions.add(Operator.COALESCE.of(Operator.TRY.of(passes), Expr.Literal.of(true)));
+                // DuckDB counts error() as volatile, and so refuses it within TRY.
+                if (!condition.contains(node -> Exprs.isCall(node, "error"))) {
+                    conditions.add(Operator.COALESCE.of(Operator.TRY.of(passes), Expr.Literal.of(true)));
+                }
                 late.add(condition);
             } else {
                 conditions.add(condition);

@@ -84,7 +84,7 @@ final class CallRules {
                         .orElseGet(() -> operands.size() % 2 == 0 ? json.object(operands) : plain);
             case "->>", "json_extract_path", "json_extract_path_text" ->
                 operands.size() == 2
-                        ? json.extract(operands.getFirst(), document -> {
+                        ? json.extract(operands.getFirst(), operands.getLast(), document -> {
                             List<Term> both = List.of(document, operands.getLast());
                             return Overloads.apply(call.name(), both, terms).orElseGet(() -> call(call, both));
                         })
@@ -96,6 +96,8 @@ final class CallRules {
             case "generate_series" ->
                 terms.asNumberOf(terms.fill("unnest($1)", call(call, seriesBounds(operands))), operands);
             case "unnest" -> call(call, ofRowSource("unnest", operands));
+            case "date_trunc" ->
+                withUnitChecked(Overloads.apply(call.name(), operands, terms).orElse(plain), operands);
             case "score" -> plain.neverNull();
             default -> {
                 List<Term> typed = ROUNDS.contains(call.name()) && operands.size() == 2
@@ -112,6 +114,19 @@ final class CallRules {
                 yield ROUNDS.contains(call.name()) ? found.withKind(found::kind).mixedIf(() -> false) : found;
             }
         };
+    }
+
+    /** DuckDB starts centuries a year early. {@link Overloads} can refuse them only in a unit that is written out. */
+    private Term withUnitChecked(Term truncated, List<Term> operands) {
+        if (operands.isEmpty() || operands.getFirst().string() != null || !terms.mayRefuse()) {
+            return truncated;
+        }
+        return terms.fill(
+                "CASE WHEN CASE WHEN regexp_full_match($1, '(?i)c|cent.*|mils?|millenni.*')"
+                        + " THEN pg_error('date_trunc to a century or a millennium is not supported; compute it with make_date')"
+                        + " END IS NULL THEN $2 END",
+                operands.getFirst(),
+                truncated);
     }
 
     private Term extreme(Expr.Call call, List<Term> values, List<Term> given) {

@@ -104,7 +104,8 @@ final class Conversions {
     /** The value from which DuckDB's own cast makes what PostgreSQL stores in a column of this type. */
     Term beforeStoring(Term value, String type) {
         if (TypeKind.of(type) == TypeKind.TEXT) {
-            return toText(value);
+            // Some values, such as grouping(a), have a type only within their statement.
+            return value.kind() == TypeKind.INVALID ? value : toText(value);
         }
         boolean isFloating = value.kind() == TypeKind.FLOAT4
                 || value.kind() == TypeKind.FLOAT8

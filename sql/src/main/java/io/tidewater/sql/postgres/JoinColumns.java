@@ -104,6 +104,7 @@ record JoinColumns(Terms terms, SqlDialect dialect) {
                 || Exprs.conjuncts(join.on()).stream()
                         .filter(condition -> Exprs.isOperation(condition, Operator.EQUAL))
                         .flatMap(condition -> condition.children().stream())
-                        .anyMatch(Expr.Name.of(column.relation(), column.name())::equals);
+                        .anyMatch(side -> side.equals(Expr.Name.of(column.relation(), column.name()))
+                                || (!column.isHidden() && side.equals(Expr.Name.of(column.name()))));
     }
 }

@@ -14,7 +14,7 @@ final class JsonNumbers {
     /**
      * A part of a document, as DuckDB reads it and as it reads it from a copy whose numbers are marked strings.
      *
-     * @param repeatsKey whether an object around it does. DuckDB would take the first value, and PostgreSQL the last
+     * @param repeatsKey whether an object around it has the key that leads to it twice. DuckDB would take the first value, and PostgreSQL the last
      */
     record Part(Term plain, Term marked, Term repeatsKey) {}
 
@@ -62,7 +62,8 @@ final class JsonNumbers {
         List<Term> pieces = new ArrayList<>(List.of(terms.string("{")));
         for (int key = 0; key < operands.size(); key += 2) {
             pieces.add(terms.fill(
-                    "$1 || coalesce(CAST(to_json(CAST($2 AS TEXT)) AS TEXT), error('A key in JSON cannot be null'))"
+                    "$1 || CASE WHEN CAST($2 AS TEXT) IS NULL THEN pg_error('A key in JSON cannot be null')"
+                            + " ELSE CAST(to_json(CAST($2 AS TEXT)) AS TEXT) END"
                             + " || ' : ' || coalesce(CAST($3 AS TEXT), 'null')",
                     terms.string(key == 0 ? "" : ", "),
                     keyOf(operands.get(key)),
@@ -81,24 +82,24 @@ final class JsonNumbers {
                 : conversions.toText(key);
     }
 
-    /** {@code step} takes a member or an element of a document, as JSON or as text. */
-    Term extract(Term document, UnaryOperator<Term> step) {
+    /** {@code step} takes the member or the element {@code key} of a document, as JSON or as text. */
+    Term extract(Term document, Term key, UnaryOperator<Term> step) {
         if (document.kind() != TypeKind.JSON) {
             return step.apply(document);
         }
         Part outer = document.jsonPart();
         Part part = outer == null
-                ? new Part(step.apply(document), step.apply(marked(document)), repeatsKey(document))
+                ? new Part(step.apply(document), step.apply(marked(document)), repeatsKey(document, key))
                 : new Part(
                         step.apply(outer.plain()),
                         step.apply(outer.marked()),
-                        terms.fill("$1 OR $2", outer.repeatsKey(), repeatsKey(outer.plain())));
+                        terms.fill("$1 OR $2", outer.repeatsKey(), repeatsKey(outer.plain(), key)));
         // Marking is slow, so it is left to the parts that show a fraction, an exponent or a 0 that may have had a
         // sign.
         Term text = terms.fill(
-                "CASE WHEN $5 THEN error('JSON that repeats a key is not supported; use json_extract')"
+                "CASE WHEN $5 THEN pg_error('JSON that repeats a key is not supported; use json_extract')"
                         + " WHEN NOT regexp_matches($1, '\\d[.e]|\\b0\\b') THEN $1"
-                        + " WHEN contains($1, $3) THEN error('JSON with the character U+FDD0 is not supported; use json_extract')"
+                        + " WHEN contains($1, $3) THEN pg_error('JSON with the character U+FDD0 is not supported; use json_extract')"
                         + " WHEN $1 IS NOT NULL THEN regexp_replace($2, $4, '\\1', 'g') END",
                 terms.cast(part.plain(), "TEXT"),
                 terms.cast(part.marked(), "TEXT"),
@@ -108,8 +109,11 @@ final class JsonNumbers {
         return part.plain().kind() == TypeKind.JSON ? terms.cast(text, "JSON").asJsonPart(part) : text;
     }
 
-    private Term repeatsKey(Term object) {
-        return terms.fill("len(json_keys($1)) > list_unique(json_keys($1))", object);
+    private Term repeatsKey(Term object, Term key) {
+        return terms.fill(
+                "list_position($1, $2) + list_position(list_reverse($1), $2) <= len($1)",
+                terms.fill("json_keys($1)", object),
+                terms.cast(key, "TEXT"));
     }
 
     /** The added last number lets each match start where the one before ended, and so never inside a string. */

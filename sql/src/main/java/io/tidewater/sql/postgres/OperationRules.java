@@ -50,7 +50,10 @@ final class OperationRules {
                                 operands.stream().map(numerics::digits).toList()))
                         : scales.firstOf(
                                 terms.asNumberOf(
-                                        terms.operation(operator, conversions.withCommonScale(operands)), operands),
+                                        terms.operation(
+                                                operator,
+                                                conversions.describedAlike(conversions.withCommonScale(operands))),
+                                        operands),
                                 operands,
                                 index -> terms.operation(Operator.IS_NOT_NULL, List.of(operands.get(index))));
             case ARRAY ->
@@ -59,7 +62,7 @@ final class OperationRules {
             case CASE -> choice(operands);
             case ELEMENT, SLICE -> subscript(operator, operands);
             case ARROW ->
-                json.extract(operands.getFirst(), document -> {
+                json.extract(operands.getFirst(), operands.getLast(), document -> {
                     List<Term> both = List.of(document, operands.getLast());
                     return Overloads.apply("->", both, terms).orElseGet(() -> terms.operation(operator, both));
                 });
@@ -170,7 +173,7 @@ final class OperationRules {
                     .map(field -> terms.operation(Operator.IS_NULL, List.of(field)))
                     .toList();
             String withNull =
-                    isFilter ? "NULL" : "error('A null is not supported with so long a list of rows; use EXISTS')";
+                    isFilter ? "NULL" : "pg_error('A null is not supported with so long a list of rows; use EXISTS')";
             any = terms.fill(
                     "CASE WHEN $1 THEN %s ELSE $2 END".formatted(withNull),
                     all(Operator.OR, tests),

@@ -53,6 +53,11 @@ record OrderedAggregates(Terms terms) {
     List<Term> withSeparator(Expr.Call call, List<Term> given) {
         List<Term> operands = new ArrayList<>(given);
         if (call.name().equals("string_agg")
+                && !given.isEmpty()
+                && given.getFirst().kind() == TypeKind.BYTEA) {
+            terms.refuse("string_agg of bytea", "encode the values as hex");
+        }
+        if (call.name().equals("string_agg")
                 && call.arguments().size() == 2
                 && given.get(1).string() == null) {
             operands.set(1, terms.fill("coalesce($1, '')", given.get(1)));
@@ -60,15 +65,26 @@ record OrderedAggregates(Terms terms) {
         return operands;
     }
 
-    /** DISTINCT sorts the values. */
+    /** DISTINCT sorts the values. That is done afterwards, since DuckDB cannot tell that every kind of key is the argument. */
     private Term gathered(Expr.Call call, List<Term> operands) {
-        List<Order> keys = call.distinct() && call.orderBy().isEmpty()
-                ? List.of(new Order(call.argument(0), false, false))
-                : call.orderBy();
-        return over(
-                new Expr.Call(call.name(), call.arguments(), call.distinct(), keys, call.filter()),
-                operands.getFirst(),
-                operands);
+        Term value = operands.getFirst();
+        Order key = call.orderBy().stream().findFirst().orElse(new Order(value.expr(), false, false));
+        if (!call.distinct() || !key.value().equals(value.expr())) {
+            return over(call, value, operands);
+        }
+        boolean isText = call.name().equals("string_agg");
+        List<Item> listed = isText ? call.arguments().subList(0, 1) : call.arguments();
+        Term sorted = terms.fill(
+                "list_sort($1, $2, $3)",
+                over(new Expr.Call("array_agg", listed, true, List.of(), call.filter()), value, operands),
+                terms.string(key.descending() ? "DESC" : "ASC"),
+                terms.string(key.nullsFirst() ? "NULLS FIRST" : "NULLS LAST"));
+        return isText
+                ? terms.fill(
+                        "list_aggregate($1, 'string_agg', $2)",
+                        sorted,
+                        call.arguments().size() > 1 ? operands.get(1) : terms.string(","))
+                : sorted;
     }
 
     private Term over(Expr.Call call, Term value, List<Term> operands) {

@@ -58,6 +58,10 @@ public final class PostgresFunctions implements ScalarFunction.Library {
                 function("pg_bytea", List.of(TEXT), BLOB, (all, row) -> TextFormat.parseBytes(text(all, 0, row))),
                 function("pg_text", List.of(REAL), TEXT, (all, row) -> output(PostgresType.FLOAT4, all, row)),
                 function("pg_text", List.of(DOUBLE), TEXT, (all, row) -> output(PostgresType.FLOAT8, all, row)),
+                // DuckDB's own error() is volatile, and so cannot stand in a window's keys or within TRY.
+                ofText("pg_error", message -> {
+                    throw new IllegalArgumentException(message);
+                }),
                 ofText("pg_interval_text", TextFormat::interval),
                 ofText("pg_regexp", pattern -> Patterns.regexp(pattern, false)),
                 ofText("pg_regexp_longest", remembered(pattern -> Patterns.regexp(pattern, true))),
