@@ -108,7 +108,7 @@ class RetriesTest {
         write("producer=p&sequence=0", BATCH);
 
         // Until the leader has noticed the outage, it fences first, and its refusal names the new generation.
-        Map<String, ?> early = Map.of("producer", "early", "sequence", 0, "generation", 0, "timeout_ms", 1_500);
+        Map<String, ?> early = Map.of("producer", "early", "sequence", 0, "timeout_ms", 1_500);
         eventually(() -> {
             JsonNode refusal = cluster.post(0, "/v1/tables/t/status", early).error(503, "UNAVAILABLE");
             assertThat(refusal.path("outcome").asText()).isEqualTo("unknown");
@@ -143,6 +143,26 @@ class RetriesTest {
                         .get("fence")
                         .asText())
                 .isEqualTo("durable");
+    }
+
+    @Test
+    void aDurableFenceDoesNotWaitForOtherProducersRows(@TempDir Path directory) throws IOException {
+        cluster = new InProcessCluster(directory, Map.of());
+        cluster.sql(0, "CREATE TABLE t (id BIGINT, note TEXT) WITH (partitions = 1)");
+        status(Map.of("producer", "p", "sequence", 0, "generation", 0));
+        cluster.setStoreFaults("{\"down\": true}");
+        write("producer=other&sequence=0", BATCH);
+
+        // It is asked again both before and after the leader has noticed the outage.
+        Map<String, ?> unfenced = Map.of("producer", "other", "sequence", 1, "timeout_ms", 1_500);
+        Map<String, ?> again = Map.of("producer", "p", "sequence", 0, "generation", 0);
+        assertThat(status(again).get("fence").asText()).isEqualTo("durable");
+        eventually(() -> cluster.post(0, "/v1/tables/t/status", unfenced).text().contains("nothing was fenced"));
+        assertThat(status(again).get("fence").asText()).isEqualTo("durable");
+
+        status(Map.of("producer", "p", "sequence", 0, "generation", 1, "level", "replicated"));
+        cluster.post(0, "/v1/tables/t/status", Map.of("producer", "p", "sequence", 0, "generation", 1))
+                .error(503, "UNAVAILABLE");
     }
 
     @Test

@@ -85,6 +85,10 @@ final class Leadership {
     private Phase phase = Phase.STARTING;
     private long retiredMillis;
     private long clearedTicket;
+
+    /** No producer that {@link #writers} lacks has a later record. */
+    private long lastUntrackedRecord;
+
     private boolean activationReported;
     private boolean rolloverRequested;
 
@@ -101,6 +105,7 @@ final class Leadership {
         this.epoch = assignment.epoch();
         this.startRecord = replica.lastNumber();
         this.recovered = replica.mark(startRecord - 1).position();
+        this.lastUntrackedRecord = startRecord - 1;
         this.notBeforeMillis = notBeforeMillis;
         this.quorum = assignment.replicas().size() / 2 + 1;
         this.durable = new DurableQuorum(replica, context.wal());
@@ -177,8 +182,15 @@ final class Leadership {
     private void forgetIfCommitted(String name) {
         Writer writer = writers.get(name);
         if (writer != null && writer.lastRecord <= replica.committedNumber()) {
+            lastUntrackedRecord = Math.max(lastUntrackedRecord, writer.lastRecord);
             writers.remove(name);
         }
+    }
+
+    /** Whether a quorum knows that all of a producer's records are durable, fences included. */
+    boolean isDurable(Writer writer) {
+        long lastRecord = writer.lastRecord == 0 ? lastUntrackedRecord : writer.lastRecord;
+        return lastRecord <= durable.mark().recordNumber();
     }
 
     /** False if the disk is full. */

@@ -104,7 +104,7 @@ final class Sequencer {
             if (problem != null) {
                 call.refuse(problem);
             } else {
-                hold(leadership, writer.lastRecord, call, notWritten(request, producer), null, false);
+                hold(leadership, writer.lastRecord, call, notWritten(leadership, writer, request), null, false);
             }
         }
         leadership.forgetIfIdle(request.producer(), writer);
@@ -239,7 +239,7 @@ final class Sequencer {
     private void reportFenced(
             Leadership leadership, Writer writer, StatusRequest request, PendingCall<WriteStatus> call) {
         if (hasLease(leadership)) {
-            hold(leadership, writer.lastRecord, call, notWritten(request, writer.producer), null, false);
+            hold(leadership, writer.lastRecord, call, notWritten(leadership, writer, request), null, false);
         } else {
             call.refuse(admission.noQuorum());
         }
@@ -258,8 +258,9 @@ final class Sequencer {
                 name, context.wal().incarnation(), context.history().get());
     }
 
-    private WriteStatus notWritten(StatusRequest request, ProducerStateEntry producer) {
-        return statusOf(request, producer, Level.REPLICATED, null);
+    private WriteStatus notWritten(Leadership leadership, Writer writer, StatusRequest request) {
+        boolean isDurable = request.settlesAttempts() && leadership.isDurable(writer);
+        return statusOf(request, writer.producer, isDurable ? Level.DURABLE : Level.REPLICATED, null);
     }
 
     private WriteStatus statusOf(

@@ -317,7 +317,8 @@ public final class WriteGateway implements RowWriter {
         StatusRequest ofLatest = new StatusRequest(
                 request.tableId(), request.producer(), StatusRequest.LATEST_SEQUENCE, null, request.timeoutMillis());
         return logs.status(ofLatest).thenAccept(latest -> {
-            if (request.sequence() >= latest.nextSequence()) {
+            boolean isFenced = request.generation() != null && request.generation() < latest.generation();
+            if (request.sequence() >= latest.nextSequence() && !isFenced) {
                 throw Problem.of(
                                 ErrorCode.UNAVAILABLE,
                                 "The batch has not arrived, but that cannot be made final while the object store is down, so nothing was fenced. Send the batch again, or ask later")
