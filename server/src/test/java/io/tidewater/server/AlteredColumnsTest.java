@@ -12,6 +12,7 @@ import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.ClientProtocol;
 import io.tidewater.core.protocol.WriteAck;
@@ -128,6 +129,17 @@ class AlteredColumnsTest {
 
         assertIsRefused(producer.send(batch));
         assertThatThrownBy(producer::close).hasMessageContaining("Look the table up again");
+    }
+
+    /** A batch names its columns by one fingerprint, and nodes know only those of whole schemas. */
+    @Test
+    void expectedFailureABatchOfSomeColumnsFromBeforeARenameIsRefusedByALaterProducer() {
+        BatchBuilder ids = new BatchBuilder(create("subset").schema().columns().subList(0, 1));
+        alter("subset", "RENAME COLUMN id TO meter");
+        Producer producer = client.table("subset").producer("p");
+
+        assertIsRefused(producer.send(ids.addRow(1L).build()));
+        assertThatThrownBy(producer::close).hasMessageContaining("another table's");
     }
 
     @Test
