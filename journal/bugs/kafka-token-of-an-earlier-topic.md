@@ -17,4 +17,6 @@ Callers share questions, so a flood of them writes no more than the sink answers
 
 **Cost.** Such a call needs a running sink, and waits for one or two of its looks, which come every 200 ms for each topic of a task. Each question is two small records in the log.
 
+An independent tester (a model) showed that a running sink of the last release never answers. Its bookmarks can be told by their lack of an epoch, but to trust them would bring the wrong token back. So the call is refused, and its error names the upgrade.
+
 **Tests.** `test_kafka.py` for the nodes, and `SinkTaskTest.aQuestionAboutTheTopicIsAnsweredOnlyWhileThatHasItsName`.

@@ -14,6 +14,8 @@
 
 A sink claims the ID before it opens it. While an ID has no owner, as after an upgrade, the node also asks under each principal that has a key.
 
+**A failed attempt.** The claim was first the ID behind a prefix, which a second tester (a model) found too long for topics of 237 to 248 characters. It is now as long as the ID (`aTopicIsWrittenThoughItsProducerIdHasTheGreatestLength`).
+
 **Cost.** Two more status calls for each opening, and one for each principal the first time. Any key that may write the table can claim an unused ID.
 
 **What is left.** Rows of an earlier release, whose principal has lost its keys and has not run this sink since, are not seen. Nor does a node of that release check a claim.

@@ -6,8 +6,10 @@
 
 **Cause.** A date's text was read as a timestamp, and passed if that was midnight in UTC.
 
-**Fix.** The parser that HTTP uses reads it.
+**Fix.** The parser that HTTP uses reads it, less a time of midnight with no offset from UTC.
 
-**Cost.** `2027-01-05T00:00:00` is refused too, as over HTTP.
+**A failed attempt.** The first fix refused `2027-01-05T00:00:00Z` too, which had always been stored rightly. A second tester (a model) found that.
+
+**Cost.** None.
 
 **Test.** `RowBatchTest.aDateIsNotReadAsATime`.

@@ -1,14 +1,35 @@
 package io.tidewater.core;
 
+import java.util.regex.Pattern;
+
 /**
  * Producer IDs under which nothing is written. By their generations the Kafka sink and the nodes tell each other what a
  * {@link KafkaBookmark} cannot, since that needs a row.
  */
 public final class KafkaMarkers {
-    /** Before a sink opens a producer, it opens the same ID with this prefix. Nodes refuse that to all principals but one. */
-    public static final String OWNER_PREFIX = "kafka-owner:";
+    private static final char CLAIM_MARK = '\u0005';
+    private static final Pattern CLAIM = Pattern.compile("(?s).*:[\\w.-]+" + CLAIM_MARK + "\\d+");
 
     private KafkaMarkers() {}
+
+    /**
+     * A sink opens it before it opens this producer, and nodes refuse that to all principals but one. A control character takes the
+     * place of the last colon, since the ID may have no room for a prefix.
+     */
+    public static String claim(String producerId) {
+        int colon = producerId.lastIndexOf(':');
+        return producerId.substring(0, colon) + CLAIM_MARK + producerId.substring(colon + 1);
+    }
+
+    public static boolean isClaim(String markerId) {
+        return CLAIM.matcher(markerId).matches();
+    }
+
+    /** The producer ID of a {@link #claim}. */
+    public static String claimedBy(String claim) {
+        int mark = claim.lastIndexOf(CLAIM_MARK);
+        return claim.substring(0, mark) + ':' + claim.substring(mark + 1);
+    }
 
     /** A sink takes it once this topic's name has gone to another. */
     public static String replaced(String topicId) {

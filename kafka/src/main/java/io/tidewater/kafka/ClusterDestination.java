@@ -54,7 +54,7 @@ final class ClusterDestination implements Destination {
     @Override
     public CompletableFuture<Optional<Writer>> open(String name, String producerId) {
         return inBackground(() -> find(name).map(table -> {
-            table.producer(KafkaMarkers.OWNER_PREFIX + producerId).close();
+            table.producer(KafkaMarkers.claim(producerId)).close();
             return new ProducerWriter(table, table.producer(producerId));
         }));
     }

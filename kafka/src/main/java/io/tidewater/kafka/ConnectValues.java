@@ -25,6 +25,7 @@ import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.data.Time;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class ConnectValues {
     private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
     private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
+    private static final Pattern MIDNIGHT_UTC = Pattern.compile("[Tt ]00:00(:00(\\.0+)?)?([Zz]|[+-]00(:?00)?)?$");
     private static final Set<Kind> TAKE_FRACTIONS =
             EnumSet.of(Kind.INTEGER, Kind.BIGINT, Kind.REAL, Kind.DOUBLE, Kind.DECIMAL, Kind.TEXT);
 
@@ -65,15 +67,16 @@ final class ConnectValues {
      */
     static void add(ColumnBuilder column, @Nullable Schema schema, Object value, @Nullable TimeUnit epochUnit) {
         Kind kind = column.column().type().kind();
-        if (kind != Kind.REAL && kind != Kind.DOUBLE) {
+        boolean isTime = kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
+        if (kind != Kind.REAL && kind != Kind.DOUBLE && !(isTime && keepsMicros(value, epochUnit))) {
             requireAsSent(schema, value);
         }
-        if (kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ) {
+        if (isTime) {
             column.addLong(microsOf(schema, value, epochUnit));
         } else if (kind == Kind.DATE) {
             long micros = microsOf(schema, value, epochUnit);
             if (value instanceof String text && !isCount(text, epochUnit)) {
-                addText(column, text);
+                addText(column, MIDNIGHT_UTC.matcher(text).replaceFirst(""));
             } else if (micros % MICROS_PER_DAY == 0) {
                 column.addInt((int) (micros / MICROS_PER_DAY));
             } else {
@@ -125,6 +128,11 @@ final class ConnectValues {
             throw new IllegalArgumentException(
                     "the converter may have rounded " + value + ". Use ByteArrayConverter, or send it as a string");
         }
+    }
+
+    /** Whether it is a double whose rounding has cost only digits beyond the microsecond, which no time keeps. */
+    private static boolean keepsMicros(Object value, @Nullable TimeUnit unit) {
+        return unit != null && value instanceof Double count && Math.ulp(count) * (double) unit.toNanos(1) < 1_000;
     }
 
     private static boolean isCount(String text, @Nullable TimeUnit unit) {

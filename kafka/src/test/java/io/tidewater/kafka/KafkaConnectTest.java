@@ -273,9 +273,23 @@ class KafkaConnectTest {
     }
 
     @Test
+    void aTopicIsWrittenThoughItsProducerIdHasTheGreatestLength() throws Exception {
+        String topic = "x".repeat(248);
+        stack.createTopic(topic, 1);
+        client.query("CREATE TABLE lengthy (id BIGINT)");
+        stack.putSink("lengthy", sinkKey, Map.of("topics", topic, "tidewater.tables", ".*:lengthy"));
+
+        KafkaOffset sent = KafkaOffset.of(topic, 0, send(topic, "{\"id\": 0}"));
+        client.kafkaToken("lengthy", sent.withPrincipal("sink")).join();
+
+        assertThat(client.query("FROM lengthy").toList()).hasSize(1);
+        stack.connect("DELETE", "lengthy", null);
+    }
+
+    @Test
     void aProducerWithRowsAndNoOwnerGoesOnlyToThePrincipalThatWroteThem() {
         client.query("CREATE TABLE inherited (id BIGINT)");
-        String claim = KafkaMarkers.OWNER_PREFIX + "kafka:inherited:0";
+        String claim = KafkaMarkers.claim("kafka:inherited:0");
         try (TidewaterClient sink = stack.client(sinkKey)) {
             sink.table("inherited").producer("kafka:inherited:0").add(1L).join();
 

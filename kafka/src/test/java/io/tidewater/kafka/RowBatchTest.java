@@ -134,12 +134,7 @@ class RowBatchTest {
     @Test
     void aNumberThatMayHaveBeenRoundedFitsOnlyAColumnThatRounds() {
         Double rounded = Double.valueOf("7.00000000000000001");
-        Stream.of(
-                        ColumnType.decimal(38, 18),
-                        ColumnType.BIGINT,
-                        ColumnType.INTEGER,
-                        ColumnType.TEXT,
-                        ColumnType.TIMESTAMP)
+        Stream.of(ColumnType.decimal(38, 18), ColumnType.BIGINT, ColumnType.INTEGER, ColumnType.TEXT, ColumnType.DATE)
                 .forEach(type ->
                         assertThatThrownBy(() -> stored("s", type, rounded)).hasMessageContaining("rounded"));
         assertThatThrownBy(() -> stored("v", ColumnType.TEXT, Map.of("a", List.of(rounded))))
@@ -148,6 +143,15 @@ class RowBatchTest {
         assertThat(stored("v", ColumnType.DOUBLE, rounded)).isEqualTo(7.0);
         Struct typed = new Struct(SchemaBuilder.struct().field("v", Schema.FLOAT64_SCHEMA)).put("v", 1.25);
         assertThat(storedFrom("v", ColumnType.decimal(5, 2), typed)).isEqualTo(new BigDecimal("1.25"));
+    }
+
+    @Test
+    void aDoubleIsATimeWhileItTellsMicrosecondsApart() {
+        Stream.of("1799143200.25", "1799143200.000001", "1799143200.999999", "-0.000001")
+                .forEach(sent -> assertThat(stored("s", ColumnType.TIMESTAMP, Double.valueOf(sent)))
+                        .isEqualTo(stored("s", ColumnType.TIMESTAMP, sent)));
+        assertThatThrownBy(() -> stored("s", ColumnType.TIMESTAMP, Double.valueOf("17991432000.000001")))
+                .hasMessageContaining("rounded");
     }
 
     @Test
@@ -183,11 +187,13 @@ class RowBatchTest {
 
     @Test
     void aDateIsNotReadAsATime() {
-        Stream.of("2027-01-05T19:00:00-05:00", "0000-01-01")
+        Stream.of("2027-01-05T19:00:00-05:00", "2027-01-05T00:00:00.0000001Z", "0000-01-01")
                 .forEach(text -> Stream.of("v", "day")
                         .forEach(name -> assertThatThrownBy(() -> stored(name, ColumnType.DATE, text))
                                 .isInstanceOf(DataException.class)));
-        assertThat(stored("v", ColumnType.DATE, "2027-01-05")).isEqualTo(LocalDate.parse("2027-01-05"));
+        Stream.of("", "T00:00:00Z", " 00:00", "T00:00:00.000+00:00")
+                .forEach(time -> assertThat(stored("v", ColumnType.DATE, "2027-01-05" + time))
+                        .isEqualTo(LocalDate.parse("2027-01-05")));
     }
 
     @Test

@@ -34,14 +34,13 @@ public final class KafkaOwners {
     }
 
     public static boolean isClaim(StatusRequest request) {
-        return request.sequence() == StatusRequest.UNUSED_SEQUENCE
-                && request.producer().startsWith(KafkaMarkers.OWNER_PREFIX);
+        return request.sequence() == StatusRequest.UNUSED_SEQUENCE && KafkaMarkers.isClaim(request.producer());
     }
 
     /** Answers as to the opening of a producer, or fails if the ID is another principal's. */
     public CompletableFuture<WriteStatus> claim(TableDefinition table, StatusRequest request, Access access) {
         access.require(Access.Right.WRITE, table);
-        String id = request.producer().substring(KafkaMarkers.OWNER_PREFIX.length());
+        String id = KafkaMarkers.claimedBy(request.producer());
         Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
         int holder = Math.max(1, Checksums.crc32c(UTF_8.encode(access.who())) >>> 1);
         // Whoever has a bookmark doubles nothing by going on from it.

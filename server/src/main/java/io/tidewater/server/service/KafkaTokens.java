@@ -103,9 +103,10 @@ public final class KafkaTokens {
                         return Optional.of(lacking + "those below " + bookmark.nextOffset());
                     }
                     if (!isSame) {
-                        return Optional.of("No running sink has confirmed that " + record.topic()
-                                + " is still the topic with the ID " + bookmark.topicId()
-                                + ". Give the topic ID of your record");
+                        return Optional.of(
+                                "No running sink has confirmed that " + record.topic()
+                                        + " is still the topic with the ID " + bookmark.topicId()
+                                        + ". Give the topic ID of your record, or upgrade the sink if it is older than the nodes");
                     }
                     token.complete(new KafkaToken(requireNonNull(latest.token()).asCovering(), bookmark.topicId()));
                     return Optional.empty();
