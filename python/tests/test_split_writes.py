@@ -2,6 +2,7 @@
 
 import io
 
+import numpy
 import pandas
 import pyarrow
 import pytest
@@ -197,6 +198,70 @@ def test_a_write_is_refused_while_only_some_of_its_earlier_rows_are_left(client,
     client.query(f"DELETE FROM {table} WHERE id >= 7")
     producer.write(as_arrow(range(400)))
     assert stored(client, table) == list(range(400))
+
+
+def die_at(client, table, monkeypatch, batch, ids):
+    fail_once(monkeypatch, batch, arrives=True)
+    with pytest.raises(TidewaterError, match="No answer"):
+        client.producer(table, "job").write(as_arrow(ids))
+
+
+@pytest.mark.parametrize("steps", ["wrong delete right", "wrong right delete", "right wrong delete"])
+def test_a_write_goes_on_though_the_rows_of_another_were_deleted(client, table, monkeypatch, steps):
+    batches = iter([1, 3])
+    for step in steps.split():
+        if step == "delete":
+            client.query(f"DELETE FROM {table} WHERE id >= 1000")
+        else:
+            die_at(client, table, monkeypatch, next(batches), range(400) if step == "right" else range(1000, 1400))
+
+    client.producer(table, "job").write(as_arrow(range(400)))
+
+    assert stored(client, table) == list(range(400))
+
+
+def test_a_write_of_an_earlier_release_goes_on_after_an_earlier_delete(client, table, monkeypatch):
+    client.producer(table, "job").write(as_dicts([-1]))
+    client.query(f"DELETE FROM {table} WHERE id < 0")
+    with monkeypatch.context() as without_origins:
+        without_origins.setattr("tidewater.bookmark._MAX_CHARACTERS", 0)
+        die_at(client, table, without_origins, 2, range(400))
+
+    client.producer(table, "job").write(as_arrow(range(400)))
+
+    assert stored(client, table) == list(range(400))
+
+
+def test_a_write_goes_on_with_nodes_that_tell_of_no_removals(client, table, monkeypatch):
+    call = Transport.call
+
+    def as_an_earlier_release(transport, path, *arguments, **named):
+        if path.endswith("/recall"):
+            raise TidewaterError("NOT_FOUND", f"There is nothing at {path}")
+        answer = call(transport, path, *arguments, **named)
+        return {name: value for name, value in answer.items() if name not in ("last_removal", "has_primary_key")}
+
+    monkeypatch.setattr(Transport, "call", as_an_earlier_release)
+    die_at(client, table, monkeypatch, 1, range(400))
+
+    client.producer(table, "job").write(as_arrow(range(400)))
+
+    assert stored(client, table) == list(range(400))
+
+
+@pytest.mark.parametrize("wrap", [lambda buffer: buffer, memoryview])
+def test_a_generator_may_fill_one_buffer_again(client, table, wrap):
+    def rows():
+        number, buffer = numpy.array(0), bytearray(1)
+        for each in range(200):
+            number[()] = buffer[0] = each
+            yield {"id": number, "payload": wrap(buffer)}
+
+    client.query(f"ALTER TABLE {table} ADD COLUMN payload BLOB")
+    client.producer(table).write(rows())
+
+    found = client.query(f"SELECT id, payload FROM {table} ORDER BY id").to_dicts()
+    assert found == [{"id": each, "payload": bytes([each])} for each in range(200)]
 
 
 def test_a_repeated_write_replaces_a_row_that_came_in_between(client, table, monkeypatch):

@@ -6,8 +6,29 @@ from dataclasses import dataclass, field, replace
 from tidewater.digest import Digest
 from tidewater.encoding import Sliceable
 
-# As many as fit in a bookmark's 512 characters.
+_MAX_CHARACTERS = 512
+# As many as fit in them.
 MAX_PIECES = 20
+
+
+@dataclass(frozen=True)
+class Origin:
+    #: A piece's batches are among these.
+    batches: range
+    #: The table's `last_removal` before the first was sent.
+    last_removal: int
+
+    @staticmethod
+    def parse(text: str) -> "Origin | None":
+        found = re.fullmatch(r"0:(\d+)-(\d+)-(\d+)", text)
+        return Origin(range(int(found[1]), int(found[2])), int(found[3])) if found else None
+
+    def __str__(self) -> str:
+        """It has the form of a piece without rows, so that earlier releases can read the rest."""
+        return f"0:{self.batches.start}-{self.batches.stop}-{self.last_removal}"
+
+    def through(self, sequence: int) -> "Origin":
+        return replace(self, batches=range(self.batches.start, sequence + 1))
 
 
 @dataclass(frozen=True)
@@ -18,10 +39,12 @@ class Piece:
     digest: str
     #: By this it can grow. An inherited piece has none.
     state: Digest = field(default_factory=Digest, compare=False)
+    #: An earlier release stores none, and a full bookmark only the latest.
+    origin: Origin | None = field(default=None, compare=False)
 
     def followed_by(self, rows: Sliceable) -> "Piece":
         state = self.state.followed_by(rows)
-        return Piece(self.rows + len(rows), str(state), state)
+        return Piece(self.rows + len(rows), str(state), state, self.origin)
 
 
 NO_ROWS = Piece(0, "")
@@ -43,28 +66,29 @@ class Bookmark:
     inherited: tuple[Piece, ...] = ()
     #: Those that this process has written or repeated since it last finished a write. The last one grows.
     own: tuple[Piece, ...] = ()
-    #: No piece has a batch before this one.
-    first_batch: int = 0
-    #: The table's `last_removal` before that batch was sent.
-    last_removal: int = 0
 
     @staticmethod
     def parse(text: str, batches: int) -> "Bookmark":
         if not re.fullmatch(r"split,\d+,\d+(,\d+:[\w-]+)*", text):
             return Bookmark()
-        _, extra_batches, last_write, *pieces = text.split(",")
-        fields = [piece.split(":") for piece in pieces]
-        inherited = tuple(Piece(int(rows), digest) for rows, digest in fields if rows != "0")
-        start = re.search(r",0:(\d+)-(\d+)", text)
-        first_batch, last_removal = map(int, start.groups()) if start else (0, 0)
-        bookmark = Bookmark(int(extra_batches), int(last_write), inherited, (), first_batch, last_removal)
+        _, extra_batches, last_write, *items = text.split(",")
+        inherited, origin = [], None
+        for item in items:
+            rows, digest = item.split(":")
+            if rows != "0":
+                inherited.append(Piece(int(rows), digest, origin=origin))
+            origin = Origin.parse(item)
+        bookmark = Bookmark(int(extra_batches), int(last_write), tuple(inherited))
         return bookmark.after_writes(batches - int(extra_batches))
 
     def __str__(self) -> str:
-        pieces = [f"{piece.rows}:{piece.digest}" for piece in self.pieces[-MAX_PIECES:]]
-        # It has the form of a piece without rows, so that earlier releases can read the rest.
-        start = [f"0:{self.first_batch}-{self.last_removal}"] if pieces else []
-        return ",".join(["split", str(self.extra_batches), str(self.last_write), *start, *pieces])
+        pieces = self.pieces[-MAX_PIECES:]
+        items = ["split", str(self.extra_batches), str(self.last_write)]
+        items += [f"{piece.rows}:{piece.digest}" for piece in pieces]
+        for back, piece in enumerate(reversed(pieces), 1):
+            if piece.origin and len(",".join([*items, str(piece.origin)])) <= _MAX_CHARACTERS:
+                items[-back] = f"{piece.origin},{items[-back]}"
+        return ",".join(items)
 
     @property
     def pieces(self) -> tuple[Piece, ...]:
@@ -79,12 +103,16 @@ class Bookmark:
         if longest is None:
             return None
         index = self.inherited.index(longest)
+        longest = replace(longest, origin=self.inherited[index].origin)
         return replace(self, inherited=self.inherited[:index] + self.inherited[index + 1 :], own=(*self.own, longest))
 
-    def after_part(self, rows: Sliceable, extends: bool, last_write: int) -> "Bookmark":
+    def with_new_piece(self, origin: Origin) -> "Bookmark":
+        return replace(self, own=(*self.own[-MAX_PIECES:], replace(NO_ROWS, origin=origin)))
+
+    def after_part(self, rows: Sliceable, sequence: int, last_write: int) -> "Bookmark":
         """After a batch that does not finish its write."""
-        own = self.own if extends else (*self.own[-MAX_PIECES:], NO_ROWS)
-        grown = (*own[:-1], own[-1].followed_by(rows))
+        last = self.own[-1].followed_by(rows)
+        grown = (*self.own[:-1], replace(last, origin=last.origin and last.origin.through(sequence)))
         return replace(
             self, extra_batches=self.extra_batches + 1, last_write=max(self.last_write, last_write), own=grown
         )

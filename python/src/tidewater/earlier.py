@@ -2,6 +2,7 @@
 
 from typing import Any
 
+from tidewater.bookmark import Bookmark, Piece
 from tidewater.errors import TidewaterError
 from tidewater.transport import Transport
 
@@ -13,19 +14,29 @@ class EarlierRows:
         self._producer_id = producer_id
         self._timeout = timeout
 
-    def are_live(self, table: Any, sequences: range) -> bool:
-        """True if all rows of these batches are live, and False if none is. Anything else is an error."""
+    def are_live(self, table: Any, pieces: tuple[Piece, ...], bookmark: Bookmark, end: int) -> bool:
+        """True if all rows of these pieces are live, and False if none is. Anything else is an error."""
         try:
+            sequences = {sequence for piece in pieces if piece.origin for sequence in piece.origin.batches}
             batches = [self._recall(table, sequence) for sequence in sequences]
+            if not all(piece.origin for piece in pieces) or _rows_of(batches) < sum(piece.rows for piece in pieces):
+                batches = self._latest(table, pieces[0].rows if len(bookmark.pieces) == 1 else None, end)
             live = self._count(table, batches)
         except TidewaterError as error:
             if error.is_transient:
                 raise
             raise in_doubt(f"they could not be counted ({error})") from error
-        written = sum(batch["rows"] for batch in batches)
+        written = _rows_of(batches)
         if 0 < live < written:
             raise in_doubt(f"only {live} of that process's last {written} rows are left")
         return live > 0
+
+    def _latest(self, table: Any, rows: int | None, end: int) -> list[Any]:
+        """The last batches that have just these many rows, or else all."""
+        batches: list[Any] = []
+        while len(batches) < end and _rows_of(batches) != rows:
+            batches.append(self._recall(table, end - len(batches) - 1))
+        return batches
 
     def _recall(self, table: Any, sequence: int) -> Any:
         body = {"producer": self._producer_id, "sequence": sequence, "table_id": table["table_id"]}
@@ -39,6 +50,10 @@ class EarlierRows:
         )
         sql = f'SELECT count(*) FROM "{name}" WHERE _partition = {batches[0]["partition"]:d} AND ({ranges})'
         return int(self._transport.call("/v1/sql", self._timeout, {"sql": sql})["rows"][0][0])
+
+
+def _rows_of(batches: list[Any]) -> int:
+    return sum(batch["rows"] for batch in batches)
 
 
 def in_doubt(reason: str) -> TidewaterError:

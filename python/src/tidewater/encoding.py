@@ -22,6 +22,7 @@ Rows: TypeAlias = "Iterable[Mapping[str, Any]] | pandas.DataFrame | pyarrow.Tabl
 Sliceable: TypeAlias = "list[Mapping[str, Any]] | pyarrow.Table | pyarrow.RecordBatch"
 
 _BYTES = (bytes, bytearray, memoryview)
+_IMMUTABLE = frozenset({type(None), bool, int, float, str, bytes, decimal.Decimal, datetime.date, datetime.datetime})
 _FAMILIES = (bool, int, float, decimal.Decimal, str, datetime.date)
 _SQL_TYPES = ((datetime.date, "DATE"), (decimal.Decimal, "DECIMAL"), (_BYTES, "BLOB"))
 _MAX_MESSAGE = 300
@@ -205,8 +206,20 @@ def to_sequence(rows: Rows, is_column: Callable[[str], bool]) -> Sliceable:
     if isinstance(rows, pyarrow.Table | pyarrow.RecordBatch):
         _refuse_lost_index(rows.schema, is_column)
         return rows
-    # A generator may fill one dict again and again, and a caller may do so before it settles a write.
-    return [dict(row) if isinstance(row, Mapping) else row for row in ([rows] if isinstance(rows, Mapping) else rows)]
+    return list(map(_as_it_is_now, [rows] if isinstance(rows, Mapping) else rows))
+
+
+def _as_it_is_now(value: Any) -> Any:
+    """A generator may fill one dict or buffer again and again, and a caller may do so before it settles a write."""
+    if isinstance(value, Mapping):
+        if _IMMUTABLE.issuperset(map(type, value.values())):
+            return dict(value)
+        return {name: each if type(each) in _IMMUTABLE else _as_it_is_now(each) for name, each in value.items()}
+    if isinstance(value, list | tuple):
+        return list(map(_as_it_is_now, value))
+    if isinstance(value, _BYTES):
+        return bytes(value)
+    return value.copy() if type(value).__name__ in ("ndarray", "MaskedArray") else value
 
 
 def _blob_columns(rows: list[Mapping[str, Any]]) -> list[str]:

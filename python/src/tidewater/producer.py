@@ -7,7 +7,7 @@ from dataclasses import dataclass, replace
 from types import TracebackType
 from typing import Any, Literal, Self, TypeAlias
 
-from tidewater.bookmark import MAX_PIECES, Bookmark
+from tidewater.bookmark import MAX_PIECES, Bookmark, Origin, Piece
 from tidewater.earlier import EarlierRows, in_doubt
 from tidewater.encoding import Rows, Sliceable, encode_rows, to_sequence
 from tidewater.errors import TidewaterError
@@ -104,6 +104,8 @@ class Producer:
         self._open_calls = 0
         #: How many rows the last call that was partly written left over.
         self._rows_left = 0
+        #: Whether the stored bookmark still has pieces that were given up.
+        self._has_forgotten = False
 
     def write(self, rows: Rows, level: Level = "replicated") -> Ack:
         """Writes dicts, a pandas DataFrame or Arrow data as one batch, whole or not at all.
@@ -117,13 +119,7 @@ class Producer:
         whole = to_sequence(
             rows, lambda name: any(name.lower() == column["name"].lower() for column in self._columns())
         )
-        write, bookmark = _Write(level, [whole]), self._bookmark
-        while bookmark.inherited and (further := bookmark.repeating(rest := whole[write.rows_written :])):
-            bookmark = further
-            write.skip(rest, bookmark.own[-1].rows)
-        if write.rows_written and not self._may_skip():
-            write, bookmark = _Write(level, [whole]), replace(bookmark, inherited=(), own=())
-        self._bookmark = bookmark
+        write = self._begin(whole, level)
         # A call that goes on with a failed one needs a piece of its own only for a job that restarts from that call.
         if len(self._bookmark.pieces) >= MAX_PIECES and self._bookmark.own and len(whole) == self._rows_left:
             write.extends = True
@@ -193,8 +189,21 @@ class Producer:
     ) -> None:
         self.flush()
 
-    def _may_skip(self) -> bool:
-        """Whether the bookmark's pieces can stand for their rows. If not, writing those again doubles none."""
+    def _begin(self, whole: Sliceable, level: Level) -> _Write:
+        """Skips the inherited pieces with which the rows begin, and forgets those that cannot stand for their rows."""
+        while True:
+            write, bookmark = _Write(level, [whole]), self._bookmark
+            while bookmark.inherited and (further := bookmark.repeating(rest := whole[write.rows_written :])):
+                bookmark = further
+                write.skip(rest, bookmark.own[-1].rows)
+            if not write.rows_written or self._may_skip(bookmark.own[len(self._bookmark.own) :]):
+                self._bookmark = bookmark
+                return write
+            self._bookmark = replace(self._bookmark, inherited=bookmark.inherited)
+            self._has_forgotten = True
+
+    def _may_skip(self, pieces: tuple[Piece, ...]) -> bool:
+        """Whether the pieces can stand for their rows. If not, writing those again doubles none."""
         self.flush()
         try:
             table = self._describe()
@@ -203,9 +212,11 @@ class Producer:
             # Another write may have replaced a keyed row, and its second copy only replaces the first.
             if table.get("has_primary_key"):
                 return False
-            if table.get("last_removal") == self._bookmark.last_removal:
+            removals = {piece.origin.last_removal if piece.origin else 0 for piece in pieces}
+            # A node of an earlier release tells neither of removals nor where a batch's rows are.
+            if "last_removal" not in table or removals == {table["last_removal"]}:
                 return True
-            return self._earlier.are_live(table, range(self._bookmark.first_batch, self._batches))
+            return self._earlier.are_live(table, pieces, self._bookmark, self._batches)
         except TidewaterError as error:
             error.outcome = "not_written"
             raise
@@ -290,12 +301,13 @@ class Producer:
         body, content_type, arguments = _encode(rows)
         sequence = self._batches
         if len(write.parts) > 1:
-            after = before.after_part(rows, write.extends, self.next_sequence + self._open_calls - 1)
-            if not before.pieces:
-                after = replace(after, first_batch=sequence, last_removal=self._describe().get("last_removal", 0))
+            after = before
+            if not write.extends:
+                after = after.with_new_piece(Origin(range(sequence, sequence), self._describe().get("last_removal", 0)))
+            after = after.after_part(rows, sequence, self.next_sequence + self._open_calls - 1)
         else:
             after = before.after_writes(self.next_sequence + 1)
-        if after != before:
+        if after != before or self._has_forgotten:
             arguments["bookmark"] = str(after)
         return _Batch(sequence, body, content_type, arguments, len(rows), after)
 
@@ -304,7 +316,7 @@ class Producer:
         write.parts.pop()
         write.rows_written += batch.rows
         write.extends = True
-        self._bookmark = batch.bookmark
+        self._bookmark, self._has_forgotten = batch.bookmark, False
         if not write.parts:
             self.next_sequence += 1
             self._open_calls = 0
