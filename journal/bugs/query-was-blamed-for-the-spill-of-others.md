@@ -8,6 +8,6 @@
 
 **Fix.** DuckDB's refusal is judged like one of memory, by what else ran. A spool knows its own bytes. Both give `OVERLOADED` with a hint unless the query alone filled the space.
 
-**Cost.** A query that can never fit gets `OVERLOADED` while other heavy ones run.
+**Cost.** A query that can never fit gets `OVERLOADED` while others [hold some of the space](query-was-excused-by-others-that-held-no-spill.md).
 
 **Test.** `EngineLimitsTest.aSortIsNotBlamedForTheSpillSpaceThatAnotherHolds` and `aSpoolIsBlamedOnlyIfItAloneHasFilledTheSpace`.

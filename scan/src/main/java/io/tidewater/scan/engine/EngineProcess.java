@@ -12,7 +12,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,8 +35,13 @@ final class EngineProcess {
     /** Of two that run out of memory together, the second to say so must not seem to have been alone. */
     private static final long HEAVY_LINGERS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** Of two that run out of spill space together, each may have freed its own before the other looks. */
+    private static final long SPILL_LINGERS_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private final Process process;
     private final Path socket;
+    private final Path spill;
+    private final AtomicLong spillRefusedAtNanos = new AtomicLong(System.nanoTime() - SPILL_LINGERS_NANOS);
 
     /** Those that were lost stay, so that each is judged against the same set of concurrent statements. */
     private final Set<EngineAttempt> attempts = ConcurrentHashMap.newKeySet();
@@ -42,9 +50,10 @@ final class EngineProcess {
     private final CompletableFuture<EngineFailure.Cause> ended = new CompletableFuture<>();
     private volatile long heavyGoneAtNanos = System.nanoTime();
 
-    EngineProcess(Process process, Path socket) {
+    EngineProcess(Process process, Path socket, Path spill) {
         this.process = process;
         this.socket = socket;
+        this.spill = spill;
     }
 
     /** Passes on what the process prints until it has ended, and returns why it did. */
@@ -108,6 +117,27 @@ final class EngineProcess {
         }
         attempts.remove(attempt);
         return loss;
+    }
+
+    /** DuckDB had no spill space for the statement. Returns whether it is to blame, which it is unless others hold some. */
+    boolean refuseSpill(EngineAttempt attempt) {
+        long now = System.nanoTime();
+        boolean isShared = now - spillRefusedAtNanos.getAndSet(now) < SPILL_LINGERS_NANOS || holdsSpill();
+        boolean isToBlame = refuse(attempt).isToBlame();
+        if (isToBlame || isShared) {
+            return isToBlame;
+        }
+        LockSupport.parkNanos(SPILL_LINGERS_NANOS);
+        return spillRefusedAtNanos.get() == now;
+    }
+
+    /** DuckDB deletes a file with its last block, and a statement's blocks go before it reports its failure. */
+    private boolean holdsSpill() {
+        try (Stream<Path> files = Files.list(spill)) {
+            return files.anyMatch(file -> file.toFile().length() > 0);
+        } catch (IOException _) {
+            return true;
+        }
     }
 
     /** The connection broke. A process that does that and lives on cannot be reached, and is replaced too. */

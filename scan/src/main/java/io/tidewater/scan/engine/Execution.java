@@ -184,7 +184,7 @@ final class Execution implements BatchStream {
             return process.refuse(attempt);
         }
         if (last.equals(new EngineReply.Failed(ErrorCode.TOO_LARGE, QueryErrors.NO_SPILL_SPACE))) {
-            throw QueryErrors.noSpillSpace(process.refuse(attempt).isToBlame());
+            throw QueryErrors.noSpillSpace(process.refuseSpill(attempt));
         }
         process.release(attempt);
         if (last instanceof EngineReply.Failed(ErrorCode code, String message)) {

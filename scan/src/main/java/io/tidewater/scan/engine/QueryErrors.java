@@ -10,6 +10,7 @@ public final class QueryErrors {
     private static final long RETRY_MILLIS = 500;
     private static final String ENGINE_BUG = "The SQL engine has a bug. ";
     static final String NO_SPILL_SPACE = "The query needs more spill space than query.spill_bytes allows";
+    private static final String NO_SPILL_SPACE_LEFT = "The query needs more spill space than others have left free";
 
     private QueryErrors() {}
 
@@ -34,9 +35,14 @@ public final class QueryErrors {
 
     /** All of a node's queries share that space. */
     public static TidewaterException noSpillSpace(boolean isToBlame) {
-        return isToBlame
-                ? of(ErrorCode.TOO_LARGE, NO_SPILL_SPACE)
-                : overloaded("The query needs more spill space than others have left free");
+        return isToBlame ? of(ErrorCode.TOO_LARGE, NO_SPILL_SPACE) : overloaded(NO_SPILL_SPACE_LEFT);
+    }
+
+    /** Whether the same work may succeed in smaller parts. */
+    public static boolean isDueToSize(TidewaterException failure) {
+        return failure.code() == ErrorCode.TOO_LARGE
+                || (failure.code() == ErrorCode.OVERLOADED
+                        && failure.problem().message().equals(NO_SPILL_SPACE_LEFT));
     }
 
     public static TidewaterException cancelled() {

@@ -82,7 +82,7 @@ final class RemotePart implements BatchStream {
         try {
             return deadline.await(peers.call(node, method, request, CALL_MILLIS));
         } catch (TidewaterException e) {
-            isTooLarge = e.code() == ErrorCode.TOO_LARGE;
+            isTooLarge = QueryErrors.isDueToSize(e);
             throw e.code() == ErrorCode.TIMEOUT && !deadline.hasPassed()
                     ? QueryErrors.of(
                             ErrorCode.UNAVAILABLE, "Node %s stopped answering during the query".formatted(node))

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -28,6 +29,9 @@ class EngineLimitsTest {
     private static final String SORT =
             "SELECT max(r) FROM (SELECT row_number() OVER (ORDER BY hash(range)) AS r, range FROM range(%d))";
 
+    private static final Map<String, String> LIMITS =
+            Map.of("query.memory_bytes", "64MiB", "query.spill_bytes", "128MiB", "query.threads", "2");
+
     @TempDir
     private static Path directory;
 
@@ -36,10 +40,7 @@ class EngineLimitsTest {
 
     @BeforeAll
     static void start() {
-        node = new LoopbackNode(
-                "n1",
-                directory,
-                Map.of("query.memory_bytes", "64MiB", "query.spill_bytes", "128MiB", "query.threads", "2"));
+        node = new LoopbackNode("n1", directory, LIMITS);
         engine = new DuckEngine(node.context());
     }
 
@@ -69,6 +70,25 @@ class EngineLimitsTest {
 
             assertIsToBeRetried(catchThrowableOfType(
                     TidewaterException.class, () -> engine.run(sort, soon()).drain()));
+        }
+    }
+
+    @Test
+    void aSortIsNotExcusedByAStatementThatHoldsNoSpillSpace(@TempDir Path ownDirectory) {
+        try (LoopbackNode ownNode = new LoopbackNode("n2", ownDirectory, LIMITS);
+                DuckEngine own = new DuckEngine(ownNode.context());
+                BatchStream other = own.run(EngineStatement.of("FROM range(1000000000000)"), soon())) {
+            long bytes = 0;
+            while (bytes < 16 << 20) {
+                bytes += Objects.requireNonNull(other.next()).sizeBytes();
+            }
+            EngineStatement sort = EngineStatement.of(SORT.formatted(12_000_000));
+
+            assertThat(catchThrowableOfType(
+                                    TidewaterException.class,
+                                    () -> own.run(sort, soon()).drain())
+                            .code())
+                    .isEqualTo(ErrorCode.TOO_LARGE);
         }
     }
 
@@ -154,6 +174,7 @@ class EngineLimitsTest {
         assertThat(refusal).hasMessageContaining("spill space");
         assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED);
         assertThat(refusal.problem().retryAfterMillis()).isPositive();
+        assertThat(QueryErrors.isDueToSize(refusal)).as("a part is halved").isTrue();
     }
 
     private static String coresOf(Path task) throws IOException {
