@@ -19,6 +19,8 @@
 | DuckDB 2.0.1 | Its source has the same stages. The fix, `fe9ee98b391`, is later, and says that the join can also lose rows. Check that before an upgrade |
 | `debug_asof_iejoin` | By reading, it needs a type with an infinity |
 
+**What is left.** Another tester found that it still stalls if a positional join, a sample with a seed or a second ASOF join stands before the sort. A sort right after the join would need a subquery, which hides the names of its two sides.
+
 **Cost.** The result of such a join is sorted once more.
 
 **Test.** `OuterAsOfJoinTest`.

@@ -1,6 +1,7 @@
 package io.tidewater.server;
 
 import static io.tidewater.server.InProcessCluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +16,8 @@ import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.stage.DerivedStages;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -87,6 +90,22 @@ class DeadRowFaultsTest {
         }
     }
 
+    /** A known issue: thousands of such rows therefore take minutes. */
+    @Test
+    void expectedFailureAViewListsTheStoreForEachDeadRowThatItPasses() throws Exception {
+        client.query("CREATE TABLE spoiled (wh INTEGER) WITH (partitions = 1)");
+        client.query("INSERT INTO spoiled SELECT if(range < 40, 2147483647, 1) FROM range(1000)");
+        client.query("DELETE FROM spoiled WHERE wh > 1");
+        await("durable", "spoiled");
+        awaitSavedLists();
+        long before = listings();
+
+        client.query("CREATE MATERIALIZED VIEW spoiled_joules AS SELECT sum(wh * 3600) AS joules FROM spoiled");
+        await("view:spoiled_joules", "spoiled");
+
+        assertThat(listings() - before).isGreaterThanOrEqualTo(40);
+    }
+
     @Test
     void rowsAreResolvedAfterARestartInAnOutage() throws Exception {
         client.query("CREATE TABLE restarted (id BIGINT PRIMARY KEY) WITH (partitions = 1)");
@@ -143,6 +162,17 @@ class DeadRowFaultsTest {
                 assertThat(lists.get()).contains(used);
             }
             eventually(() -> !lists.get().contains(used));
+        }
+    }
+
+    private static long listings() throws IOException {
+        try (InputStream counts =
+                URI.create(cluster.storeUrl()).resolve("/_requests").toURL().openStream()) {
+            return new String(counts.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(line -> line.contains(" LIST "))
+                    .mapToLong(line -> Long.parseLong(line.substring(0, line.indexOf(' '))))
+                    .sum();
         }
     }
 

@@ -1,10 +1,15 @@
 package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tidewater.client.Query;
 import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -59,5 +64,21 @@ class OuterAsOfJoinTest {
                     .map(row -> row.get(0))
                     .containsExactlyInAnyOrder(1L, 2L, 3L);
         }
+    }
+
+    /** A known issue: these steps stand between the join and its sort, and DuckDB stalls again. */
+    @ParameterizedTest
+    @ValueSource(strings = {"POSITIONAL JOIN range(2) z", "USING SAMPLE reservoir(2 ROWS) REPEATABLE (1)"})
+    void expectedFailureBeforeAStepOfOneTask(String step) {
+        String join =
+                "SELECT r.k FROM (FROM readings WHERE t % 2 = 0) l ASOF FULL JOIN tariffs r ON l.k = r.k AND l.t >= r.t ";
+        Query stalled = Query.of(join + step).timeout(Duration.ofSeconds(2));
+
+        assertThat(client.query(join).toList()).hasSize(3);
+        assertThat(catchThrowableOfType(
+                                TidewaterException.class,
+                                () -> client.query(stalled).toList())
+                        .code())
+                .isEqualTo(ErrorCode.TIMEOUT);
     }
 }
