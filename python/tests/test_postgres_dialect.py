@@ -484,6 +484,12 @@ def test_a_product_with_a_long_whole_numeric_parameter(port: psycopg.Connection)
     assert found == [(Decimal("12345678900000000.00"),)]
 
 
+def test_expected_failure_a_series_refuses_a_whole_numeric_parameter(port: psycopg.Connection) -> None:
+    for sql in "SELECT * FROM generate_series(%s, 5)", "SELECT gcd(%s, 10)":
+        with pytest.raises(psycopg.Error, match="No function matches"):
+            port.execute(sql, [Decimal(2)])
+
+
 def test_a_condition_that_converts_and_calls_error_beside_a_join(port: psycopg.Connection) -> None:
     port.execute("CREATE TABLE coded (id INTEGER, code TEXT)")
     port.execute("INSERT INTO coded VALUES (1, '7'), (2, 'none')")

@@ -65,7 +65,8 @@ class ViewFormatTest {
                     "sum(extract(epoch FROM ts - timestamp '2027-01-05') + extract(hour FROM ts))",
                     "to_json(ARRAY[min(wh * 0.5), max(wh * 0.5)])",
                     "max(extract(julian FROM ts))",
-                    "max(len((ARRAY[ARRAY[wh]])[1]))")) {
+                    "max(len((ARRAY[ARRAY[wh]])[1]))",
+                    "max((ARRAY[ts]::text[])[1])")) {
                 ViewDefinition view =
                         Readings.view(1, SqlDialect.POSTGRES.mark("SELECT %s AS a FROM readings".formatted(item)));
                 ViewPlan plan = new ViewCompiler(engine)

@@ -98,7 +98,7 @@ final class Conversions {
             throw SqlErrors.notAsInPostgres("This cast of an array", "cast its elements");
         }
         Expr each = Expr.Call.of("list_transform", array.expr(), Operator.LAMBDA.of(element.expr(), converted));
-        return terms.cast(isPlain ? array : terms.over(each, List.of(array)), type);
+        return terms.cast(isPlain || !terms.mayUseLambdas() ? array : terms.over(each, List.of(array)), type);
     }
 
     /** The value from which DuckDB's own cast makes what PostgreSQL stores in a column of this type. */

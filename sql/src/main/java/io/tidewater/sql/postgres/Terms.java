@@ -37,6 +37,7 @@ final class Terms {
     private @Nullable Terms statement;
 
     private boolean lacksType;
+    private boolean mayUseLambdas = true;
 
     /** The binder gives no columns for a query that is invalid. */
     Terms(Function<Query, List<ResultColumn>> binder, Function<String, Expr> templates, boolean isDescribed) {
@@ -50,6 +51,17 @@ final class Terms {
         Terms stored = new Terms(binder, templates, isDescribed);
         stored.statement = this;
         return stored;
+    }
+
+    /** Such a view would not compile with a lambda. A new one is refused for that. */
+    Terms ofStoredMaterializedView() {
+        Terms stored = ofStoredView();
+        stored.mayUseLambdas = false;
+        return stored;
+    }
+
+    boolean mayUseLambdas() {
+        return mayUseLambdas;
     }
 
     boolean mayRefuse() {

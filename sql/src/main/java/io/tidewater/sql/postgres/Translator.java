@@ -87,7 +87,7 @@ public final class Translator {
     public Query translate(Query query, SqlDialect dialect, Catalog catalog, List<String> targets, Deadline deadline) {
         Terms terms =
                 new Terms(probe -> bind(probe, deadline), template -> parse(template, deadline), catalog.isDescribed());
-        terms = catalog.isStored() ? terms.ofStoredView() : terms;
+        terms = catalog.isStored() ? terms.ofStoredMaterializedView() : terms;
         DigitColumns digitColumns = new DigitColumns();
         SelectTranslator blocks = new SelectTranslator(terms, catalog, dialect, digitColumns);
         SelectTranslator.Block block = blocks.translate(query, null);
