@@ -52,12 +52,13 @@ class ExpiringRowsTest {
     private static final TableDefinition DUE = TABLE.withFloors(0, true);
 
     private final Map<String, Object> cluster = new ConcurrentHashMap<>();
+    private final Map<String, Object> catalog =
+            new ConcurrentHashMap<>(Map.of("dueFloorMicros", OptionalLong.of(TimeUnit.DAYS.toMicros(FLOOR_DAY))));
     private final List<WriteRequest> logged = new ArrayList<>();
     private final CompletableFuture<WriteAck> acknowledged = new CompletableFuture<>();
     private final ExpiringRows rows = new ExpiringRows(
             CutChooserTest.answering(Cluster.class, cluster),
-            CutChooserTest.answering(
-                    Catalog.class, Map.of("dueFloorMicros", OptionalLong.of(TimeUnit.DAYS.toMicros(FLOOR_DAY)))),
+            CutChooserTest.answering(Catalog.class, catalog),
             Runnable::run);
 
     @Test
@@ -81,10 +82,25 @@ class ExpiringRowsTest {
         assertThat(allInLog).succeedsWithin(60, TimeUnit.SECONDS);
     }
 
-    private void write(TableDefinition table, int day) {
+    /** Writes should go on without the store. But only the store can end a due floor, so this refusal lasts as long as the outage. */
+    @Test
+    void expectedFailureOfABatchWithOneExpiredRowWhileAFloorIsDueAndTheStoreIsDown() {
+        catalog.put("isStoreDown", true);
+
+        write(DUE, FLOOR_DAY, FLOOR_DAY + 1);
+        write(DUE, FLOOR_DAY, FLOOR_DAY + 1, FLOOR_DAY - 1);
+
+        assertThat(logged).map(request -> request.refusalIfNew() != null).containsExactly(false, true);
+    }
+
+    private void write(TableDefinition table, int... days) {
         cluster.put(
                 "state", new ClusterState(1, 1, Map.of(), Map.of(1L, new TablePlacement(table, List.of(), "n1", 1))));
-        var batch = new BatchBuilder(COLUMNS).addRow(LocalDate.ofEpochDay(day)).build();
+        var builder = new BatchBuilder(COLUMNS);
+        for (int day : days) {
+            builder.addRow(LocalDate.ofEpochDay(day));
+        }
+        var batch = builder.build();
         var _ = rows.append(new WriteRequest(1, 0, "", 0, 0, Level.REPLICATED, 60_000, batch), request -> {
             logged.add(request);
             return acknowledged;
