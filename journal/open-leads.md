@@ -90,6 +90,7 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | PostgreSQL | A bare `user` can be a column. `65::"char"` gives `6`. A quoted `"numeric"` column is not refused. `SET TRANSACTION ISOLATION LEVEL` without BEGIN gives no one cut. In an autocommit batch, a DELETE before a failing INSERT stays but counts as failed | Seen once; reading |
 | SQL | A conversion in ON, `strptime`, or text against a numeric parameter can fail on rows that a join leaves out. DuckDB 2.0.1's outer ASOF join may lose rows, so upgrade only to a release with its commit `fe9ee98b391` | Reading |
 | Memory | No share counts the lists of dead rows that travel with scans, or `ConditionTester`'s 16 MiB. With every share full the collector has no room. Two caches in `lake` still follow the heap | Reading |
+| Outages | With the store down, the writer dead and every cached file deleted, a read of recent rows [failed for a minute](bugs/a-test-expected-a-read-to-fail-that-could-succeed.md) | Seen once |
 | Log | A leader with a full disk that lacks many records cannot fetch them | Reading |
 | Views | A resting cursor can outlive a replaced piece. After a restart in an outage, `resolved` waits if the table's files are in no cache. A view that does not compile stops DROP COLUMN | Reading |
 | Controller | A voter tells a full disk from damage by English error text. Syncs of 2 s on the leader in an outage cost a sound node its lease. A voter that is given five names in place of three does not vote, and a moved one does not say why it waits | Reading; seen once |

@@ -9,4 +9,7 @@
 **Wrong guesses.** That the log still had all rows: it cannot, with 24 MB of them and a window of 2 MiB. That slow inserts give every seal a second copy: three such runs passed.
 With a read after each insert, which has its files copied at once, one run in five was answered, and with the right sum. After all cached files of the table were deleted, that run and the four others were refused.
 
-**Fix.** The test deletes all cached data files, as its name had claimed. Its assertions are unchanged, and the recent rows must now be read with fewer files at hand.
+**Fix.** Before the scan that must fail, the test deletes all cached data files. Its assertions, and its scene up to there, are unchanged.
+
+**A first version went further, and found something.** It deleted them before the reads of recent rows too. Once, at a load of about 70 on 32 cores, one of those reads then failed for a minute: it fell back on an earlier version's small seals, whose copies were gone.
+So recent rows can depend on cached files, and not on the log alone. That run was not traced, and it is [an open lead](../open-leads.md).

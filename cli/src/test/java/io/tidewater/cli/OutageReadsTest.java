@@ -62,19 +62,15 @@ class OutageReadsTest {
 
     @Test
     void withNoCopyLeftRecentRowsStayReadableAndOlderOnesFailNamingTheStore() throws Exception {
-        loseTheStoreAndTheWriter();
-        // The inputs of merges count too, since a scan falls back on an earlier version's files.
-        for (String node : NODES) {
-            for (Path copy : copiesOn(node, "tables/*/data/*.parquet")) {
-                Files.deleteIfExists(copy);
-            }
-        }
+        deleteCopiesOf(loseTheStoreAndTheWriter());
 
         assertThat(first("SELECT sum(n)::BIGINT FROM t WHERE ts >= " + RECENT)).isEqualTo(7);
         assertThat(first("SELECT sum(total)::BIGINT FROM v WHERE m >= " + RECENT))
                 .isEqualTo(7);
         assertThat(first("SELECT count(*) FROM t WHERE matches(note, 'fuse') AND ts >= " + RECENT))
                 .isEqualTo(7);
+        // A scan falls back on an earlier version, so the inputs of merges are copies too.
+        deleteCopiesOf("tables/*/data/*.parquet");
         assertThatThrownBy(() -> cluster.sql(ALL_ROWS)).isInstanceOfSatisfying(ApiException.class, refusal -> {
             assertThat(refusal.error().get("code").asText()).isEqualTo("UNAVAILABLE");
             assertThat(refusal.error().get("message").asText()).contains("store");
@@ -84,8 +80,8 @@ class OutageReadsTest {
         assertThat(first(ALL_ROWS)).isEqualTo(24_000_070);
     }
 
-    /** Another node then has a copy of the table's one file, which no query has opened. */
-    private void loseTheStoreAndTheWriter() throws IOException, InterruptedException {
+    /** Returns the key of the table's one file. Another node then has a copy of it, which no query has opened. */
+    private String loseTheStoreAndTheWriter() throws IOException, InterruptedException {
         client.query(
                 "CREATE TABLE t (ts TIMESTAMP NOT NULL, n BIGINT, note TEXT, filler TEXT) WITH (partitions = 6, time = 'ts')");
         client.query(
@@ -112,6 +108,15 @@ class OutageReadsTest {
         cluster.setStoreFaults("{\"down\": true}");
         insert(RECENT, 10);
         cluster.processes().kill(List.of(writer));
+        return key;
+    }
+
+    private void deleteCopiesOf(String key) throws IOException {
+        for (String node : NODES) {
+            for (Path copy : copiesOn(node, key)) {
+                Files.deleteIfExists(copy);
+            }
+        }
     }
 
     private Token insert(String time, int fillerBytes) {
