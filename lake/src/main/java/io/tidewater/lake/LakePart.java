@@ -9,6 +9,7 @@ import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PeerPlanners;
 import io.tidewater.lake.catalog.PinnedVersion;
+import io.tidewater.lake.catalog.SavedVersion;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.catalog.VersionTracker;
 import io.tidewater.lake.commit.ReaderLeaseStore;
@@ -47,7 +48,9 @@ import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.task.Threads;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
@@ -253,5 +256,10 @@ public final class LakePart implements AutoCloseable {
         threads.close();
         sealWriter.close();
         mergeWorker.close();
+    }
+
+    /** The IDs of the tables of which a node has saved a version in this folder. */
+    public static Set<Long> tablesSeenIn(Path nodeFolder) {
+        return SavedVersion.numbersIn(nodeFolder).keySet();
     }
 }

@@ -1,6 +1,6 @@
 package io.tidewater.server.erase;
 
-import io.tidewater.lake.catalog.SavedVersion;
+import io.tidewater.lake.LakePart;
 import io.tidewater.spi.task.FailureTracker;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -45,7 +45,7 @@ public final class ScrubMarks {
         try {
             if (!NodePlace.LOG.entriesIn(nodeFolder).isEmpty()) {
                 Map<Long, Integer> tables = new HashMap<>(Map.of(FORGOTTEN_TABLES, 0));
-                SavedVersion.numbersIn(nodeFolder).keySet().forEach(tableId -> tables.put(tableId, 0));
+                LakePart.tablesSeenIn(nodeFolder).forEach(tableId -> tables.put(tableId, 0));
                 new ScrubMarks(nodeFolder).raise(tables);
             }
         } catch (IOException e) {
