@@ -4,7 +4,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 code as it was then. [The manual](../README.md#manual) describes it now, and [Performance](../docs/performance.md) has the current figures.
 
 [bugs/](bugs) has one file for each bug that testers found in a release or in a fix: who found it, how it showed, its cause, the fix, what failed, its cost and its test.
-[cost-of-the-fixes](cost-of-the-fixes.md) times them together. [open-leads](open-leads.md) lists what is still to be tried, and [set-aside](set-aside.md) what was built and taken out again. [set-aside](set-aside.md) names work that was built, and taken out again.
+[cost-of-the-fixes](cost-of-the-fixes.md) times those of 0.4.0 together, and [a second entry](cost-of-the-fixes-in-0.5.md) those of 0.5.0. [open-leads](open-leads.md) lists what is still to be tried, and [set-aside](set-aside.md) what was built and taken out again. [set-aside](set-aside.md) names work that was built, and taken out again.
 
 ## The write path and the log
 

@@ -1,0 +1,24 @@
+# What the fixes of 0.5.0 cost the main job
+
+**Method.** `bench/measure halyard:15,halyard-burst:30 --warmup 15 --set node.real_time=false`, on an idle virtual machine with 32 AMD EPYC cores. The two builds took turns, three times each.
+Every run had 15,048 right answers and no wrong one. In the first run of `5a5a387d`, the cores waited 96 s for their host, against 3 to 15 s in the others.
+
+| | `5a5a387d` | `448e4726` |
+|---|---|---|
+| `halyard`, thousand rows for each CPU-second | 161; 207; 194 | 198; 213; 214 |
+| Write-to-answer p99, ms | 179; 41; 45 | 43; 38; 37 |
+| View p99, ms | 111; 19; 23 | 28; 24; 24 |
+| Durable ack p99, ms | 1,130; 939; 924 | 956; 1,008; 1,002 |
+| `halyard-burst`, thousand rows for each CPU-second | 366; 447; 479 | 453; 487; 452 |
+| Write-to-answer p99, ms | 452; 147; 45 | 65; 62; 58 |
+| Ack p99, ms | 245; 34; 30 | 36; 34; 36 |
+| Durable ack p99, ms | 1,104; 1,151; 1,624 | 1,428; 973; 1,208 |
+
+No cost in CPU shows. Against the two calm runs, `halyard`'s durable acknowledgments and view reads are a little slower at p99, which three short runs cannot tell from noise.
+
+The fixes were timed only together. This workload has no primary key, DELETE or PostgreSQL client, where most of them lie; each entry in [bugs/](bugs) gives its own cost. Long bursts were not run.
+
+## What the fixes broke
+
+Six independent testers (models) were each given some of the fixes for under half an hour, with the last release to compare. They found over a dozen regressions that the fixes' own tests had passed.
+Nearly all were new refusals of everyday use, and several lay where two fixes met. Comparing with the last release, and not only with the promise, is what showed them.
