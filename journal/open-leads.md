@@ -91,6 +91,11 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | SQL | A conversion in ON, `strptime`, or text against a numeric parameter can fail on rows that a join leaves out. DuckDB 2.0.1's outer ASOF join may lose rows, so upgrade only to a release with its commit `fe9ee98b391` | Reading |
 | Memory | No share counts the lists of dead rows that travel with scans, or `ConditionTester`'s 16 MiB. With every share full the collector has no room. Two caches in `lake` still follow the heap | Reading |
 | Outages | With the store down, the writer dead and every cached file deleted, a read of recent rows [failed for a minute](bugs/a-test-expected-a-read-to-fail-that-could-succeed.md) | Seen once |
+| Start | A node froze for 52 s as it started, with all spare carriers taken, until Lucene had chosen its vectorization | Seen once |
+| Tokens | A `TokenSet` with a write from before a restore may fail every wait for `erased`. Leaders of the preview do not hold back expiring rows, so retention can revive a row while two builds run | Reading |
+| Producers | After a failover, or once its producer has written again, a status call can wait for the store though its fence is durable. Beyond about 15 unfinished split writes, Python's oldest may be refused after any DELETE | Reading |
+| PostgreSQL | A stored view fails if a document repeats the JSON key that it reads. After an upgrade, views with `(array_agg(m / 3))[1]::text`, or a product of three intervals' seconds, failed. An array of `bytea` is sent as JSON. `ViewFormatTest` no longer freezes `->>` | Seen once each |
+| SQL | On a table with a DELETE, a lone query that can never fit sometimes gets `OVERLOADED`, since its own scans count as others | Seen |
 | Log | A leader with a full disk that lacks many records cannot fetch them | Reading |
 | Views | A resting cursor can outlive a replaced piece. After a restart in an outage, `resolved` waits if the table's files are in no cache. A view that does not compile stops DROP COLUMN | Reading |
 | Controller | A voter tells a full disk from damage by English error text. Syncs of 2 s on the leader in an outage cost a sound node its lease. A voter that is given five names in place of three does not vote, and a moved one does not say why it waits | Reading; seen once |
