@@ -12,7 +12,7 @@
 | `TRY` alone | It would hide the error of a row that does reach the condition |
 | **Move a form that passes the rows on which it fails, and run the real one last** | Chosen: `LateConversions`. A dependence on `1 IN (SELECT 1)` keeps DuckDB from moving it |
 
-My first version took a column's type only from `KeyFlow`, which knows no bare name beside a `VALUES`. The rewrite is always safe, so a guess by name is enough there.
+My first version took a column's type only from `KeyFlow`, which knows no bare name beside a `VALUES`. I took the rewrite to be always safe, and so guessed by name there. [It was not](delayed-conversions-took-the-keys-of-joins.md).
 
 **Cost.** A block with a join or a subquery whose WHERE converts a text column, by a cast too, is no longer aggregated on each node in a broadcast join. Its filter still runs there.
 

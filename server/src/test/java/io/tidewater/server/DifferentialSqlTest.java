@@ -203,6 +203,30 @@ class DifferentialSqlTest {
         }
     }
 
+    /** Within TRY, an equality is no join key, so DuckDB would compare all pairs. */
+    @Test
+    void onlyAConditionOnOneColumnOfItsOwnBlockIsDelayed() throws SQLException {
+        for (String sql : List.of(
+                "CREATE TABLE numerals (id INTEGER, s TEXT)", "INSERT INTO numerals VALUES (1, '1'), (2, '2')")) {
+            client.query(sql).close();
+            plain.execute(sql);
+        }
+        String joined = "FROM numerals a JOIN numerals b USING (id) WHERE ";
+        assertThat(explain(GeneratedQuery.of(joined + "a.s = 1"))).containsIgnoringCase("TRY(");
+        for (String sql : List.of(
+                "SELECT a.id FROM numerals a, numerals b WHERE a.s::INTEGER = b.id",
+                "SELECT b.id FROM (SELECT s::INTEGER AS s FROM numerals) a, numerals b WHERE a.s = b.id",
+                "FROM numerals o WHERE EXISTS (" + joined + "a.id = o.s::INTEGER)",
+                "FROM numerals o WHERE EXISTS (" + joined + "a.id = o.id AND o.s = 1)",
+                "SELECT (SELECT max(id) FROM numerals) AS m " + joined + "a.s::INTEGER = m",
+                "SELECT (SELECT max(s) FROM numerals) AS s FROM (SELECT id FROM numerals) WHERE s = 2",
+                "SELECT id " + joined + "CASE WHEN a.s::INTEGER < 0 THEN error('negative') ELSE true END")) {
+            assertThat(explain(GeneratedQuery.of(sql))).as(sql).doesNotContainIgnoringCase("TRY(");
+            assertThat(plain.query(sql).rows()).as(sql).isNotEmpty();
+            assertThat(difference(GeneratedQuery.of(sql), true)).as(sql).isEmpty();
+        }
+    }
+
     private Optional<String> difference(GeneratedQuery query, boolean compareNames) throws SQLException {
         plain.execute("SET search_path = '%s'".formatted(query.usesHiddenColumns() ? "positioned,main" : "main"));
         Answer expected = null;

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 
 /**
  * Keeps a condition that converts text, as {@code text = 10} and {@code id = 'x'} do, from failing on rows that a join or a subquery
@@ -30,11 +29,13 @@ final class LateConversions {
     private static final Expr ANCHOR =
             new Expr.Subquery(Expr.Subquery.Form.ANY, Query.of(SELECT_ONE), ONE, Operator.EQUAL);
 
+    private final Query statement;
     private final Map<String, Source> sources;
     private final KeyFlow flow;
     private final Binder binder;
 
     private LateConversions(Query statement, Map<String, Source> sources, Binder binder) {
+        this.statement = statement;
         this.sources = sources;
         this.flow = new KeyFlow(statement, sources);
         this.binder = binder;
@@ -50,16 +51,10 @@ final class LateConversions {
         if (known == null || !(block.body() instanceof Select select) || !leavesRowsOutLater(select)) {
             return block;
         }
-        Function<Expr, Optional<ColumnType>> types = name -> known.filtered()
-                .fields()
-                .find(name)
-                .map(RelationFields.Field::origin)
-                .map(origin -> origin.column().type())
-                .or(() -> typeOfNamesake(name));
         List<Expr> conditions = new ArrayList<>();
         List<Expr> late = new ArrayList<>();
         for (Expr condition : Exprs.conjuncts(select.where())) {
-            if (Functions.isPerRow(condition) && condition.contains(node -> mayFailToConvert(node, types))) {
+            if (shouldDelay(condition, known, written.equals(statement))) {
                 Expr passes = Operator.NOT_DISTINCT_FROM.of(Expr.Cast.of(condition, "BOOLEAN"), Expr.Literal.of(true));
                 // DuckDB counts error() as volatile, and so refuses it within TRY.
                 if (!condition.contains(node -> Exprs.isCall(node, "error"))) {
@@ -78,7 +73,28 @@ final class LateConversions {
         return block.withBody(select.withWhere(Exprs.allOf(conditions)));
     }
 
-    /** For a name that is in doubt. A wrong guess only delays a condition. */
+    /**
+     * Only a condition on one column of the block's own FROM is delayed, since any other may be the key of a join. DuckDB's TRY holds
+     * no subquery, for which a select item's alias may stand.
+     */
+    private boolean shouldDelay(Expr condition, KeyFlow.Block block, boolean isOutermost) {
+        List<Expr.Name> names = condition.nodes(Expr.Name.class).distinct().toList();
+        if (names.size() != 1 || !Functions.isPerRow(condition)) {
+            return false;
+        }
+        Expr.Name name = names.getFirst();
+        Optional<RelationFields.Field> field = block.filtered().fields().find(name);
+        boolean mayBeAlias = block.names().select().items().stream()
+                .anyMatch(item -> Identifiers.same(item.name(), name.path().getFirst()));
+        Optional<ColumnType> type = field.isEmpty() && isOutermost && !mayBeAlias
+                ? typeOfNamesake(name)
+                : field.map(RelationFields.Field::origin)
+                        .map(origin -> origin.column().type());
+        return type.filter(column -> condition.contains(node -> mayFailToConvert(node, column)))
+                .isPresent();
+    }
+
+    /** For a column that is in doubt, as one beside a VALUES is. */
     private Optional<ColumnType> typeOfNamesake(Expr expr) {
         List<String> types = sources.values().stream()
                 .flatMap(source -> source.columns().stream())
@@ -95,26 +111,19 @@ final class LateConversions {
                 || !Exprs.conjuncts(select.where()).stream().allMatch(Functions::isPerRow);
     }
 
-    private boolean mayFailToConvert(Expr node, Function<Expr, Optional<ColumnType>> types) {
-        List<ColumnType> columns = node.children().stream()
-                .filter(Expr.Name.class::isInstance)
-                .flatMap(operand -> types.apply(operand).stream())
-                .distinct()
-                .toList();
+    private boolean mayFailToConvert(Expr node, ColumnType column) {
+        if (node.children().stream().noneMatch(Expr.Name.class::isInstance)) {
+            return false;
+        }
         if (node instanceof Expr.Cast cast) {
-            return columns.contains(ColumnType.TEXT)
+            return column.equals(ColumnType.TEXT)
                     && !cast.orNull()
                     && !StoredTypes.named(cast.type()).equals(Optional.of(ColumnType.TEXT));
         }
-        if (columns.isEmpty()
-                || !(node instanceof Expr.Operation operation
-                        && operation.operator().isComparison())) {
-            return false;
-        }
-        return (columns.size() > 1 && columns.contains(ColumnType.TEXT))
-                || operation.operands().stream()
-                        .anyMatch(operand ->
-                                operand instanceof Expr.Literal literal && !suits(literal, columns.getFirst()));
+        return node instanceof Expr.Operation operation
+                && operation.operator().isComparison()
+                && operation.operands().stream()
+                        .anyMatch(operand -> operand instanceof Expr.Literal literal && !suits(literal, column));
     }
 
     private boolean suits(Expr.Literal literal, ColumnType column) {
