@@ -229,6 +229,31 @@ class DeleteConditionsTest {
         assertThat(rows(Query.of(named("FROM @")).at(before).withoutErased())).isEqualTo("[[2, Bob]]");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WHERE id NOT IN (SELECT id FROM @)",
+                "WHERE NOT EXISTS (SELECT 1 FROM @ c WHERE c.id = r.id)",
+                "EXCEPT SELECT id FROM @",
+                "LEFT JOIN @ c ON c.id = r.id WHERE c.id IS NULL",
+                "ANTI JOIN @ c USING (id)",
+                "WHERE (id IN (SELECT id FROM @)) = false",
+                "JOIN @ c USING (id) WHERE name = 'Bob'",
+                "WHERE id IN (SELECT id FROM @ WHERE name = 'Bob' UNION SELECT 9)"
+            })
+    void anErasesSubqueryFindsACustomerWhoIsNoLongerLive(String rest) {
+        run(
+                "CREATE TABLE @ (id INTEGER PRIMARY KEY, name TEXT) WITH (partitions = 1)",
+                "INSERT INTO @ VALUES (1, 'Ann'), (2, 'Bob'), (3, 'Cy')");
+        Token before = cut();
+        run("DELETE FROM @ WHERE id = 2");
+
+        remove(1, "ERASE FROM @ WHERE id IN (SELECT r.id FROM (VALUES (2), (3)) r(id) " + rest + ")");
+
+        assertThat(rows(Query.of(named("FROM @ ORDER BY id")).at(before).withoutErased()))
+                .isEqualTo("[[1, Ann], [3, Cy]]");
+    }
+
     @Test
     void noDeadRowMakesAnEraseTakeALiveOneThatItsSelectDoesNotGive() {
         run(

@@ -193,11 +193,51 @@ public final class DeletePlan {
         boolean readsTable = SubqueryConstants.tablesOf(whole)
                 .anyMatch(name -> sources.get(name) instanceof Source.Table read
                         && read.definition().id() == source.definition().id());
-        if (!readsTable || constants.mayVary(query) || whole.allNodes().anyMatch(Functions::isAggregate)) {
+        if (!readsTable || constants.mayVary(query) || !whole.blocks().allMatch(DeletePlan::onlyGrows)) {
             return Optional.empty();
         }
         hasSeenDeleted = true;
         return Optional.of(constants.inWithDeleted(value, query));
+    }
+
+    /** Whether the block has one of the forms that lose no row when its tables and the queries inside it gain some. */
+    private static boolean onlyGrows(Query block) {
+        return switch (block.body()) {
+            case Query.SetOperation set ->
+                set.operator().startsWith("UNION") || set.operator().startsWith("INTERSECT");
+            case Select select ->
+                select.from().nodes().allMatch(DeletePlan::keepsRows)
+                        && (select.where() == null || staysTrue(select.where()))
+                        && block.withBody(select.withWhere(null)).expressions().stream()
+                                .allMatch(DeletePlan::ignoresOtherRows);
+        };
+    }
+
+    private static boolean keepsRows(Relation relation) {
+        return switch (relation) {
+            case Relation.Table _, Relation.Derived _, Relation.Values _, Relation.TableFunction _, Relation.None _ ->
+                true;
+            case Relation.Join join ->
+                switch (join.match()) {
+                    case REGULAR, CROSS, NATURAL ->
+                        join.type() == Relation.Join.Type.INNER || join.type() == Relation.Join.Type.SEMI;
+                    default -> false;
+                };
+            default -> false;
+        };
+    }
+
+    private static boolean staysTrue(Expr filter) {
+        if (isJunction(filter)) {
+            return filter.children().stream().allMatch(DeletePlan::staysTrue);
+        }
+        return (filter instanceof Expr.Subquery subquery && subquery.form() != Expr.Subquery.Form.SCALAR)
+                ? filter.children().stream().allMatch(DeletePlan::ignoresOtherRows)
+                : ignoresOtherRows(filter);
+    }
+
+    private static boolean ignoresOtherRows(Expr expr) {
+        return !expr.contains(node -> node instanceof Expr.Subquery || Functions.isAggregate(node));
     }
 
     private static boolean isJunction(Expr node) {
