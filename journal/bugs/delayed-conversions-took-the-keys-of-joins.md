@@ -6,7 +6,7 @@
 
 **Cause.** `LateConversions` wrapped the condition in TRY and CASE. That left DuckDB no join key, and TRY can hold no subquery. The belief that the rewrite is always safe was wrong.
 
-**Fix.** A condition is delayed only if it names one column, of its block's own FROM. One that calls `error()` still runs only last, outside TRY. A type is guessed by name only in the outermost block, and never for an alias or a column that is known to be computed. Undoing the whole rewrite was the other option, but `text = 10` would have failed again.
+**Fix.** A condition is delayed only if it names one column, of its block's own FROM. One that calls `error()` still runs only last, outside TRY. A type is guessed by name only in the outermost block, and never for an alias. At first I left out computed columns too, but a subquery shows a column in doubt as computed, and two tests failed. Undoing the whole rewrite was the other option, but `text = 10` would have failed again.
 
 **Cost.** The other conditions can again fail to convert a row that a join leaves out, as in the last release. `TRY_CAST` avoids that.
 

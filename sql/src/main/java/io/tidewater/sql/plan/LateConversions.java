@@ -86,10 +86,9 @@ final class LateConversions {
         Optional<RelationFields.Field> field = block.filtered().fields().find(name);
         boolean mayBeAlias = block.names().select().items().stream()
                 .anyMatch(item -> Identifiers.same(item.name(), name.path().getFirst()));
-        Optional<ColumnType> type = field.isEmpty() && isOutermost && !mayBeAlias
-                ? typeOfNamesake(name)
-                : field.map(RelationFields.Field::origin)
-                        .map(origin -> origin.column().type());
+        Optional<ColumnType> type = field.map(RelationFields.Field::origin)
+                .map(origin -> origin.column().type())
+                .or(() -> isOutermost && !mayBeAlias ? typeOfNamesake(name) : Optional.empty());
         return type.filter(column -> condition.contains(node -> mayFailToConvert(node, column)))
                 .isPresent();
     }
