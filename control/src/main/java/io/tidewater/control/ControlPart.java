@@ -44,6 +44,7 @@ public final class ControlPart implements AutoCloseable {
             ControlSettings.REPLACE_AFTER,
             ControlSettings.STEADY_AFTER,
             ControlSettings.LOG_NODES,
+            ControlSettings.INITIAL_LEVEL,
             ControlSettings.SNAPSHOT_EVERY);
 
     /**

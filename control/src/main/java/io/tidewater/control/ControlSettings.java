@@ -2,6 +2,7 @@ package io.tidewater.control;
 
 import io.tidewater.control.leader.ControllerTimeouts;
 import io.tidewater.control.plan.PlacementPlanner;
+import io.tidewater.core.Build;
 import io.tidewater.core.wire.Network;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.node.Settings;
@@ -37,6 +38,14 @@ final class ControlSettings {
 
     static final Setting<Integer> SNAPSHOT_EVERY = Setting.count(
             "cluster.snapshot_every", 1_000, "How many entries a voter adds to its Raft log between snapshots.");
+
+    static final Setting<Integer> INITIAL_LEVEL = Setting.count(
+                    "cluster.initial_level",
+                    Build.STABLE_LEVEL,
+                    "The feature level at which a new cluster starts. A lower one lets an earlier release run its nodes. Only voters read it.")
+            .requiring(
+                    level -> level >= Build.FIRST_LEVEL && level <= Build.STABLE_LEVEL,
+                    "a level from %s to %s".formatted(Build.FIRST_LEVEL, Build.STABLE_LEVEL));
 
     private ControlSettings() {}
 

@@ -406,6 +406,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                 dependencies.tables(),
                 this,
                 dependencies.context().settings().get(ControlSettings.VOTERS),
+                dependencies.context().settings().get(ControlSettings.INITIAL_LEVEL),
                 dependencies.times(),
                 dependencies.pendingIncarnation(),
                 dependencies.incarnationCalls(),

@@ -13,7 +13,7 @@ public record Build(String release, int newestLevel) {
     public static final int FIRST_LEVEL = 5;
 
     /** That of a new cluster. Its formats are frozen, and {@code FormatsTest} holds them to that. */
-    public static final int STABLE_LEVEL = 5;
+    public static final int STABLE_LEVEL = 6;
 
     /**
      * The property lets developers try the next level, and the raise to it. It is off since that level's formats may still change,

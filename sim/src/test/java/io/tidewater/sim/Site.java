@@ -6,6 +6,7 @@ import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.control.store.PendingIncarnation;
 import io.tidewater.control.store.RecordCheck;
 import io.tidewater.control.store.RecordKeeper;
+import io.tidewater.core.Build;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Position;
 import io.tidewater.core.Problem;
@@ -239,6 +240,7 @@ final class Site implements RecordKeeper.Leader {
                 () -> tables,
                 this,
                 voters,
+                Build.STABLE_LEVEL,
                 RestoreSimulation.TIMES,
                 pendingIncarnation,
                 pendingIncarnation::giveUp,

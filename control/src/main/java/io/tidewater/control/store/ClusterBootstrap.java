@@ -69,7 +69,7 @@ final class ClusterBootstrap {
         this.voters = dependencies.voters();
         this.clockMillis = dependencies.clockMillis();
         this.wallClock = dependencies.wallClock();
-        this.found = read.record();
+        this.found = read.etag() == null ? ClusterRecord.noneAt(dependencies.initialLevel()) : read.record();
         this.held = read;
         this.nonce = nonce;
         this.historyId = dependencies.random().nextLong(1, Long.MAX_VALUE);

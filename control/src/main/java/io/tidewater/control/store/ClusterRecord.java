@@ -51,24 +51,7 @@ public record ClusterRecord(
         List<String> downNodes,
         History history) {
     /** Stands for a store that has said definitely that it has no record. */
-    public static final ClusterRecord NONE = new ClusterRecord(
-            Build.STABLE_LEVEL,
-            0,
-            0,
-            0,
-            List.of(),
-            List.of(),
-            Map.of(),
-            List.of(),
-            0,
-            Map.of(),
-            0,
-            Map.of(),
-            List.of(),
-            0,
-            List.of(),
-            List.of(),
-            History.NONE);
+    public static final ClusterRecord NONE = noneAt(Build.STABLE_LEVEL);
 
     /** A partition can fail over at least half this many times while the store is down. */
     static final int EPOCH_HEADROOM = 20_000;
@@ -95,6 +78,28 @@ public record ClusterRecord(
         places = Objects.requireNonNullElse(places, Map.of());
         createdTables = Objects.requireNonNullElse(createdTables, List.of());
         voters = Objects.requireNonNullElse(voters, Map.of());
+    }
+
+    /** What a new cluster of this feature level starts from. */
+    static ClusterRecord noneAt(int level) {
+        return new ClusterRecord(
+                level,
+                0,
+                0,
+                0,
+                List.of(),
+                List.of(),
+                Map.of(),
+                List.of(),
+                0,
+                Map.of(),
+                0,
+                Map.of(),
+                List.of(),
+                0,
+                List.of(),
+                List.of(),
+                History.NONE);
     }
 
     /** It names no voters. */

@@ -105,6 +105,7 @@ public final class RecordKeeper {
             Supplier<DurableTables> tables,
             Leader leader,
             Map<String, String> voters,
+            int initialLevel,
             Times times,
             PendingIncarnation pendingIncarnation,
             PendingIncarnation.Voters others,

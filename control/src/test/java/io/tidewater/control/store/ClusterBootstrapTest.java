@@ -2,6 +2,7 @@ package io.tidewater.control.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.core.Build;
 import io.tidewater.spi.cluster.DefinitionsLease;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.lang.reflect.InvocationHandler;
@@ -141,6 +142,7 @@ class ClusterBootstrapTest {
                 () -> null,
                 leaderOfEmptyNodes(),
                 VOTERS,
+                Build.STABLE_LEVEL,
                 TIMES,
                 own,
                 raise -> answering.stream()
