@@ -74,6 +74,7 @@ class FormatsTest {
             "log record", "log.replica.LogRecord#head",
             "log segment", "log.wal.SegmentHeader#encode",
             "log snapshot", "log.replica.ReplicaSnapshot#encode",
+            "packed boundary", "spi.table.PackedBoundary#encode",
             "producer state", "lake.format.StateCodec#encode",
             "shelf", "log.replica.ProducerPage#head",
             "side file", "lake.format.SideFile#wrap");
@@ -150,8 +151,10 @@ class FormatsTest {
             lines.add("codec %s: %s".formatted(codec.getKey(), checksum(level, (Codec<?>) constant.get(null), type)));
         }
         for (Map.Entry<String, String> layout : LAYOUTS.entrySet()) {
-            String sum = checksumOfLayout(level, find(layout.getValue(), Class::getDeclaredMethods));
-            lines.add("layout %s: %s".formatted(layout.getKey(), sum));
+            java.lang.reflect.Method method = find(layout.getValue(), Class::getDeclaredMethods);
+            if (Samples.isAt(level, method.getDeclaringClass())) {
+                lines.add("layout %s: %s".formatted(layout.getKey(), checksumOfLayout(level, method)));
+            }
         }
         return lines;
     }

@@ -176,7 +176,8 @@ public final class ControlPart implements AutoCloseable {
                 .task("Weighing the definitions", Background.NO_TABLE, Thread::startVirtualThread, () -> {
                     context.definitionBytes()
                             .set(link.state().tables().values().stream()
-                                    .mapToLong(table -> ClusterCapacity.heapBytes(table.definition()))
+                                    .mapToLong(table -> ClusterCapacity.heapBytes(table.definition())
+                                            + table.definition().erasures().pendingBytes())
                                     .sum());
                     return Task.SLEEP;
                 })

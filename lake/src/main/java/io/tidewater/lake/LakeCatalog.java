@@ -7,7 +7,7 @@ import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
-import io.tidewater.lake.catalog.ErasureConditions;
+import io.tidewater.lake.catalog.DefinitionObjects;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PinnedVersion;
@@ -20,9 +20,11 @@ import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.ErasureCondition;
 import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.table.DeletedPositions;
 import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +45,6 @@ final class LakeCatalog implements Catalog {
     private final TableRoles roles;
     private final Cluster cluster;
     private final Threads threads;
-    private final ErasureConditions conditions;
     private final Supplier<OptionalLong> clock;
 
     LakeCatalog(
@@ -51,9 +52,7 @@ final class LakeCatalog implements Catalog {
             TableRoles roles,
             Threads threads,
             Supplier<OptionalLong> clock,
-            Cluster cluster,
-            ErasureConditions conditions) {
-        this.conditions = conditions;
+            Cluster cluster) {
         this.cluster = cluster;
         this.clock = clock;
         this.versions = versions;
@@ -107,14 +106,29 @@ final class LakeCatalog implements Catalog {
     }
 
     @Override
+    public DeletedPositions storePositions(long tableId, int schemaVersion, byte[] positions, Deadline deadline) {
+        return versions.definitionObjects().put(tableId, schemaVersion, positions, deadline);
+    }
+
+    @Override
+    public ByteBuffer positionsOf(DeletedPositions positions, Deadline deadline) {
+        return versions.definitionObjects().get(positions, deadline);
+    }
+
+    @Override
+    public void distrust(DeletedPositions positions) {
+        versions.definitionObjects().distrust(positions);
+    }
+
+    @Override
     public Erasure prepareErasure(
             long tableId, ErasureCondition condition, Erasure.Footprint footprint, Deadline deadline) {
-        return conditions.put(tableId, condition, footprint, deadline);
+        return versions.erasureConditions().put(tableId, condition, footprint, deadline);
     }
 
     @Override
     public ErasureCondition conditionOf(Erasure erasure, Deadline deadline) {
-        return conditions.get(erasure, deadline);
+        return versions.erasureConditions().get(erasure, deadline);
     }
 
     @Override

@@ -5,6 +5,8 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.CatalogIncarnation;
 import io.tidewater.lake.catalog.CommitHighWaterMark;
+import io.tidewater.lake.catalog.DefinitionCopies;
+import io.tidewater.lake.catalog.DefinitionObjects;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PeerPlanners;
@@ -46,7 +48,10 @@ import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.task.Background;
+import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -68,6 +73,8 @@ public final class LakePart implements AutoCloseable {
     private final NodeContext node;
     private final Cluster cluster;
     private final ObjectStore store;
+    private final DefinitionObjects definitionObjects;
+    private final Task copying;
     private final NodeCatalog versions;
     private final ReaderLeaseStore leaseStore;
     private final LakeSettings settings;
@@ -98,9 +105,20 @@ public final class LakePart implements AutoCloseable {
         this.node = node;
         this.cluster = cluster;
         this.store = store;
+        this.definitionObjects = new DefinitionObjects(
+                store,
+                new DefinitionCopies(node.directory(), store, cluster::state),
+                node.bytesFor(MemoryShare.DELETED_POSITIONS),
+                threads);
+        this.copying = node.background()
+                .task("Copying what DELETEs and ERASEs took", Background.NO_TABLE, threads, () -> {
+                    definitionObjects.keepCopies();
+                    return Task.SLEEP;
+                });
         this.versions = new NodeCatalog(
                 new TableStore(store),
                 cache,
+                definitionObjects,
                 threads,
                 settings.manifestCacheBytes(),
                 node.bytesFor(MemoryShare.MANIFESTS),
@@ -126,8 +144,7 @@ public final class LakePart implements AutoCloseable {
                 roles,
                 threads,
                 () -> ClusterClock.nowMillis(node.peers(), cluster),
-                cluster,
-                versions.erasureConditions());
+                cluster);
         this.durableTables = new StoredTables(cluster, node, versions, settings, cleaner::onDrop);
         this.systemTables = List.of(new FilesTable(cluster, catalog, store));
     }
@@ -155,6 +172,7 @@ public final class LakePart implements AutoCloseable {
         cluster.subscribe(state -> {
             part.roles.update(state);
             part.durableTables.update(state);
+            part.copying.wake();
         });
         return part;
     }
@@ -188,6 +206,11 @@ public final class LakePart implements AutoCloseable {
 
     public Scrubbing scrubbing() {
         return new LakeScrubbing(node.directory(), versions, roles, mergeWorker);
+    }
+
+    /** See {@link DefinitionObjects#prune}. */
+    public void pruneDefinitionCopies() throws IOException {
+        definitionObjects.prune();
     }
 
     /** The setting {@code gc.grace}. */
@@ -251,6 +274,7 @@ public final class LakePart implements AutoCloseable {
 
     @Override
     public void close() {
+        copying.close();
         cleaner.close();
         roles.close();
         threads.close();

@@ -118,7 +118,7 @@ record BackupFolder(Path root) {
     }
 
     Path fileOf(String key) {
-        if (!ObjectKeys.isVersioned(key) && !ObjectKeys.isErasure(key)) {
+        if (!ObjectKeys.isVersioned(key) && !ObjectKeys.isOfDefinition(key)) {
             throw new IllegalArgumentException("A table has no object named " + key);
         }
         return root.resolve(key);

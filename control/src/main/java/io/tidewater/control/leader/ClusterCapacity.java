@@ -2,6 +2,8 @@ package io.tidewater.control.leader;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
+import io.tidewater.spi.table.DeletedPositions;
+import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.Locale;
@@ -71,9 +73,7 @@ public final class ClusterCapacity {
     /** About what the table takes on a node that has a replica of all its partitions. */
     public static long heapBytes(TableDefinition table) {
         long stages = (long) table.views().size() + table.indexes().size();
-        long columns = table.schemas().stream()
-                .mapToLong(schema -> schema.columns().size())
-                .sum();
+        long columns = table.storedColumns().count();
         return TABLE_BYTES
                 + table.partitionCount() * (PARTITION_BYTES + stages * STAGE_PARTITION_BYTES)
                 + stages * STAGE_BYTES
@@ -84,19 +84,24 @@ public final class ClusterCapacity {
     /** About what it takes when stored. Earlier versions of the schema count, since old cuts are read under theirs. */
     private static long definitionChars(TableDefinition table) {
         return 256
-                + table.schemas().stream()
-                        .flatMap(schema -> schema.columns().stream())
+                + table.storedColumns()
                         .mapToLong(column -> 24 + column.name().length())
                         .sum()
                 + table.deletions().stream()
-                        .mapToLong(deletion -> 128
-                                + 16L * table.partitionCount()
-                                + deletion.predicate().length())
+                        .mapToLong(ClusterCapacity::deletionChars)
                         .sum()
                 + table.views().stream().mapToLong(view -> view.sql().length()).sum()
                 + table.plainViews().stream()
                         .mapToLong(view -> 256 + view.sql().length())
                         .sum();
+    }
+
+    private static long deletionChars(Deletion deletion) {
+        return 128
+                + (deletion.packedBytes() > 0
+                        ? deletion.packedBytes()
+                        : 16L * deletion.boundary().size())
+                + (deletion.positions() == null ? deletion.predicate().length() : DeletedPositions.MAX_INLINE_BYTES);
     }
 
     private static Problem full(String why) {

@@ -8,6 +8,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.wire.Records;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.PlainView;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.HashSet;
@@ -31,6 +32,9 @@ final class DefinitionEdits {
 
     /** No statement takes a DELETE back, so they leave the rest to other changes. */
     private static final int MAX_BYTES_AFTER_DELETE = MAX_DEFINITION_BYTES / 4 * 3;
+
+    /** Packed boundaries have room of their own: for 200 DELETEs in 2,000 partitions, however far those have got. */
+    private static final int MAX_BOUNDARY_BYTES = 2_400_000;
 
     private static final int MAX_CREDENTIAL_CHARACTERS = 1 << 20;
 
@@ -172,20 +176,22 @@ final class DefinitionEdits {
         StateDraft.Table current = draft.tables().get(table.id());
         if (current != null
                 && table.deletions().size() > current.definition().deletions().size()
-                && Records.toBytes(table).length > MAX_BYTES_AFTER_DELETE) {
+                && (bytesOf(table) > MAX_BYTES_AFTER_DELETE || boundaryBytesOf(table) > MAX_BOUNDARY_BYTES)) {
             return Problem.of(
                     ErrorCode.TOO_LARGE,
-                    String.format(
-                            Locale.ROOT,
-                            "%s has no room for this DELETE. Each keeps its condition and the list of columns in the table's definition, which they may fill to %,d bytes. Copy its rows to a new table",
-                            table.name(),
-                            MAX_BYTES_AFTER_DELETE));
+                    "The definition of %s has no room for this DELETE. %s"
+                            .formatted(
+                                    table.name(),
+                                    boundaryBytesOf(table) == 0
+                                            ? "Raise the cluster's feature level, or copy its rows to a new table"
+                                            : "Copy its rows to a new table"));
         }
-        boolean needsRoom = current == null || !advancesErasures(current.definition(), table);
+        boolean needsRoom = current == null
+                || !(advancesErasures(current.definition(), table) || convertsDeletions(current.definition(), table));
         // A restore, a drop and a floor each add a little, and must leave the next drop or floor possible.
         if (needsRoom
                 && (current == null || ClusterCapacity.grows(current.definition(), table))
-                && Records.toBytes(table).length > MAX_DEFINITION_BYTES) {
+                && bytesOf(table) > MAX_DEFINITION_BYTES) {
             return Problem.of(
                     ErrorCode.TOO_LARGE,
                     String.format(
@@ -224,6 +230,20 @@ final class DefinitionEdits {
             }
         }
         return needsRoom ? ClusterCapacity.refusal(before, after, memoryBytes) : null;
+    }
+
+    private static int bytesOf(TableDefinition table) {
+        return Records.toBytes(table).length - boundaryBytesOf(table);
+    }
+
+    private static int boundaryBytesOf(TableDefinition table) {
+        return table.deletions().stream().mapToInt(Deletion::packedBytes).sum();
+    }
+
+    /** Such a change always fits, since it adds a few hundred bytes at most, and only once for each DELETE. */
+    static boolean convertsDeletions(TableDefinition before, TableDefinition after) {
+        return after.deletions().stream().filter(Deletion::needsConversion).count()
+                < before.deletions().stream().filter(Deletion::needsConversion).count();
     }
 
     /** Such a change always fits. Any number of ERASEs in a row add one list of columns, and only so many can be pending. */

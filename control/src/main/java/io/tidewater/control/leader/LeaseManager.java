@@ -71,7 +71,7 @@ final class LeaseManager {
             if (isFloorStep(now, next)) {
                 return next.floorCount() != now.floorCount() && !isKnownDue(now.id());
             }
-            if (isErasureStep(now, next)) {
+            if (isErasureStep(now, next) || isConversion(now, next)) {
                 return false;
             }
         }
@@ -172,7 +172,14 @@ final class LeaseManager {
     /** The progress of ERASEs that are in force already. A node that has missed it gives the same rows. */
     private static boolean isErasureStep(TableDefinition before, TableDefinition after) {
         return !after.erasures().equals(before.erasures())
-                && after.erasures().latest() == before.erasures().latest();
+                && after.erasures().latest() == before.erasures().latest()
+                && !DefinitionEdits.convertsDeletions(before, after);
+    }
+
+    /** A DELETE that takes the same rows in another form. If it takes other rows, the table gets a new schema version. */
+    private static boolean isConversion(TableDefinition before, TableDefinition after) {
+        return after.schema().version() == before.schema().version()
+                && DefinitionEdits.convertsDeletions(before, after);
     }
 
     /** A new table alone changes none: a node asks the controller before it calls a name unknown. */
@@ -184,7 +191,8 @@ final class LeaseManager {
                     return after == null
                             || !(after.definition().equals(before.definition())
                                     || isFloorStep(before.definition(), after.definition())
-                                    || isErasureStep(before.definition(), after.definition()));
+                                    || isErasureStep(before.definition(), after.definition())
+                                    || isConversion(before.definition(), after.definition()));
                 });
     }
 }

@@ -55,6 +55,7 @@ public final class NodeCatalog {
 
     private final TableStore store;
     private final FileCache files;
+    private final DefinitionObjects definitionObjects;
     private final Threads threads;
     private final ManifestPlanners planners;
     private final ManifestCache cache;
@@ -65,17 +66,26 @@ public final class NodeCatalog {
     public NodeCatalog(
             TableStore store,
             FileCache files,
+            DefinitionObjects definitionObjects,
             Threads threads,
             long cacheBytes,
             long residentBytes,
             ManifestPlanners planners,
             CatalogIncarnation incarnation) {
-        this(store, files, threads, new ManifestCache(store, cacheBytes, residentBytes), planners, incarnation);
+        this(
+                store,
+                files,
+                definitionObjects,
+                threads,
+                new ManifestCache(store, cacheBytes, residentBytes),
+                planners,
+                incarnation);
     }
 
     private NodeCatalog(
             TableStore store,
             FileCache files,
+            DefinitionObjects definitionObjects,
             Threads threads,
             ManifestCache cache,
             ManifestPlanners planners,
@@ -83,6 +93,7 @@ public final class NodeCatalog {
         this.incarnation = incarnation;
         this.planners = planners;
         this.files = files;
+        this.definitionObjects = definitionObjects;
         this.store = store;
         this.threads = threads;
         this.cache = cache;
@@ -92,7 +103,8 @@ public final class NodeCatalog {
     public NodeCatalog in(long wanted) {
         return wanted == incarnation.number()
                 ? this
-                : new NodeCatalog(store, files, threads, cache, planners, CatalogIncarnation.fixed(wanted));
+                : new NodeCatalog(
+                        store, files, definitionObjects, threads, cache, planners, CatalogIncarnation.fixed(wanted));
     }
 
     public CatalogIncarnation incarnation() {
@@ -100,7 +112,11 @@ public final class NodeCatalog {
     }
 
     public ErasureConditions erasureConditions() {
-        return new ErasureConditions(store.objects(), files);
+return new ErasureConditions(store.objects(), definitionObjects);
+}
+
+public DefinitionObjects definitionObjects() {
+        return definitionObjects;
     }
 
     public TableStore store() {

@@ -3,7 +3,7 @@ package io.tidewater.lake.commit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.lake.catalog.ErasureConditions;
+import io.tidewater.lake.catalog.DefinitionCopies;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.CorruptObjects;
@@ -127,10 +127,9 @@ public final class TableImages {
                         })));
     }
 
-    /** The objects that a definition needs besides: the conditions of its pending ERASEs. */
+    /** The objects that a definition needs besides. */
     public static Stream<Part> partsOf(TableDefinition table) {
-        return table.erasures().pending().stream()
-                .map(erasure -> new Part(erasure.conditionKey(), copy -> ErasureConditions.parse(erasure, copy)));
+        return table.objects().map(object -> new Part(object.key(), copy -> DefinitionCopies.mapChecked(object, copy)));
     }
 
     public TableDefinition definitionIn(Image image) {

@@ -32,8 +32,8 @@ public final class ObjectKeys {
     private static final Pattern VERSIONED = Pattern.compile(
             "tables/\\p{XDigit}{16}/(metadata|data|data/\\p{XDigit}{2}|state)/\\p{XDigit}{12}-\\p{XDigit}{16}[^/]+");
 
-    private static final Pattern ERASURE =
-            Pattern.compile("tables/\\p{XDigit}{16}/erasures/\\p{XDigit}{12}-\\p{XDigit}{16}");
+    private static final Pattern OF_DEFINITION =
+            Pattern.compile("tables/\\p{XDigit}{16}/(erasures|deletions)/\\p{XDigit}{12}-\\p{XDigit}{16}");
 
     private ObjectKeys() {}
 
@@ -49,7 +49,7 @@ public final class ObjectKeys {
         return table(tableId) + "loans";
     }
 
-    /** The folder with the conditions of a table's ERASEs, which garbage collection leaves alone. */
+    /** The folder with the conditions of a table's ERASEs. */
     public static String erasures(long tableId) {
         return table(tableId) + "erasures/";
     }
@@ -59,8 +59,14 @@ public final class ObjectKeys {
         return erasures(tableId) + stem(schemaVersion, nonce);
     }
 
-    public static boolean isErasure(String key) {
-        return ERASURE.matcher(key).matches();
+    /** The positions of a DELETE. Its {@link #version} is the schema version. */
+    public static String deletion(long tableId, int schemaVersion, long nonce) {
+        return table(tableId) + "deletions/" + stem(schemaVersion, nonce);
+    }
+
+    /** Whether it is an {@link #erasure} or a {@link #deletion}. */
+    public static boolean isOfDefinition(String key) {
+        return OF_DEFINITION.matcher(key).matches();
     }
 
     public static String dropped(long tableId) {
@@ -140,7 +146,7 @@ public final class ObjectKeys {
         return key.lastIndexOf('/') + 1 + VERSION_DIGITS + 1 + 16 + 1;
     }
 
-    /** Whether this class made the name, and it has a version. Other objects are never collected. */
+    /** Whether this class made the name, and it has a version of the catalog. */
     public static boolean isVersioned(String key) {
         return VERSIONED.matcher(key).matches();
     }

@@ -156,7 +156,7 @@ public final class DroppedTableCleaner implements AutoCloseable {
         store.forEachPage(ObjectKeys.table(tableId), CommitterTerm.STORE_TIMEOUT_MILLIS, keys -> {
             List<String> objects = keys.stream()
                     .filter(key ->
-                            ObjectKeys.isVersioned(key) || ObjectKeys.isErasure(key) || PublishedKeys.matches(key))
+                            ObjectKeys.isVersioned(key) || ObjectKeys.isOfDefinition(key) || PublishedKeys.matches(key))
                     .toList();
             if (!objects.isEmpty()) {
                 found.set(true);

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.CatalogIncarnation;
+import io.tidewater.lake.catalog.DefinitionCopies;
+import io.tidewater.lake.catalog.DefinitionObjects;
 import io.tidewater.lake.catalog.ManifestPlanners;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PinnedVersion;
@@ -13,6 +15,7 @@ import io.tidewater.lake.commit.TableWriter;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.settings.LakeSettings;
+import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
@@ -65,6 +68,8 @@ public final class LoneTable implements AutoCloseable {
         return new NodeCatalog(
                 new TableStore(store),
                 new FakeFiles(Path.of(""), store),
+                new DefinitionObjects(
+                        store, new DefinitionCopies(Path.of(""), store, () -> ClusterState.UNKNOWN), 1 << 20, threads),
                 threads,
                 Tables.settings().manifestCacheBytes(),
                 256 << 20,

@@ -15,6 +15,8 @@ public enum NodePlace {
     /** Spill, backlog copies, unsaved pieces and files on their way to the store. None says whose rows it has. */
     TEMPORARY("backlog-copies/", "cache/scratch/", "engine/spill/", "engine/spools/"),
     MANIFESTS("manifests/"),
+    /** The positions of DELETEs, and the conditions of pending ERASEs. */
+    REMOVALS("removals/"),
     /** It shows parts of the engine's memory. */
     CRASH_LOG("engine/crash.log"),
     /** It is scrubbed after the temporary files, which can move here. */

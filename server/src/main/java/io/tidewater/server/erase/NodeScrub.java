@@ -119,6 +119,10 @@ final class NodeScrub {
                 parts.query().derivedStages().deleteFormerManifests();
                 yield "";
             }
+            case REMOVALS -> {
+                parts.lake().pruneDefinitionCopies();
+                yield "";
+            }
             case CRASH_LOG -> {
                 Files.deleteIfExists(place.pathsIn(folder).getFirst());
                 yield "";

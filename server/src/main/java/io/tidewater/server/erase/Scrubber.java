@@ -1,9 +1,6 @@
 package io.tidewater.server.erase;
 
-import io.tidewater.core.Deadline;
 import io.tidewater.spi.cluster.ClusterState;
-import io.tidewater.spi.cluster.TablePlacement;
-import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.task.Background;
 import io.tidewater.spi.task.Task;
@@ -24,12 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Scrubber implements AutoCloseable {
     private static final long POLL_MILLIS = 250;
-    private static final long FETCH_MILLIS = 5_000;
     private static final int MAX_PURGES = 10_000;
 
     private final NodeParts parts;
     private final Task task;
-    private final Task fetching;
     private final Map<Long, NodeScrub> asked = new ConcurrentHashMap<>();
 
     /** By the ID of a purged table, what its scrub waits for. */
@@ -48,17 +43,12 @@ final class Scrubber implements AutoCloseable {
         this.parts = parts;
         Background background = parts.node().background();
         this.task = background.task("Scrubbing erased rows from this node", Background.NO_TABLE, threads, this::round);
-        this.fetching = background.task(
-                "Fetching the conditions of ERASEs", Background.NO_TABLE, threads, this::fetchConditions);
         parts.node()
                 .peers()
                 .serve(
                         ScrubProtocol.TAKE_STEP,
                         (request, _) -> threads.supply(() -> new ScrubProtocol.Reply(take(request))));
-        parts.cluster().subscribe(_ -> {
-            task.wake();
-            fetching.wake();
-        });
+        parts.cluster().subscribe(_ -> task.wake());
     }
 
     private String take(ScrubProtocol.Request request) {
@@ -166,19 +156,8 @@ final class Scrubber implements AutoCloseable {
         return unasked.isEmpty() ? Task.SLEEP : POLL_MILLIS;
     }
 
-    /** With a copy of each in its cache, this node can read the tables while the store is down. */
-    private long fetchConditions() {
-        for (TablePlacement table : parts.cluster().state().tables().values()) {
-            for (Erasure erasure : table.definition().erasures().pending()) {
-                parts.lake().catalog().conditionOf(erasure, Deadline.afterMillis(FETCH_MILLIS));
-            }
-        }
-        return Task.SLEEP;
-    }
-
     @Override
     public void close() {
         task.close();
-        fetching.close();
     }
 }

@@ -4,8 +4,10 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Token;
+import io.tidewater.spi.table.DeletedPositions;
 import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.TableDefinition;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -109,13 +111,29 @@ public interface Catalog {
         return "";
     }
 
+    /** Stores the positions of a DELETE that is about to be defined or converted, unless they fit in the definition. It blocks. */
+    default DeletedPositions storePositions(long tableId, int schemaVersion, byte[] positions, Deadline deadline) {
+        throw new UnsupportedOperationException();
+    }
+
+    /**
+     * The bytes that were stored, which may be mapped and must not be changed. It blocks, but needs the store only if this node has
+     * no copy, and then fails with UNAVAILABLE without it.
+     */
+    default ByteBuffer positionsOf(DeletedPositions positions, Deadline deadline) {
+        throw new UnsupportedOperationException();
+    }
+
+    /** Says that those bytes have been damaged since, so that the next call checks and replaces them. */
+    default void distrust(DeletedPositions positions) {}
+
     /** Stores the condition of an ERASE that is about to be defined. It blocks. */
     default Erasure prepareErasure(
             long tableId, ErasureCondition condition, Erasure.Footprint footprint, Deadline deadline) {
         throw new UnsupportedOperationException();
     }
 
-    /** It blocks, but needs the store only if this node has no copy. */
+    /** It blocks and fails like {@link #positionsOf}. All callers share the result. */
     default ErasureCondition conditionOf(Erasure erasure, Deadline deadline) {
         throw new UnsupportedOperationException();
     }

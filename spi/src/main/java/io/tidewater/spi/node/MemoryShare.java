@@ -38,7 +38,9 @@ public enum MemoryShare {
     UNSAVED_PIECES(8, Place.NATIVE),
     RESOLVERS(16, Place.HEAP),
     DELETION_VECTORS(128, Place.SOFT),
-    /** Tables, partitions and stages. They may take up to an eighth, of which {@link #MIRRORS} and {@link #RESOLVERS} give up the rest. */
+    /** The positions of DELETEs while the disk takes no copy of them. Otherwise they are mapped. */
+    DELETED_POSITIONS(32, Place.SOFT),
+    /** Tables, partitions, stages and pending ERASEs. They may take up to an eighth, of which {@link #MIRRORS} and {@link #RESOLVERS} give up the rest. */
     DEFINITIONS(64, Place.HEAP);
 
     enum Place {

@@ -1,11 +1,15 @@
 package io.tidewater.spi.table;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import io.tidewater.core.Cut;
+import io.tidewater.core.Since;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One DELETE. It marks the rows that were live at its boundary and meet its predicate. Each makes a schema version of its own, with
+ * One DELETE. It marks the rows that were live at its boundary and meet its predicate, or are among its positions. Each makes a schema version of its own, with
  * the same columns, so a cut's version also tells which DELETEs came before it.
  *
  * @param boundary by partition, the position of the last row that it saw. All are durable, and none is below an earlier DELETE's
@@ -13,9 +17,55 @@ import java.util.stream.IntStream;
  *     ORs that fails on a row is not true for it
  * @param fieldIds those that the predicate names
  * @param lastTime no marked row has a later value in the time column, in the unit of that column
+ * @param positions if not null, they stand for the predicate, which is then empty
+ * @param isPlain true if the predicate was kept since it can neither fail nor change
  */
 public record Deletion(
-        int schemaVersion, List<Long> boundary, String predicate, List<Integer> fieldIds, long lastTime) {
+        int schemaVersion,
+
+        @JsonDeserialize(using = PackedBoundary.Reader.class)
+        List<Long> boundary,
+
+        String predicate,
+        List<Integer> fieldIds,
+        long lastTime,
+        @Since(6) @Nullable DeletedPositions positions,
+        @Since(6) @Nullable Boolean isPlain) {
+    /** As feature level 5 has it, with any predicate. */
+    public Deletion(int schemaVersion, List<Long> boundary, String predicate, List<Integer> fieldIds, long lastTime) {
+        this(schemaVersion, boundary, predicate, fieldIds, lastTime, null, null);
+    }
+
+    /** The same DELETE, without its predicate. */
+    public Deletion withPositions(DeletedPositions found, long lastTimeFound) {
+        return new Deletion(schemaVersion, boundary, "", List.of(), lastTimeFound, found, null);
+    }
+
+    /** The same DELETE, which keeps its predicate for good. */
+    public Deletion asPlain() {
+        return new Deletion(schemaVersion, boundary, predicate, fieldIds, lastTime, null, true);
+    }
+
+    /** Whether it is as feature level 5 has it. Any other never changes. */
+    public boolean needsConversion() {
+        return positions == null && isPlain == null;
+    }
+
+    /** The object with its positions, if it has one. */
+    public Optional<StoredObject> object() {
+        return Optional.ofNullable(positions).map(DeletedPositions::object);
+    }
+
+    /** What its boundary takes if that is packed, and else 0. */
+    public int packedBytes() {
+        return boundary instanceof PackedBoundary packed ? packed.bytes().length : 0;
+    }
+
+    Deletion packed() {
+        return new Deletion(
+                schemaVersion, PackedBoundary.of(boundary), predicate, fieldIds, lastTime, positions, isPlain);
+    }
+
     /** A cut that lacks some of the rows that it saw could not tell which of them were live. */
     public boolean countsAt(Cut cut) {
         return cut.schemaVersion() >= schemaVersion

@@ -37,6 +37,10 @@ public record Erasure(String conditionKey, int conditionBytes, int checksum, Foo
         }
     }
 
+    public StoredObject object() {
+        return new StoredObject(conditionKey, conditionBytes, checksum);
+    }
+
     public int schemaVersion() {
         return footprint.schemaVersion();
     }

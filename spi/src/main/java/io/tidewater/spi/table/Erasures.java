@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * @param removed no current file has a row of those up to this one
  * @param scrubbed no other file has one either, in the store or on a node
  * @param boundary that of the last removed one, or empty. The hot tier may still have their rows, so it is read only beyond this
- * @param generation the schema version in which rows were last removed. Nothing that was computed from rows before it may be used
+ * @param generation the schema version in which rows were last removed, or a conversion changed what a DELETE takes. Nothing that was computed from rows before it may be used
  * @param footprints of the removed ones, oldest first. The first may stand for many
  * @param runs the schema versions that ERASEs and their removals have made. The table lists only the last of each run
  */
@@ -46,6 +46,11 @@ public record Erasures(
     /** The latest ERASE, or 0. */
     public int latest() {
         return pending.isEmpty() ? removed : pending.getLast().schemaVersion();
+    }
+
+    /** What the conditions of the pending ones take. */
+    public long pendingBytes() {
+        return pending.stream().mapToLong(Erasure::conditionBytes).sum();
     }
 
     /** Those whose rows every merge leaves out. */
@@ -100,6 +105,22 @@ public record Erasures(
                 footprints,
                 runsWith(next.schemaVersion()),
                 fence);
+    }
+
+    Erasures withConverted(Erasure converted) {
+        if (pending.stream().noneMatch(erasure -> erasure.schemaVersion() == converted.schemaVersion())) {
+            throw new IllegalArgumentException(
+                    "No ERASE of version %s is pending".formatted(converted.schemaVersion()));
+        }
+        List<Erasure> next = pending.stream()
+                .map(erasure -> erasure.schemaVersion() == converted.schemaVersion() ? converted : erasure)
+                .toList();
+        return new Erasures(next, rewriting, removed, scrubbed, boundary, generation, footprints, runs, fence);
+    }
+
+    Erasures inGeneration(int version) {
+        return new Erasures(
+                pending, rewriting, removed, scrubbed, boundary, version, footprints, runsWith(version), fence);
     }
 
     /** @param nextGeneration a new schema version, or the present generation if no row can have gone */

@@ -64,6 +64,10 @@ public record TableDefinition(
         plainViews = Objects.requireNonNullElse(plainViews, List.of());
         deletions = Objects.requireNonNullElse(deletions, List.of());
         erasures = Objects.requireNonNullElse(erasures, Erasures.NONE);
+        if (deletions.stream().anyMatch(deletion -> deletion.packedBytes() > 0 || !deletion.needsConversion())) {
+            deletions = deletions.stream().map(Deletion::packed).toList();
+            schemas = new PackedSchemas(schemas);
+        }
     }
 
     public TableDefinition(
@@ -167,6 +171,97 @@ public record TableDefinition(
                 Stream.concat(deletions.stream(), Stream.of(deletion)).toList());
     }
 
+    /**
+     * The same revision in the form of feature level 6, where a DELETE costs no list of columns and few bytes for each partition.
+     * A definition takes that form by itself with its first DELETE of that level, and all its later revisions keep it.
+     */
+    public TableDefinition packed() {
+        return withDeletions(revision, deletions.stream().map(Deletion::packed).toList());
+    }
+
+    /** The next revision, in which this stands for the DELETE of its version. That must {@linkplain Deletion#needsConversion need it}. */
+    public TableDefinition withConverted(Deletion converted) {
+        return withDeletions(revision + 1, deletionsWith(converted));
+    }
+
+    /**
+     * Like {@link #withConverted(Deletion)}, for a DELETE that may have taken other rows until now. All that was computed from the
+     * table's rows is made again, as {@linkplain #afterRewrite after a rewrite}.
+     */
+    public TableDefinition withConvertedInNewGeneration(Deletion converted) {
+        return inNewGeneration(erasures.inGeneration(schema().version() + 1))
+                .withDeletions(revision + 1, deletionsWith(converted));
+    }
+
+    /** The next revision, in which this stands for the pending ERASE of its version. */
+    public TableDefinition withConverted(Erasure converted) {
+        return withErasures(erasures.withConverted(converted));
+    }
+
+    private List<Deletion> deletionsWith(Deletion converted) {
+        if (deletions.stream()
+                .noneMatch(old -> old.schemaVersion() == converted.schemaVersion()
+                        && old.needsConversion()
+                        && old.boundary().equals(converted.boundary()))) {
+            throw new IllegalArgumentException(
+                    "No DELETE of version %s is left to convert".formatted(converted.schemaVersion()));
+        }
+        return deletions.stream()
+                .map(old -> old.schemaVersion() == converted.schemaVersion() ? converted : old)
+                .toList();
+    }
+
+    private TableDefinition withDeletions(long revision, List<Deletion> deletions) {
+        return new TableDefinition(
+                id,
+                name,
+                revision,
+                partitionCount,
+                schemas,
+                timeFieldId,
+                keyFieldId,
+                retentionMillis,
+                views,
+                indexes,
+                plainViews,
+                floorCount,
+                floorIsDue,
+                dropped,
+                primaryKey,
+                deletions,
+                erasures);
+    }
+
+    /** Those without which it cannot be read: the positions of its DELETEs, and the conditions of its pending ERASEs. */
+    public Stream<StoredObject> objects() {
+        return Stream.concat(
+                deletions.stream().flatMap(deletion -> deletion.object().stream()),
+                erasures.pending().stream().map(Erasure::object));
+    }
+
+    /** The columns of all its versions, each as often as it is stored. */
+    public Stream<Column> storedColumns() {
+        return schemas instanceof PackedSchemas packed
+                ? packed.storedColumns()
+                : schemas.stream().flatMap(schema -> schema.columns().stream());
+    }
+
+    /**
+     * The version of the last statement up to this version. One that only began a generation has the same rows and columns, and a
+     * restore that undoes it loses nothing. So tokens name this one.
+     */
+    public int statementVersionAt(int version) {
+        if (version <= erasures.removed()) {
+            return version;
+        }
+        return erasures.runOf(version)
+                .map(run -> erasures.pending().stream()
+                        .mapToInt(Erasure::schemaVersion)
+                        .filter(pending -> pending <= version)
+                        .reduce(Math.max(erasures.removed(), run.first() - 1), Math::max))
+                .orElse(version);
+    }
+
     /** The next revision. The erasure's version must be the next. */
     public TableDefinition withErasure(Erasure erasure) {
         return erasing(erasures.with(erasure), schemasWithNextOfRun(), views, indexes);
@@ -187,8 +282,12 @@ public record TableDefinition(
         if (erasures.inRewrite().stream().noneMatch(this::mayStoreRowsOf)) {
             return withErasures(erasures.afterRewrite(boundary, erasures.generation()));
         }
+        return inNewGeneration(erasures.afterRewrite(boundary, schema().version() + 1));
+    }
+
+    private TableDefinition inNewGeneration(Erasures next) {
         return erasing(
-                erasures.afterRewrite(boundary, schema().version() + 1),
+                next,
                 schemasWithNextOfRun(),
                 views.stream().map(ViewDefinition::rebuilt).toList(),
                 indexes.stream().map(IndexDefinition::rebuilt).toList());
@@ -240,7 +339,7 @@ public record TableDefinition(
 
     /** Those that count at the cut, which are always the first ones. */
     public List<Deletion> deletionsAt(Cut cut) {
-        return deletions.isEmpty()
+        return deletions.isEmpty() || deletions.getLast().countsAt(cut)
                 ? deletions
                 : deletions.stream()
                         .takeWhile(deletion -> deletion.countsAt(cut))
@@ -274,7 +373,7 @@ public record TableDefinition(
     public int fieldCount() {
         BitSet fields = new BitSet();
         fields.set(1, Column.FIRST_USER_FIELD_ID);
-        schemas.forEach(schema -> schema.columns().forEach(column -> fields.set(column.fieldId())));
+        storedColumns().forEach(column -> fields.set(column.fieldId()));
         return fields.cardinality();
     }
 
