@@ -187,6 +187,11 @@ final class LakeCatalog implements Catalog {
     }
 
     @Override
+    public boolean isStoreSlow() {
+        return versions.store().objects().isSlow();
+    }
+
+    @Override
     public long @Nullable [] knownBoundary(long tableId) {
         return versions.knownBoundary(tableId);
     }

@@ -50,6 +50,11 @@ public interface Catalog {
         return false;
     }
 
+    /** Whether it is down, or has lately been slow for this node. */
+    default boolean isStoreSlow() {
+        return isStoreDown();
+    }
+
     /** By partition, the boundary of the newest version that this node knows, or null if it knows none. It never falls. */
     long @Nullable [] knownBoundary(long tableId);
 
