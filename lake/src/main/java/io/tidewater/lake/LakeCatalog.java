@@ -7,7 +7,6 @@ import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
-import io.tidewater.lake.catalog.DefinitionObjects;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PinnedVersion;
@@ -48,11 +47,7 @@ final class LakeCatalog implements Catalog {
     private final Supplier<OptionalLong> clock;
 
     LakeCatalog(
-            NodeCatalog versions,
-            TableRoles roles,
-            Threads threads,
-            Supplier<OptionalLong> clock,
-            Cluster cluster) {
+            NodeCatalog versions, TableRoles roles, Threads threads, Supplier<OptionalLong> clock, Cluster cluster) {
         this.cluster = cluster;
         this.clock = clock;
         this.versions = versions;

@@ -139,12 +139,8 @@ public final class LakePart implements AutoCloseable {
         this.roles = new TableRoles(
                 new TableSealer.Services(node, cluster, versions, source, sealWriter, settings, threads));
         this.cleaner = new DroppedTableCleaner(node, cluster, store, settings, threads);
-        this.catalog = new LakeCatalog(
-                versions,
-                roles,
-                threads,
-                () -> ClusterClock.nowMillis(node.peers(), cluster),
-                cluster);
+        this.catalog =
+                new LakeCatalog(versions, roles, threads, () -> ClusterClock.nowMillis(node.peers(), cluster), cluster);
         this.durableTables = new StoredTables(cluster, node, versions, settings, cleaner::onDrop);
         this.systemTables = List.of(new FilesTable(cluster, catalog, store));
     }

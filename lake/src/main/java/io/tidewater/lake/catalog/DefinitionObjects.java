@@ -18,7 +18,6 @@ import io.tidewater.spi.table.StoredObject;
 import io.tidewater.spi.task.Threads;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -68,7 +67,6 @@ public final class DefinitionObjects {
                 : new DeletedPositions(
                         null, upload(ObjectKeys.deletion(tableId, schemaVersion, nonce()), bytes, deadline));
     }
-
 
     StoredObject upload(String key, byte[] bytes, Deadline deadline) {
         store.put(key, bytes, deadline);
@@ -172,5 +170,4 @@ public final class DefinitionObjects {
         conditions.keySet().retainAll(named);
         positions.asMap().keySet().retainAll(named);
     }
-
 }

@@ -1,12 +1,12 @@
 package io.tidewater.lake.catalog;
 
+import io.tidewater.core.Deadline;
+import io.tidewater.core.wire.Records;
+import io.tidewater.lake.format.ObjectKeys;
+import io.tidewater.spi.lake.ErasureCondition;
+import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.StoredObject;
-import io.tidewater.spi.objects.ObjectStore;
-import io.tidewater.spi.lake.ErasureCondition;
-import io.tidewater.lake.format.ObjectKeys;
-import io.tidewater.core.wire.Records;
-import io.tidewater.core.Deadline;
 import java.util.List;
 
 /** The conditions of ERASEs, each in an object of its own. Calls block. */
@@ -15,7 +15,9 @@ public record ErasureConditions(ObjectStore store, DefinitionObjects objects) {
 
     public Erasure put(long tableId, ErasureCondition condition, Erasure.Footprint footprint, Deadline deadline) {
         StoredObject object = objects.upload(
-                ObjectKeys.erasure(tableId, footprint.schemaVersion(), DefinitionObjects.nonce()), Records.toBytes(condition), deadline);
+                ObjectKeys.erasure(tableId, footprint.schemaVersion(), DefinitionObjects.nonce()),
+                Records.toBytes(condition),
+                deadline);
         return new Erasure(object.key(), object.sizeBytes(), object.checksum(), footprint);
     }
 

@@ -112,10 +112,10 @@ public final class NodeCatalog {
     }
 
     public ErasureConditions erasureConditions() {
-return new ErasureConditions(store.objects(), definitionObjects);
-}
+        return new ErasureConditions(store.objects(), definitionObjects);
+    }
 
-public DefinitionObjects definitionObjects() {
+    public DefinitionObjects definitionObjects() {
         return definitionObjects;
     }
 
