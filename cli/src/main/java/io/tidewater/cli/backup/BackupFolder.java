@@ -14,6 +14,7 @@ import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.spi.objects.ObjectStore;
 import java.io.CharConversionException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -21,6 +22,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
@@ -33,12 +35,21 @@ import org.jspecify.annotations.Nullable;
 
 /** A backup on disk: {@code backup.json}, and under {@code tables/} the objects that it names. Any thread may fetch. */
 record BackupFolder(Path root) {
-    /** Release 0.4.0 reads format 2, which has the same layout, and would drop the primary keys and DELETEs from it. */
-    static final int FORMAT = 3;
+    static final int FORMAT = 2;
+
+    /**
+     * An empty file that every index lists. Release 0.4.0 reads this format, knows no feature levels, and would leave out primary keys
+     * and DELETEs. It refuses this name, which every build of level 5 takes for the condition of an ERASE.
+     */
+    static final String GUARD_KEY = ObjectKeys.erasure(0, 0, 0);
+
+    /** Some builds of level 5 gave this number to the same layout. */
+    private static final int LAST_KNOWN_FORMAT = 3;
 
     /** Releases before 0.4.0 wrote it. Its index has no checksum. */
     private static final int UNCHECKED_FORMAT = 1;
 
+    private static final String MARK = "tidewater-backup";
     private static final ObjectMapper JSON = Records.configure(new ObjectMapper());
     private static final int RANGE_BYTES = 8 << 20;
     private static final long RANGE_MILLIS = 300_000;
@@ -49,7 +60,14 @@ record BackupFolder(Path root) {
             String takenAt,
             ClusterRecord cluster,
             List<TableImages.Image> tables,
-            Map<String, Long> checksums) {}
+            Map<String, Long> checksums) {
+        /** The checksums of those that belong in a store. */
+        List<Map.Entry<String, Long>> objects() {
+            return checksums.entrySet().stream()
+                    .filter(entry -> !entry.getKey().equals(GUARD_KEY))
+                    .toList();
+        }
+    }
 
     interface Writing {
         void to(OutputStream out) throws IOException;
@@ -57,7 +75,7 @@ record BackupFolder(Path root) {
 
     /** Takes an empty folder or an earlier backup. The mark shows that all files in it are the backup's to delete. */
     static BackupFolder claim(Path root) throws IOException {
-        Path mark = Files.createDirectories(root).resolve("tidewater-backup");
+        Path mark = Files.createDirectories(root).resolve(MARK);
         if (!Files.exists(mark)) {
             if (!PathUtils.isEmptyDirectory(root)) {
                 throw new IllegalArgumentException(
@@ -69,8 +87,25 @@ record BackupFolder(Path root) {
         return new BackupFolder(root);
     }
 
-    Path lockFile() {
-        return root.resolve("tidewater-backup");
+    /** Restores share the folder, and a backup has it alone. No backup writes to one that lacks the mark. */
+    Closeable lock(boolean isShared) throws IOException {
+        Path mark = root.resolve(MARK);
+        if (isShared && Files.notExists(mark)) {
+            return () -> {};
+        }
+        FileChannel file = FileChannel.open(mark, isShared ? StandardOpenOption.READ : StandardOpenOption.WRITE);
+        if (file.tryLock(0, Long.MAX_VALUE, isShared) == null) {
+            file.close();
+            throw new IOException("%s is using %s. Try again once that has ended"
+                    .formatted(isShared ? "A backup" : "Another backup or a restore", root));
+        }
+        return file;
+    }
+
+    /** Returns the checksum. */
+    long writeGuard() throws IOException {
+        write(fileOf(GUARD_KEY), _ -> {});
+        return new CRC32C().getValue();
     }
 
     /** An IllegalArgumentException says that it is damaged. */
@@ -85,7 +120,7 @@ record BackupFolder(Path root) {
             if (format != UNCHECKED_FORMAT && !JsonSeal.holds(bytes)) {
                 throw damagedIndex("its checksum does not match");
             }
-            if (format > FORMAT) {
+            if (format > LAST_KNOWN_FORMAT) {
                 throw new IOException("This release cannot read a backup of format " + format);
             }
             Build.THIS.requireLevel(tree.path("cluster").path("formatVersion").asInt(), "This backup");

@@ -19,10 +19,9 @@ import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,10 +67,7 @@ public final class Backups implements AutoCloseable {
     /** Objects never change, so a pass that finds its version gone leaves the next one only what is new. */
     public Summary take(Path directory) throws IOException {
         BackupFolder folder = BackupFolder.claim(directory);
-        try (FileChannel lock = FileChannel.open(folder.lockFile(), StandardOpenOption.WRITE)) {
-            if (lock.tryLock() == null) {
-                throw new IOException("Another backup is writing to " + directory);
-            }
+        try (Closeable _ = folder.lock(false)) {
             Map<String, Long> held = new ConcurrentHashMap<>();
             List<Root> replaced = new ArrayList<>();
             earlierIn(folder).ifPresent(earlier -> {
@@ -96,12 +92,27 @@ public final class Backups implements AutoCloseable {
     /** The cluster's record goes last, so no node can start from a part of the backup, and a failed restore can be run again. */
     public Summary restore(Path directory) throws IOException {
         BackupFolder folder = new BackupFolder(directory);
-        BackupFolder.Index index =
-                folder.index().orElseThrow(() -> new IllegalArgumentException("There is no backup in " + directory));
-        RecordStore.requireFitForNewCluster(store.locationOf(""));
+        try (Closeable _ = folder.lock(true)) {
+            BackupFolder.Index index = folder.index()
+                    .orElseThrow(() -> new IllegalArgumentException("There is no backup in " + directory));
+            RecordStore.requireFitForNewCluster(store.locationOf(""));
+            if (!isRestored(index)) {
+                install(folder, index);
+            }
+            return summarize(index, index.objects().size());
+        }
+    }
+
+    /** Whether an earlier run has taken the last step, and no cluster has changed the store since. */
+    private boolean isRestored(BackupFolder.Index index) {
+        return isOrigin(index)
+                && records.find().filter(ClusterRecord::isPlanted).isPresent();
+    }
+
+    private void install(BackupFolder folder, BackupFolder.Index index) {
         requireUnused(index);
         claimFor(index);
-        index.checksums().entrySet().stream()
+        index.objects().stream()
                 .gather(Gatherers.mapConcurrent(
                         PARALLEL_FILES, object -> upload(folder, object.getKey(), object.getValue())))
                 .forEach(_ -> {});
@@ -110,7 +121,6 @@ public final class Backups implements AutoCloseable {
         ClusterRecord record = index.cluster().restoredAt(Instant.now(), takenAt);
         index.tables().forEach(table -> images.install(table, record.incarnation(), records::requireNone));
         records.plant(record, takenAt);
-        return summarize(index, index.checksums().size());
     }
 
     @Override
@@ -192,7 +202,7 @@ public final class Backups implements AutoCloseable {
         requireNothingLost(selection, replaced, folder.root());
         List<TableImages.Image> tables = selection.images();
         Set<String> copied = ConcurrentHashMap.newKeySet();
-        Map<String, Long> checksums = new TreeMap<>();
+        Map<String, Long> checksums = new TreeMap<>(Map.of(BackupFolder.GUARD_KEY, folder.writeGuard()));
         for (TableImages.Image table : tables) {
             Stream.concat(
                             selection.record().tables().stream()
@@ -290,6 +300,6 @@ public final class Backups implements AutoCloseable {
 
     private static Summary summarize(BackupFolder.Index index, int copiedFiles) {
         return new Summary(
-                index.takenAt(), index.tables().size(), index.checksums().size(), copiedFiles);
+                index.takenAt(), index.tables().size(), index.objects().size(), copiedFiles);
     }
 }

@@ -25,11 +25,15 @@ import io.tidewater.spi.lake.ErasureCondition;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.table.DeletedPositions;
+import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.Erasure;
+import io.tidewater.spi.table.StoredObject;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.standin.StoreServer;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -37,7 +41,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -88,7 +94,8 @@ class BackupsTest {
 
         BackupFolder backup = new BackupFolder(folder);
         try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
-            for (String key : backup.index().orElseThrow().checksums().keySet()) {
+            for (Map.Entry<String, Long> object : backup.index().orElseThrow().objects()) {
+                String key = object.getKey();
                 assertThat(backup.fileOf(key))
                         .hasBinaryContent(client.store()
                                 .get(key, Deadline.afterMillis(60_000))
@@ -142,8 +149,11 @@ class BackupsTest {
                         return method.invoke(real, arguments);
                     });
 
+            // One process cannot lock a folder twice.
+            Path copy = directory.resolve("copy");
+            PathUtils.copyDirectory(folder, copy);
             try (Backups stalled = new Backups(settings("first"), stalling)) {
-                assertThatThrownBy(() -> stalled.restore(folder)).hasMessageContaining("A cluster has started");
+                assertThatThrownBy(() -> stalled.restore(copy)).hasMessageContaining("A cluster has started");
             }
 
             assertThat(pointer.get()).isEqualTo(rerun.resultNow());
@@ -218,12 +228,80 @@ class BackupsTest {
         restore("second");
     }
 
+    /** Both read format 2. Release 0.4.0 refuses any file but those of a table's versions, and level 5 also has conditions. */
     @Test
-    void aBackupHasAFormatThatRelease040Refuses() throws IOException {
+    void aBackupSuitsEveryBuildOfLevel5AndHasAFileThatRelease040Refuses() throws IOException {
         restore("first");
         take("first");
+        take("first");
+        BackupFolder backup = new BackupFolder(folder);
+        BackupFolder.Index written = backup.index().orElseThrow();
 
-        assertThat(new BackupFolder(folder).index().orElseThrow().format()).isGreaterThan(2);
+        assertThat(written.format()).isEqualTo(2);
+        assertThat(written.cluster().formatVersion()).isEqualTo(5);
+        assertThat(written.checksums().keySet())
+                .filteredOn(key -> !ObjectKeys.isVersioned(key))
+                .singleElement()
+                .asString()
+                .matches("tables/\\p{XDigit}{16}/erasures/\\p{XDigit}{12}-\\p{XDigit}{16}");
+        assertThat(written.checksums())
+                .allSatisfy((key, checksum) ->
+                        assertThat(backup.holds(key, checksum)).isTrue());
+    }
+
+    @Test
+    void aRestoreOutlastsADroppedPutOfTheRecord() throws IOException {
+        AtomicInteger puts = new AtomicInteger();
+        UnaryOperator<ObjectStore> dropping = real -> (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ObjectStore.class},
+                (_, method, arguments) -> method.getName().equals("putIf")
+                                && arguments[0].equals("cluster/record.json")
+                                && puts.incrementAndGet() < 3
+                        ? Optional.empty()
+                        : method.invoke(real, arguments));
+
+        try (Backups backups = new Backups(settings("first"), dropping)) {
+            backups.restore(folder);
+        }
+
+        assertThat(puts).hasValue(3);
+        take("first");
+    }
+
+    @Test
+    void aRestoreThatHasFinishedCanBeRunAgainUntilAClusterStarts() throws IOException {
+        restore("first");
+        try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
+            Optional<ClusterRecord> planted = new RecordStore(client.store()).find();
+
+            assertThat(restore("first").tables()).isEqualTo(1);
+            assertThat(new RecordStore(client.store()).find()).isEqualTo(planted);
+
+            editRecord(client, record -> record.put("backedUpAtSecond", 0));
+        }
+        assertThatThrownBy(() -> restore("first")).hasMessageContaining("is in use");
+    }
+
+    @Test
+    void noBackupReplacesTheFilesThatARestoreIsReading() throws IOException {
+        restore("first");
+        FutureTask<?> backup = new FutureTask<>(() -> {
+            take("first");
+            return null;
+        });
+        UnaryOperator<ObjectStore> stalling = real -> (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("list")) {
+                        backup.run();
+                    }
+                    return method.invoke(real, arguments);
+                });
+
+        try (Backups stalled = new Backups(settings("second"), stalling)) {
+            assertThat(stalled.restore(folder).tables()).isEqualTo(1);
+        }
+        assertThat(backup.exceptionNow()).isInstanceOf(OverlappingFileLockException.class);
     }
 
     @ParameterizedTest
@@ -389,7 +467,7 @@ class BackupsTest {
     }
 
     @Test
-    void theConditionOfAPendingEraseComesBackWithItsTable() throws IOException {
+    void theConditionOfAPendingEraseAndThePositionsOfADeleteComeBackWithTheirTable() throws IOException {
         restore("first");
         TableDefinition table = new BackupFolder(folder)
                 .index()
@@ -400,6 +478,9 @@ class BackupsTest {
         byte[] condition = Records.toBytes(ErasureCondition.upTo(List.of(1L), "true", List.of(), List.of()));
         int version = table.schema().version() + 1;
         String key = ObjectKeys.erasure(table.id(), version, 1);
+        byte[] positions = {1, 2, 3};
+        StoredObject object = new StoredObject(
+                ObjectKeys.deletion(table.id(), version + 1, 1), positions.length, Checksums.crc32c(positions));
         TableDefinition erasing = table.withErasure(new Erasure(
                 key,
                 condition.length,
@@ -407,7 +488,10 @@ class BackupsTest {
                 new Erasure.Footprint(version, PositionRanges.of(0, 0, 1), 0, 0)));
         try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
             client.store().put(key, condition, Deadline.afterMillis(60_000));
-            JsonNode stored = Records.configure(new ObjectMapper()).valueToTree(erasing);
+            client.store().put(object.key(), positions, Deadline.afterMillis(60_000));
+            JsonNode stored = Records.configure(new ObjectMapper())
+                    .valueToTree(erasing.withDeletion(new Deletion(version + 1, List.of(1L), "", List.of(), 0)
+                            .withPositions(new DeletedPositions(null, object), 0)));
             editRecord(client, record -> record.withArrayProperty("tables").set(0, stored));
         }
 
@@ -420,6 +504,11 @@ class BackupsTest {
                             .orElseThrow()
                             .bytes())
                     .isEqualTo(condition);
+            assertThat(client.store()
+                            .get(object.key(), Deadline.afterMillis(60_000))
+                            .orElseThrow()
+                            .bytes())
+                    .isEqualTo(positions);
         }
     }
 

@@ -189,7 +189,8 @@ public record ClusterRecord(
                 history);
     }
 
-    boolean isPlanted() {
+    /** Whether a restore has written it, and no cluster has taken it up yet. */
+    public boolean isPlanted() {
         return backedUpAtSecond != 0;
     }
 

@@ -23,6 +23,7 @@ public final class RecordStore {
     static final String KEY = "cluster/record.json";
 
     private static final long REQUEST_MILLIS = 10_000;
+    private static final long PLANT_MILLIS = 60_000;
     private static final Pattern MISREAD = Pattern.compile("[#?]|/\\.{0,2}/");
     private static final ObjectMapper JSON = Records.configure(new ObjectMapper());
 
@@ -56,7 +57,14 @@ public final class RecordStore {
     /** Plants a backup's record in a store that has none. It gets a new ID, so any empty nodes can take it up, and no old one. */
     public void plant(ClusterRecord record, Instant backedUpAt) {
         ClusterRecord orphan = record.planted(new SecureRandom().nextLong(1, Long.MAX_VALUE), backedUpAt);
-        if (!replace(new Stored(ClusterRecord.NONE, null), orphan).record().equals(orphan)) {
+        Deadline deadline = Deadline.afterMillis(PLANT_MILLIS);
+        Stored held = new Stored(ClusterRecord.NONE, null);
+        while (held.etag() == null) {
+            held = deadline.hasPassed()
+                    ? replace(held, orphan)
+                    : put(held, orphan).orElseGet(this::read);
+        }
+        if (!held.record().equals(orphan)) {
             throw startedMeanwhile();
         }
     }
@@ -90,6 +98,10 @@ public final class RecordStore {
 
     /** Makes one attempt, and returns what the store holds afterwards, whoever wrote it. It fails if nothing changed. */
     Stored replace(Stored current, ClusterRecord next) {
+        return put(current, next).orElseGet(() -> readBack(current));
+    }
+
+    private Optional<Stored> put(Stored current, ClusterRecord next) {
         byte[] bytes;
         try {
             bytes = JsonSeal.add(JSON.writeValueAsBytes(next));
@@ -97,8 +109,7 @@ public final class RecordStore {
             throw new UncheckedIOException(e);
         }
         return store.putIf(KEY, bytes, current.etag(), Deadline.afterMillis(REQUEST_MILLIS))
-                .map(etag -> new Stored(next, etag))
-                .orElseGet(() -> readBack(current));
+                .map(etag -> new Stored(next, etag));
     }
 
     private Stored readBack(Stored before) {
