@@ -1,5 +1,6 @@
 package io.tidewater.cuts;
 
+import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Position;
@@ -13,6 +14,7 @@ import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.node.Fanout;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -186,13 +188,26 @@ final class StartRecords {
                 .thenApply(_ -> {
                     List<Long> rows =
                             starts.stream().map(start -> start.lastRow).toList();
-                    Token token = bare.inHistory(cluster.state().history().id());
+                    Token token = atStatements(bare)
+                            .inHistory(cluster.state().history().id());
                     token = rows.isEmpty() ? token : token.withLastRows(rows);
                     if (!rows.contains(Token.UNKNOWN)) {
                         latest.set(slot, new Completed(bare, token));
                     }
                     return token;
                 });
+    }
+
+    /** See {@link TableDefinition#statementVersionAt}. */
+    private Token atStatements(Token token) {
+        List<Cut> cuts = token.cuts().stream().map(this::atStatement).toList();
+        return cuts.equals(token.cuts()) ? token : new Token(token.marks(), cuts);
+    }
+
+    private Cut atStatement(Cut cut) {
+        TablePlacement table = cluster.state().tables().get(cut.tableId());
+        int version = table == null ? cut.schemaVersion() : table.definition().statementVersionAt(cut.schemaVersion());
+        return version == cut.schemaVersion() ? cut : new Cut(cut.tableId(), cut.positions(), version, cut.floors());
     }
 
     private AtomicReferenceArray<@Nullable Start> keptOf(long tableId) {

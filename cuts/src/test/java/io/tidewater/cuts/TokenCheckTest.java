@@ -16,6 +16,7 @@ import io.tidewater.core.schema.Schema;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
@@ -49,15 +50,36 @@ class TokenCheckTest {
         assertLost(cutOf(erase(saved, END - 1)));
     }
 
-    /** The cut should hold, since the restore undid no statement. */
     @Test
-    void expectedFailureOfACutFromAfterTheRewrite() {
-        Token cut = cutOf(saved.withErasures(
-                        saved.erasures().rewritingThrough(saved.erasures().latest()))
-                .afterRewrite(List.of(END)));
+    void aCutFromAfterTheRewriteHolds() {
+        assertThat(restored.admit(List.of(cutOf(rewrite(saved))), 1))
+                .flatMap(Token::cuts)
+                .isEqualTo(cutOf(saved).cuts());
+    }
 
-        assertThat(cut).as("it cannot be told from a cut that is lost").isEqualTo(cutOf(erase(saved, END - 1)));
-        assertLost(cut);
+    @Test
+    void aRewriteHidesNoLostStatement() {
+        assertLost(cutOf(rewrite(erase(saved, END - 1))));
+        assertLost(cutOf(erase(rewrite(saved), END - 1)));
+        assertLost(cutOf(rewrite(saved.withDeletion(new Deletion(3, List.of(END), "true", List.of(), 0)))));
+    }
+
+    @Test
+    void noConversionChangesACut() {
+        Deletion first = new Deletion(3, List.of(END), "true", List.of(), 0);
+        Deletion second = new Deletion(4, List.of(END), "true", List.of(), 0);
+        TableDefinition before = saved.withDeletion(first).withDeletion(second);
+
+        assertThat(cutOf(before.withConverted(first.asPlain()))).isEqualTo(cutOf(before));
+        assertThat(cutOf(rewrite(before.withConvertedInNewGeneration(first.asPlain()))
+                        .withConvertedInNewGeneration(second.asPlain())))
+                .isEqualTo(cutOf(before));
+    }
+
+    private static TableDefinition rewrite(TableDefinition table) {
+        return table.withErasures(
+                        table.erasures().rewritingThrough(table.erasures().latest()))
+                .afterRewrite(List.of(END));
     }
 
     private void assertLost(Token token) {
@@ -76,7 +98,11 @@ class TokenCheckTest {
     }
 
     private static Token cutOf(TableDefinition table) {
-        return Token.of(List.of(new Cut(1, new long[] {END}, table.schema().version(), Floors.NONE)))
+        return Token.of(List.of(new Cut(
+                        1,
+                        new long[] {END},
+                        table.statementVersionAt(table.schema().version()),
+                        Floors.NONE)))
                 .inHistory(FIRST.id());
     }
 }

@@ -101,7 +101,7 @@ public final class StageEndpoints {
                 .filter(cut -> cut.tableId() == table.id())
                 .map(Cut::schemaVersion)
                 .max(Integer::compare)
-                .filter(version -> erasures.runs().stream().anyMatch(run -> run.first() <= version))
+                .filter(erasures::anyThrough)
                 .map(version -> new TokenProgress.OfStage(
                         erasures.scrubbed() >= Math.min(version, erasures.latest())
                                 ? List.of()

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * @param boundary that of the last removed one, or empty. The hot tier may still have their rows, so it is read only beyond this
  * @param generation the schema version in which rows were last removed, or a conversion changed what a DELETE takes. Nothing that was computed from rows before it may be used
  * @param footprints of the removed ones, oldest first. The first may stand for many
- * @param runs the schema versions that ERASEs and their removals have made. The table lists only the last of each run
+ * @param runs the schema versions that ERASEs and new generations have made. The table lists only the last of each run
  */
 public record Erasures(
         List<Erasure> pending,
@@ -82,6 +82,13 @@ public record Erasures(
 
     public Erasures with(Fence next) {
         return new Erasures(pending, rewriting, removed, scrubbed, boundary, generation, footprints, runs, next);
+    }
+
+    /** Whether a cut of this version can have an ERASE. */
+    public boolean anyThrough(int version) {
+        return removed == 0
+                ? pending.stream().anyMatch(erasure -> erasure.schemaVersion() <= version)
+                : runs.stream().anyMatch(run -> run.first <= version);
     }
 
     public boolean made(int schemaVersion) {
