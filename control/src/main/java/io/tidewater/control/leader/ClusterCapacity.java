@@ -7,6 +7,7 @@ import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -96,12 +97,17 @@ public final class ClusterCapacity {
                         .sum();
     }
 
+    /** Packed bytes count twice, since the state's message cannot compress them. */
     private static long deletionChars(Deletion deletion) {
         return 128
+                + deletion.predicate().length()
                 + (deletion.packedBytes() > 0
-                        ? deletion.packedBytes()
+                        ? 2L * deletion.packedBytes()
                         : 16L * deletion.boundary().size())
-                + (deletion.positions() == null ? deletion.predicate().length() : DeletedPositions.MAX_INLINE_BYTES);
+                + Optional.ofNullable(deletion.positions())
+                        .map(DeletedPositions::bytes)
+                        .map(bytes -> 2 * bytes.length)
+                        .orElse(0);
     }
 
     private static Problem full(String why) {

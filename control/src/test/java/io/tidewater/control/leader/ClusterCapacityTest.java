@@ -7,6 +7,7 @@ import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.ControllerMetadata;
 import io.tidewater.control.state.StateDraft;
+import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
@@ -14,14 +15,17 @@ import io.tidewater.core.schema.Schema;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.table.DeletedPositions;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ClusterCapacityTest {
@@ -92,14 +96,75 @@ class ClusterCapacityTest {
                 .isNull();
     }
 
-    /** All 200 should fit. Each keeps a list of the columns, and a position for each partition. */
     @Test
-    void expectedFailureATableWithManyColumnsOrPartitionsTakesFewerThan200Deletes() {
-        assertThat(withAllDeletesThatFit(withColumnLists(1, 300, "sensor_channel_"))
-                        .deletions())
-                .hasSizeBetween(50, 70);
-        assertThat(withAllDeletesThatFit(Tables.table(1, "t", 2_000)).deletions())
-                .hasSizeBetween(20, 100);
+    void twoHundredDeletesFitWith1000ColumnsAnd2000PartitionsAndLeaveRoom() {
+        Random random = new Random(1);
+        TableDefinition table = withColumnLists(1, 1_000, "c".repeat(100), 2_000);
+        for (int count = 0; count < 200; count++) {
+            List<Long> boundary = Stream.generate(
+                            () -> Position.of(random.nextInt(300) * 1_000, random.nextInt(Integer.MAX_VALUE)))
+                    .limit(2_000)
+                    .toList();
+            table = accepted(
+                    table,
+                    table.withDeletion(new Deletion(table.schema().version() + 1, boundary, "", List.of(), 0)
+                            .withPositions(
+                                    new DeletedPositions(new byte[DeletedPositions.MAX_INLINE_BYTES], null), 0)));
+            int version = table.schema().version() + 1;
+            table = table.withErasure(
+                    new Erasure("key", 1, 0, new Erasure.Footprint(version, PositionRanges.of(0, 0, 1), 0, 0)));
+            table = table.withErasures(table.erasures().rewritingThrough(version))
+                    .afterRewrite(boundary);
+        }
+
+        accepted(table, withoutLastColumn(table));
+        accepted(table, Tables.withView(table, "v"));
+    }
+
+    @Test
+    void aDefinitionThatIsFullAtLevel5GainsItsRoom() {
+        for (TableDefinition empty :
+                List.of(withColumnLists(1, 300, "sensor_channel_", 1), Tables.table(1, "t", 2_000))) {
+            TableDefinition full = withAllDeletesThatFit(empty);
+            TableDefinition converted =
+                    full.withConverted(full.deletions().getFirst().asPlain());
+
+            assertThat(full.deletions()).hasSizeLessThan(100);
+            assertThat(DefinitionEdits.refusal(new Command.AlterTable(converted), draftOf(full), 1))
+                    .isNull();
+            assertThat(withAllDeletesThatFit(converted).deletions()).hasSize(200);
+            assertThat(withAllDeletesThatFit(full.packed()).deletions()).hasSize(200);
+        }
+    }
+
+    private static TableDefinition accepted(TableDefinition before, TableDefinition after) {
+        assertThat(DefinitionEdits.refusal(new Command.AlterTable(after), draftOf(before), GIB / 2))
+                .isNull();
+        return after;
+    }
+
+    private static TableDefinition withoutLastColumn(TableDefinition table) {
+        Schema last = table.schema();
+        Schema next = new Schema(
+                last.version() + 1, last.columns().subList(0, last.columns().size() - 1), last.lastFieldId());
+        return new TableDefinition(
+                1,
+                "t",
+                table.revision() + 1,
+                table.partitionCount(),
+                Stream.concat(table.schemas().stream(), Stream.of(next)).toList(),
+                0,
+                0,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                0,
+                false,
+                null,
+                null,
+                table.deletions(),
+                table.erasures());
     }
 
     @Test
@@ -137,17 +202,17 @@ class ClusterCapacityTest {
     }
 
     private static TableDefinition withLongColumnLists(int versions) {
-        return withColumnLists(versions, 1_000, "c".repeat(100));
+        return withColumnLists(versions, 1_000, "c".repeat(100), 1);
     }
 
-    private static TableDefinition withColumnLists(int versions, int columnCount, String name) {
+    private static TableDefinition withColumnLists(int versions, int columnCount, String name, int partitions) {
         List<Column> columns = IntStream.range(0, columnCount)
                 .mapToObj(number -> new Column(3 + number, name + number, ColumnType.BIGINT, true))
                 .toList();
         List<Schema> schemas = IntStream.rangeClosed(1, versions)
                 .mapToObj(version -> new Schema(version, columns, 2 + columnCount))
                 .toList();
-        return new TableDefinition(1, "t", 1, 1, schemas, 0, 0, 0, List.of(), List.of());
+        return new TableDefinition(1, "t", 1, partitions, schemas, 0, 0, 0, List.of(), List.of());
     }
 
     private static StateDraft draftOf(TableDefinition table) {

@@ -94,12 +94,7 @@ public final class MetadataJson {
         json.put("last-column-id", Math.max(table.schema().lastFieldId(), Column.POSITION.fieldId()))
                 .put("current-schema-id", IcebergTable.schemaId(table.schema().version()));
         ArrayNode schemas = json.putArray("schemas");
-        // A long-lived snapshot can have a version that an ERASE made, and that the table lists no more.
-        IntStream.concat(
-                        table.schemas().stream().mapToInt(Schema::version),
-                        kept.stream().mapToInt(IcebergSnapshot::schemaVersion).filter(table.erasures()::made))
-                .sorted()
-                .distinct()
+        listedVersions(table, kept)
                 .forEach(version ->
                         schemas.addRawValue(new RawValue(SchemaParser.toJson(IcebergTable.schema(table, version)))));
         List<PartitionSpec> specs = new ArrayList<>(List.of(IcebergTable.spec(table, false)));
@@ -114,6 +109,21 @@ public final class MetadataJson {
                         FIRST_PARTITION_FIELD_ID - 1 + specs.getLast().fields().size())
                 .put("default-sort-order-id", 0);
         json.putArray("sort-orders").addObject().put("order-id", 0).putArray("fields");
+    }
+
+    /** Those of the snapshots, and the first with each list of columns. Every DELETE and ERASE would repeat one. */
+    private static IntStream listedVersions(TableDefinition table, List<IcebergSnapshot> kept) {
+        List<Schema> all = table.schemas();
+        IntStream changed = IntStream.range(0, all.size())
+                .filter(at -> at == 0
+                        || at == all.size() - 1
+                        || !all.get(at).columns().equals(all.get(at - 1).columns()))
+                .map(at -> all.get(at).version());
+        IntStream ofSnapshots = kept.stream()
+                .mapToInt(IcebergSnapshot::schemaVersion)
+                .filter(version ->
+                        table.erasures().made(version) || all.stream().anyMatch(schema -> schema.version() == version));
+        return IntStream.concat(changed, ofSnapshots).sorted().distinct();
     }
 
     private static void addSnapshots(ObjectNode json, Root root, IcebergSnapshot stable, UnaryOperator<String> locate) {

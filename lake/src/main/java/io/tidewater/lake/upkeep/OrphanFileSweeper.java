@@ -3,6 +3,7 @@ package io.tidewater.lake.upkeep;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.commit.TableUpdate;
@@ -10,6 +11,7 @@ import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.seal.PendingSeals;
+import io.tidewater.spi.task.FailureTracker;
 import io.tidewater.spi.task.Task;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -68,7 +70,8 @@ final class OrphanFileSweeper implements AutoCloseable {
             return intervalMillis;
         }
 
-        Set<String> unnamed = sweep(version);
+        Set<String> ofDefinition = new HashSet<>();
+        Set<String> unnamed = sweep(version, ofDefinition);
 
         long condemnBelow = unnamed.stream()
                 .filter(suspects::contains)
@@ -90,15 +93,21 @@ final class OrphanFileSweeper implements AutoCloseable {
         if (condemnBelow > version.root().condemnedBelow()) {
             duty.committer().commit(new TableUpdate.Condemn(condemnBelow));
         }
+        try {
+            new DefinitionSweep(duty).run(version.root().table(), ofDefinition);
+        } catch (TidewaterException e) {
+            // An early retry would list the whole table again.
+            FailureTracker.report("Sweeping the objects of DELETEs and ERASEs", e);
+        }
         return Math.max(
                 intervalMillis, REST_MILLIS_PER_FILE * version.root().snapshot().totalFiles());
     }
 
     /** Adds the condemned objects to the garbage, and returns the others that this version does not name. */
-    private Set<String> sweep(KnownVersion version) {
+    private Set<String> sweep(KnownVersion version, Set<String> ofDefinition) {
         Root root = version.root();
         Set<String> unnamed = new HashSet<>();
-        forEachUnnamed(duty, version, key -> {
+        forEachUnnamed(duty, version, ofDefinition::add, key -> {
             if (garbage.contains(key)) {
                 return;
             }
@@ -111,8 +120,9 @@ final class OrphanFileSweeper implements AutoCloseable {
         return unnamed;
     }
 
-    /** Lists the table's objects that can be collected, and that this version does not name. */
-    static void forEachUnnamed(CommitterTerm duty, KnownVersion version, Consumer<String> action) {
+    /** Lists the table's objects that can be collected, and that this version does not name. Those of DELETEs and ERASEs go apart. */
+    static void forEachUnnamed(
+            CommitterTerm duty, KnownVersion version, Consumer<String> ofDefinition, Consumer<String> action) {
         Root root = version.root();
         // Hashes keep millions of names small. A collision only spares an object.
         long[] named = Stream.concat(
@@ -129,9 +139,13 @@ final class OrphanFileSweeper implements AutoCloseable {
                 .forEachPage(
                         ObjectKeys.table(duty.tableId()),
                         CommitterTerm.STORE_TIMEOUT_MILLIS,
-                        keys -> keys.stream()
-                                .filter(key -> Arrays.binarySearch(named, hash(key)) < 0 && ObjectKeys.isVersioned(key))
-                                .forEach(action));
+                        keys -> keys.forEach(key -> {
+                            if (ObjectKeys.isOfDefinition(key)) {
+                                ofDefinition.accept(key);
+                            } else if (Arrays.binarySearch(named, hash(key)) < 0 && ObjectKeys.isVersioned(key)) {
+                                action.accept(key);
+                            }
+                        }));
     }
 
     private static long hash(String key) {

@@ -92,7 +92,7 @@ final class StoreScrub implements Supplier<String> {
                         ErrorCode.UNAVAILABLE, "The table's earlier objects are not condemned yet");
             }
             Set<String> found = new HashSet<>();
-            OrphanFileSweeper.forEachUnnamed(duty, current.known(), key -> {
+            OrphanFileSweeper.forEachUnnamed(duty, current.known(), _ -> {}, key -> {
                 if (Garbage.isCondemned(key, root)) {
                     found.add(key);
                 }
