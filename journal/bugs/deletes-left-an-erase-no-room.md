@@ -8,8 +8,6 @@
 
 **Fix.** DELETEs stop at three quarters of the 1 MiB. An ERASE and its steps are exempt from the table's limit and the cluster's, which also frees tables that are already full. That is bounded: ERASEs in a row share one list, and whatever ends the row is itself limited.
 
-**Cost.** A table of 300 columns takes 60 DELETEs, where it took 80.
+**Cost.** At level 5, a table of 300 columns takes 60 DELETEs, where it took 80. [Level 6 takes all 200](wide-tables-took-few-deletes.md).
 
-**What is left.** It should take 200. The runs of versions that ERASEs use could share the lists, and the earlier build could parse that. But writers never hold a version of a run, and do hold a DELETE's, so that is a change of meaning which needs a feature level. It would not help with 2,000 partitions either.
-
-**Tests.** In `ClusterCapacityTest`: `anEraseIsTakenAndFinishedWhenItsTableAndTheClusterAreFull`, `deletesLeaveRoomToChangeTheColumns` and `expectedFailureATableWithManyColumnsOrPartitionsTakesFewerThan200Deletes`.
+**Tests.** In `ClusterCapacityTest`: `anEraseIsTakenAndFinishedWhenItsTableAndTheClusterAreFull` and `deletesLeaveRoomToChangeTheColumns`.

@@ -6,11 +6,9 @@
 
 **Cause.** Level 5 added fields to the backup but left its format at 2, relying on the level inside it. Release 0.4.0 knows no levels. It skipped the fields that it did not know, and wrote each definition again without them.
 
-**Fix.** The format is 3. Backups in format 2 still restore. This changes one line of `level-5.txt`, which is otherwise frozen: no node reads a backup.
+**Fix.** Every backup lists a file whose name 0.4.0 refuses. The first fix was a new format number, which [shut out too much](the-preview-refuses-new-backups.md).
 
 **The same loss elsewhere.** `backup` kept the earlier backup only if the store lacked rows. An old copy of the store that lacked just a DELETE or an ERASE replaced the last record of it. That is refused too.
 
-**Cost.** The first build of level 5 refuses new backups as well.
-
-**Tests.** `BackupsTest.aBackupHasAFormatThatRelease040Refuses` and `aStoreThatLacksADeleteOrAnEraseOfTheEarlierBackupDoesNotReplaceIt`.
+**Tests.** `BackupsTest.aBackupSuitsEveryBuildOfLevel5AndHasAFileThatRelease040Refuses` and `aStoreThatLacksADeleteOrAnEraseOfTheEarlierBackupDoesNotReplaceIt`.
 `ReleasedBackupTest` and `ReleasedCorrectionsTest` open a backup and a cluster that the first build of level 5 made, with keys, DELETEs and a pending ERASE.
