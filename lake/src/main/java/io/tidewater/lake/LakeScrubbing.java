@@ -24,6 +24,11 @@ record LakeScrubbing(Path nodeDirectory, NodeCatalog versions, TableRoles roles,
     }
 
     @Override
+    public void repeatRewrite(long tableId) {
+        roles.maintenance(tableId).repeatRewrite();
+    }
+
+    @Override
     public Supplier<String> newStoreScrub(long tableId) {
         return roles.maintenance(tableId).newScrub();
     }

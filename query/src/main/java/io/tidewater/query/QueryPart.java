@@ -27,6 +27,7 @@ import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.Conversions;
 import io.tidewater.spi.sql.QueryQuota;
 import io.tidewater.spi.sql.RowWriter;
 import io.tidewater.spi.sql.ShortReads;
@@ -34,12 +35,15 @@ import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.stage.DerivedStages;
+import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.run.BatchedReads;
+import io.tidewater.sql.run.ConditionConverter;
 import io.tidewater.sql.run.Coordinator;
 import io.tidewater.sql.run.QueryReaders;
+import io.tidewater.sql.run.RewriteCheck;
 import io.tidewater.sql.run.ShortReadRouter;
 import io.tidewater.sql.statement.SqlTokenizer;
 import java.util.List;
@@ -60,6 +64,8 @@ public final class QueryPart implements AutoCloseable {
     private final Splits splits;
     private final DerivedPart derived;
     private final Coordinator coordinator;
+    private final Engine engine;
+    private final QueryReaders readers;
     private final MirroredReads mirrored;
     private final ShortReads shortReads;
     private final BatchScheduler batches;
@@ -70,6 +76,8 @@ public final class QueryPart implements AutoCloseable {
             Splits splits,
             DerivedPart derived,
             Coordinator coordinator,
+            Engine engine,
+            QueryReaders readers,
             MirroredReads mirrored,
             ShortReadRouter router,
             BatchScheduler batches,
@@ -82,6 +90,8 @@ public final class QueryPart implements AutoCloseable {
         this.splits = splits;
         this.derived = derived;
         this.coordinator = coordinator;
+        this.engine = engine;
+        this.readers = readers;
     }
 
     /** It does not wait for other nodes. */
@@ -130,6 +140,8 @@ public final class QueryPart implements AutoCloseable {
                 splits,
                 derived,
                 coordinator,
+                engine,
+                readers,
                 mirrored,
                 new ShortReadRouter(coordinator, cuts, List.of(mirrored, batched)),
                 batches,
@@ -172,6 +184,15 @@ public final class QueryPart implements AutoCloseable {
     /** See {@link Coordinator#fenceAfter}. */
     public CompletableFuture<Erasures.Fence> fenceAfter(long tableId, int erasure, Deadline deadline) {
         return coordinator.fenceAfter(tableId, erasure, deadline);
+    }
+
+    public Conversions conversions() {
+        return new ConditionConverter(engine, readers);
+    }
+
+    /** See {@link RewriteCheck}. */
+    public long countRowsLeft(TableDefinition table, Erasure erasure, Deadline deadline) {
+        return new RewriteCheck(engine, readers).countRowsLeft(table, erasure, deadline);
     }
 
     public ShortReads shortReads() {

@@ -19,4 +19,9 @@ public interface Scans {
 
     /** Spreads the work over the cluster. It has begun when this returns. */
     Result scan(ScanRequest request, Deadline deadline);
+
+    /** Scans that never fail with CUT_EXPIRED. Of the rows that retention has removed since their cut, they give those still stored. */
+    default Scans withExpiredRows() {
+        return this;
+    }
 }

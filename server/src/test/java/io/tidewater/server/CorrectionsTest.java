@@ -463,7 +463,10 @@ class CorrectionsTest {
         assertThat(rows("SELECT text FROM kept ORDER BY 1")).isEqualTo("[[0], [1], [5], [6], [8]]");
         Map.of(
                         "WHERE random() < 2", "random functions",
-                        "WHERE EXISTS (FROM leavers WHERE id = text)", "cannot name the columns",
+                        "WHERE EXISTS (FROM leavers WHERE id = text)", "cannot name the columns")
+                .forEach((rest, reason) ->
+                        assertThatThrownBy(() -> run("ERASE FROM kept " + rest)).hasMessageContaining(reason));
+        Map.of(
                         "JOIN leavers ON id = text", "one table and a WHERE",
                         "LIMIT 1", "one table and a WHERE",
                         "USING SAMPLE 1", "one table and a WHERE",

@@ -3,6 +3,7 @@ package io.tidewater.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.tidewater.client.Query;
 import io.tidewater.client.TidewaterClient;
@@ -21,16 +22,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which rows the condition of a DELETE or an ERASE takes, and where it shows. In statements, @ stands for the test's own table. */
+@ParameterizedClass(name = "at level {0}")
+@ValueSource(ints = {5, 6})
 class DeleteConditionsTest {
     private static InProcessCluster cluster;
     private static TidewaterClient client;
@@ -39,11 +44,16 @@ class DeleteConditionsTest {
 
     private String table;
 
-    @BeforeAll
-    static void start(@TempDir Path directory) throws IOException {
+    @Parameter
+    int level;
+
+    @BeforeParameterizedClassInvocation
+    static void start(int level, @TempDir Path directory) throws IOException {
         cluster = new InProcessCluster(
                 directory,
                 Map.of(
+                        "cluster.initial_level",
+                        Integer.toString(level),
                         "gc.grace",
                         "300ms",
                         "hot.max_bytes",
@@ -65,7 +75,7 @@ class DeleteConditionsTest {
         client.query("CREATE VIEW kept AS SELECT name COLLATE NOCASE AS name FROM keep");
     }
 
-    @AfterAll
+    @AfterParameterizedClassInvocation
     static void stop() {
         client.close();
         cluster.close();
@@ -181,10 +191,15 @@ class DeleteConditionsTest {
                 "INSERT INTO @ VALUES (1, '2027-01-05 06:30:00Z')");
         String hour = "hour(ts::TIMETZ AT TIME ZONE 'Europe/London')";
 
-        for (String statement : List.of(
+        List<String> statements = List.of(
                 "DELETE FROM @ WHERE " + hour + " < 9",
                 "ERASE FROM @ WHERE " + hour + " < 9",
-                "CREATE MATERIALIZED VIEW @_hours AS SELECT " + hour + " AS h, count(*) AS n FROM @ GROUP BY 1")) {
+                "CREATE MATERIALIZED VIEW @_hours AS SELECT " + hour + " AS h, count(*) AS n FROM @ GROUP BY 1");
+        for (String statement : statements) {
+            if (level > 5 && !statement.startsWith("CREATE")) {
+                remove(1, statement);
+                continue;
+            }
             assertThatThrownBy(() -> run(statement)).hasMessageContaining("depends on the day");
             run(statement.replace("::TIMETZ", ""));
         }
@@ -193,6 +208,7 @@ class DeleteConditionsTest {
 
     @Test
     void erasesAreRefusedWithAHintOnceTheWaitingOnesAreLarge() {
+        assumeThat(level).as("These store few positions at level 6").isEqualTo(5);
         run("CREATE TABLE @ (id INTEGER, name TEXT) WITH (partitions = 1)", "INSERT INTO @ (id) FROM range(20)");
         String holder = holdBackRewrite();
         String rest = " OR name = '" + "x".repeat(250_000) + "'";
@@ -252,6 +268,52 @@ class DeleteConditionsTest {
 
         assertThat(rows(Query.of(named("FROM @ ORDER BY id")).at(before).withoutErased()))
                 .isEqualTo("[[1, Ann], [3, Cy]]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id = (SELECT max(id) FROM @ WHERE name = 'Bob')",
+                "id = (SELECT id FROM @ WHERE name = 'Bob' LIMIT 1)",
+                "id IN ARRAY(SELECT id FROM @ WHERE name = 'Bob')",
+                "list_contains(ARRAY(SELECT id FROM @ WHERE name = 'Bob'), id)",
+                "id IN (SELECT id FROM @ GROUP BY id HAVING bool_or(name = 'Bob'))",
+                "id IN (SELECT id FROM @_names WHERE name = 'Bob')",
+                "id IN (SELECT id FROM @_mail WHERE address = 'bob')",
+                "id IN (SELECT id FROM @ WHERE name = 'Bob' AND id NOT IN (SELECT id FROM @_mail))",
+                "id IN (SELECT id FROM @ WHERE name > 'B') AND id NOT IN (SELECT id FROM @)"
+            })
+    void anySubqueryOfAnEraseFindsACustomerWhoWasDeletedFirst(String condition) {
+        run(
+                "CREATE TABLE @ (id INTEGER PRIMARY KEY, name TEXT) WITH (partitions = 1)",
+                "CREATE MATERIALIZED VIEW @_names AS SELECT id, name, count(*) AS n FROM @ GROUP BY 1, 2",
+                "CREATE TABLE @_mail (id INTEGER, address TEXT) WITH (partitions = 1)",
+                "INSERT INTO @ VALUES (1, 'Ann'), (2, 'Bob'), (3, 'Cy')",
+                "INSERT INTO @_mail VALUES (2, 'bob')");
+        Token before = cut();
+        run("DELETE FROM @ WHERE id = 2", "DELETE FROM @_mail");
+        remove(1, "ERASE FROM @ WHERE " + condition);
+        assertThat(rows(Query.of(named("FROM @ ORDER BY id")).at(before).withoutErased()))
+                .isEqualTo("[[1, Ann], [3, Cy]]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"IN, id, false", "=, max(id), false", "IN, id, true", "=, max(id), true"})
+    void anEraseIsRefusedIfOnlyADeletedRowOfAnotherTableNamesLiveOnes(
+            String comparison, String item, boolean isPostgres) {
+        run(
+                "CREATE TABLE @ (id INTEGER) WITH (partitions = 1)",
+                "CREATE TABLE @_customers (id INTEGER, name TEXT) WITH (partitions = 1)",
+                "INSERT INTO @ VALUES (1), (2), (3)",
+                "INSERT INTO @_customers VALUES (1, 'Bob'), (2, 'Bob'), (3, 'Cy')",
+                "DELETE FROM @_customers WHERE id = 2");
+        SqlDialect dialect = isPostgres ? SqlDialect.POSTGRES : SqlDialect.DUCKDB;
+        String erase = "ERASE FROM @ WHERE (id %s (SELECT %s FROM @_customers WHERE name = 'Bob'))"
+                .formatted(comparison, item);
+        assertThatThrownBy(() -> run(dialect.mark(erase))).hasMessageContaining("IS TRUE");
+        remove(1, dialect.mark(erase + " IS TRUE"));
+        remove(1, dialect.mark("ERASE FROM @ WHERE id IN (SELECT id FROM @_customers)"));
+        assertThat(ids()).isEqualTo("[[2]]");
     }
 
     @Test

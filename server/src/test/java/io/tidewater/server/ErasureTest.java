@@ -292,19 +292,22 @@ class ErasureTest {
     }
 
     @Test
-    void expectedFailureAValueInTheConditionOfADeleteOutlastsAnErase() {
+    void noValueInTheConditionOfADeleteOutlastsAnErase() {
         run(
-                "CREATE TABLE leavers (id INTEGER, name TEXT) WITH (partitions = 1)",
-                "INSERT INTO leavers VALUES (1, 'zqnamed'), (2, 'zqlookedup')",
-                "DELETE FROM leavers WHERE name = 'zqnamed'");
-        client.query("DELETE FROM leavers WHERE id IN (SELECT id FROM leavers WHERE name = $1)", "zqlookedup");
-        client.whenReached("erased", List.of(erase(2, "ERASE FROM leavers"))).join();
-
-        assertThat(new MarkerSearch("zqlookedup").filesIn(directory)).isEmpty();
-        // No file should have this one either.
-        assertThat(new MarkerSearch("zqnamed").filesIn(directory))
-                .anyMatch(file -> file.startsWith("store/"))
-                .anyMatch(file -> file.startsWith("n1/control/"));
+                "CREATE TABLE leavers (id BIGINT, name TEXT) WITH (partitions = 1)",
+                "INSERT INTO leavers VALUES (1, 'zqnamed one'), (2, 'zqnamed by a subquery'), (987654321012, '')",
+                "INSERT INTO leavers SELECT if(range % 3 = 0, 987654321013, 0), if(range % 3 = 1, 'zqnamed often', '') FROM range(300000)",
+                "DELETE FROM leavers WHERE name = 'zqnamed one'",
+                "DELETE FROM leavers WHERE name = 'zqnamed often'",
+                "DELETE FROM leavers WHERE id = 987654321012",
+                "DELETE FROM leavers WHERE id BETWEEN 987654321013 AND 987654321013");
+        client.query(
+                "DELETE FROM leavers WHERE id IN (SELECT id FROM leavers WHERE name = $1)", "zqnamed by a subquery");
+        client.whenReached("erased", List.of(erase(200_003, "ERASE FROM leavers WHERE id > 0 OR name <> ''")))
+                .join();
+        assertThat(new MarkerSearch("zqnamed").filesIn(directory)).isEmpty();
+        assertThat(new MarkerSearch("98765432101").filesIn(directory)).isEmpty();
+        assertThat(rows("SELECT count(*) FROM leavers")).isEqualTo("[[100000]]");
     }
 
     /** Starts a statement that waits for new rows, and returns its ID. No file is rewritten under it. */

@@ -23,16 +23,21 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A DELETE or an ERASE takes the rows that a SELECT with its condition gives, and no later one. For a longer run, set
  * {@code -Dtidewater.seed} and {@code -Dtidewater.queries}, up to 100.
  */
+@ParameterizedClass(name = "at level {0}")
+@ValueSource(ints = {5, 6})
 class RandomDeletesTest {
     private static final long SEED = Long.getLong("tidewater.seed", 1);
     private static final int ROUNDS = Integer.getInteger("tidewater.queries", 8);
@@ -41,9 +46,20 @@ class RandomDeletesTest {
     private static TidewaterClient client;
     private static Connection postgres;
 
-    @BeforeAll
-    static void start(@TempDir Path directory) throws IOException, SQLException {
-        cluster = new InProcessCluster(directory, Map.of("gc.grace", "300ms", "hot.max_bytes", "64MiB"));
+    @Parameter
+    int level;
+
+    @BeforeParameterizedClassInvocation
+    static void start(int level, @TempDir Path directory) throws IOException, SQLException {
+        cluster = new InProcessCluster(
+                directory,
+                Map.of(
+                        "cluster.initial_level",
+                        Integer.toString(level),
+                        "gc.grace",
+                        "300ms",
+                        "hot.max_bytes",
+                        "64MiB"));
         client = cluster.client().build();
         postgres = DriverManager.getConnection(
                 "jdbc:postgresql://127.0.0.1:" + (cluster.port(0) + 2) + "/tidewater?user=tidewater");
@@ -52,7 +68,7 @@ class RandomDeletesTest {
         inDuckDb("INSERT INTO other ", new RandomConditions(SEED).values(0, 6, false));
     }
 
-    @AfterAll
+    @AfterParameterizedClassInvocation
     static void stop() throws SQLException {
         postgres.close();
         client.close();

@@ -2,6 +2,7 @@ package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.spi.cluster.Cluster;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -29,6 +30,16 @@ class ReleasedCorrectionsTest {
     @TempDir
     Path directory;
 
+    private Cluster controller;
+
+    private final Interposer watcher = new Interposer() {
+        @Override
+        public Cluster clusterForTables(Cluster real) {
+            controller = real;
+            return real;
+        }
+    };
+
     @ParameterizedTest(name = "with its disks: {0}")
     @ValueSource(booleans = {true, false})
     void keysDeletesErasesAndTheirTokensAllHold(boolean withDisks) throws IOException {
@@ -40,10 +51,19 @@ class ReleasedCorrectionsTest {
         }
         Consumer<InProcessCluster> operator = withDisks ? _ -> {} : started -> started.discardLogs(0);
         try (InProcessCluster cluster = new InProcessCluster(
-                directory, Map.of("hot.max_bytes", "4MiB"), Interposer.NONE, InProcessCluster.NODES, operator)) {
-            check(cluster, "keyed", "[[14,144,21,14,14]]", "[[18,166,27,18,18]]");
-            check(cluster, "plain", "[[21,183,28,21,21]]", "[[27,206,36,27,27]]");
+                directory, Map.of("hot.max_bytes", "4MiB"), watcher, InProcessCluster.NODES, operator)) {
+            check(cluster);
+            post(cluster, "cluster/raise-level", Map.of("confirm", true)).ok();
+            InProcessCluster.eventually(() -> controller.state().tables().values().stream()
+                    .flatMap(table -> table.definition().deletions().stream())
+                    .allMatch(deletion -> deletion.positions() != null));
+            check(cluster);
         }
+    }
+
+    private void check(InProcessCluster cluster) throws IOException {
+        check(cluster, "keyed", "[[14,144,21,14,14]]", "[[18,166,27,18,18]]");
+        check(cluster, "plain", "[[21,183,28,21,21]]", "[[27,206,36,27,27]]");
     }
 
     private void check(InProcessCluster cluster, String table, String now, String beforeDeletes) throws IOException {

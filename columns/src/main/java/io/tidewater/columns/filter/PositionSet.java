@@ -7,6 +7,7 @@ import io.tidewater.core.TidewaterException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
@@ -48,8 +49,27 @@ public final class PositionSet {
         return bytes.array();
     }
 
+    /** All of them, in a buffer with a position of its own. */
+    public ByteBuffer bytes() {
+        return bytes.slice(0, bytes.limit());
+    }
+
     public boolean isEmpty() {
         return count == 0;
+    }
+
+    public boolean containsAll(PositionSet others) {
+        return new Builder().addAll(others).removeAll(this).build().isEmpty();
+    }
+
+    /** For one thread, and for too few rows to pay for a {@link PositionLookup}. */
+    public RowFilter.Positions newTest() {
+        Map<Long, Optional<ImmutableRoaringBitmap>> found = new HashMap<>();
+        return (partition, position) -> {
+            Optional<ImmutableRoaringBitmap> bitmap =
+                    found.computeIfAbsent(keyOf(partition, position), key -> Optional.ofNullable(find(key)));
+            return bitmap.isPresent() && bitmap.get().contains((int) position);
+        };
     }
 
     /** Names the bitmap that would have this row. */
@@ -127,9 +147,15 @@ public final class PositionSet {
                             .sum();
         }
 
-        public PositionSet build() {
+        /** Makes it as small as the set will be. */
+        public Builder compress() {
             bitmaps.values().removeIf(MutableRoaringBitmap::isEmpty);
             bitmaps.values().forEach(MutableRoaringBitmap::runOptimize);
+            return this;
+        }
+
+        public PositionSet build() {
+            compress();
             ByteBuffer out = ByteBuffer.allocate(Math.toIntExact(sizeBytes())).putInt(bitmaps.size());
             int offset = entry(bitmaps.size()) + Integer.BYTES;
             for (Map.Entry<Long, MutableRoaringBitmap> each : new TreeMap<>(bitmaps).entrySet()) {

@@ -9,6 +9,7 @@ import io.tidewater.spi.log.PartitionLogs;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.sql.resolve.ResolveTools;
 
 /** The other parts of a node that views and indexes depend on. */
 public record StageDependencies(
@@ -20,4 +21,8 @@ public record StageDependencies(
         ObjectStore store,
         FileCache cache,
         Engine engine,
-        Scans scans) {}
+        Scans scans) {
+    public ResolveTools resolveTools() {
+        return new ResolveTools(engine, catalog);
+    }
+}

@@ -52,7 +52,7 @@ public record ListedDeletes(StageDependencies parts, DeadLists lists) implements
                             cut.floors(),
                             List.of(),
                             (request, until) -> parts.scans().scan(request.asLong(true), until),
-                            parts.engine(),
+                            parts.resolveTools(),
                             found,
                             deadline);
         } finally {

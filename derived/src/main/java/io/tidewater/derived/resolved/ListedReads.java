@@ -331,7 +331,7 @@ public final class ListedReads implements DeadLists {
                     answer.floorMicros(),
                     isNarrow,
                     stored,
-                    parts.engine(),
+                    parts.resolveTools(),
                     deadline);
         } finally {
             lookingUp.release(hasGap ? 1 : 0);

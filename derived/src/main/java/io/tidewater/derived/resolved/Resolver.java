@@ -499,12 +499,12 @@ final class Resolver implements AutoCloseable {
             choices.add(since(table, 0));
         }
         for (TimeRange held : choices) {
-            StepResolver next = new StepResolver(packer, urgent, parts.engine(), held);
+            StepResolver next = new StepResolver(packer, urgent, parts.resolveTools(), held);
             if (next.seed(table, to.cut().withPositions(from.positions()), shared.budget(), deadline)) {
                 return next;
             }
         }
-        return new StepResolver(packer, urgent, parts.engine(), TimeRange.NONE);
+        return new StepResolver(packer, urgent, parts.resolveTools(), TimeRange.NONE);
     }
 
     private static long weightOf(List<ResolvedPiece> pieces) {

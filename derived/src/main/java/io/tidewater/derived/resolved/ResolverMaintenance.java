@@ -326,7 +326,8 @@ final class ResolverMaintenance implements AutoCloseable {
                 ResolvedPiece.span(run, piece -> piece.summary().unresolved()).intersect(settled));
         if (!gap.times().isEmpty()) {
             gap.slices(table, SLICE_ROWS, MAX_SLICES)
-                    .forEach(slice -> slice.find(table, floors, List.of(), yielding, parts.engine(), found, deadline));
+                    .forEach(slice ->
+                            slice.find(table, floors, List.of(), yielding, parts.resolveTools(), found, deadline));
         }
         PositionSet.Builder all = new PositionSet.Builder();
         try (OpenLists lists = new OpenLists(parts.cache(), deadline.atMostMillis(REQUEST_MILLIS))) {

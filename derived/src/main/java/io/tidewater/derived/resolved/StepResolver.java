@@ -9,11 +9,11 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.BatchStream;
-import io.tidewater.scan.engine.Engine;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.resolve.DeadRows;
 import io.tidewater.sql.resolve.KeyBounds;
 import io.tidewater.sql.resolve.LiveScans;
+import io.tidewater.sql.resolve.ResolveTools;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
@@ -43,14 +43,14 @@ final class StepResolver {
 
     private final RowPacker packer;
     private final Scans scans;
-    private final Engine engine;
+    private final ResolveTools tools;
     private final WinnerIndex[] shards = new WinnerIndex[1 << SHARD_BITS];
 
     /** @param held the times whose winners it keeps in memory, as far as they fit */
-    StepResolver(RowPacker packer, Scans scans, Engine engine, TimeRange held) {
+    StepResolver(RowPacker packer, Scans scans, ResolveTools tools, TimeRange held) {
         this.packer = packer;
         this.scans = scans;
-        this.engine = engine;
+        this.tools = tools;
         Arrays.setAll(shards, _ -> new WinnerIndex(held));
     }
 
@@ -192,7 +192,7 @@ final class StepResolver {
         ScanRequest request = new ScanRequest(cut, null, columns, bounds.filters(), null).with(bounds.keyFilter());
         PackedRows found = new PackedRows();
         try (BatchStream stored = mayBeHidden
-                ? new LiveScans(scans, engine, List.of(new LiveScans.Start(table, 0))).withDeleted(request, deadline)
+                ? new LiveScans(scans, tools, List.of(new LiveScans.Start(table, 0))).withDeleted(request, deadline)
                 : scans.scan(request, deadline)) {
             for (ColumnBatch batch = stored.next(); batch != null; batch = stored.next()) {
                 PackedRows rows = packer.pack(batch);

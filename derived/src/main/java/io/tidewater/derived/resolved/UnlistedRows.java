@@ -12,9 +12,9 @@ import io.tidewater.scan.RowMask;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.BatchStream;
-import io.tidewater.scan.engine.Engine;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.resolve.ResolveTools;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,7 @@ record UnlistedRows(int timeFieldId, List<RowList> dead, TimeRange times, List<R
             long floorMicros,
             boolean isNarrow,
             Scans stored,
-            Engine engine,
+            ResolveTools tools,
             Deadline deadline) {
         Floors floors = cut.floors();
         TimeRange wanted = TimeRange.of(table, filters);
@@ -58,7 +58,7 @@ record UnlistedRows(int timeFieldId, List<RowList> dead, TimeRange times, List<R
             if (table.primaryKey() == null || (isNarrow && gap.to().rowsSince(gap.from()) > FEW_ROWS)) {
                 return null;
             }
-            gap.find(table, floors, filters, stored, engine, found, deadline);
+            gap.find(table, floors, filters, stored, tools, found, deadline);
         }
         PositionSet.Builder late = new PositionSet.Builder();
         PositionRanges afterFloor = floors.keepingBefore(floors.highest(), PositionRanges.upTo(cut.positions()));
@@ -74,7 +74,7 @@ record UnlistedRows(int timeFieldId, List<RowList> dead, TimeRange times, List<R
             }
             if (hasAny) {
                 new UnresolvedRange(ResolvedBoundary.startOf(table), ResolvedBoundary.of(table, cut), old)
-                        .find(table, floors, filters, stored, engine, found, deadline);
+                        .find(table, floors, filters, stored, tools, found, deadline);
             }
         }
         PositionSet dead = found.rows.build();

@@ -10,10 +10,10 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.BatchStream;
-import io.tidewater.scan.engine.Engine;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.resolve.LiveScans;
+import io.tidewater.sql.resolve.ResolveTools;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,14 +40,14 @@ record UnresolvedRange(ResolvedBoundary from, ResolvedBoundary to, TimeRange tim
             Floors floors,
             List<ColumnFilter> filters,
             Scans stored,
-            Engine engine,
+            ResolveTools tools,
             Found found,
             Deadline deadline) {
         List<Column> columns = Stream.concat(Stream.of(Column.PARTITION, Column.POSITION), table.timeColumn().stream())
                 .toList();
         ScanRequest request = new ScanRequest(
                 to.cut().withFloors(floors), to.since(from), columns, times.filters(table, filters), null);
-        LiveScans scans = new LiveScans(stored, engine, List.of(new LiveScans.Start(table, from.deletions())));
+        LiveScans scans = new LiveScans(stored, tools, List.of(new LiveScans.Start(table, from.deletions())));
         try (BatchStream dead = scans.newlyDead(request, deadline)) {
             ColumnValues rowTimes = new ColumnValues(false);
             for (ColumnBatch batch = dead.next(); batch != null; batch = dead.next()) {

@@ -130,6 +130,11 @@ final class Compactor implements AutoCloseable {
         return erased.rewritten();
     }
 
+    void repeatRewrite() {
+        erased.doubt();
+        task.wake();
+    }
+
     private void reap() {
         Map<String, Member> members = duty.cluster().state().members();
         for (Running job : List.copyOf(running)) {

@@ -39,6 +39,7 @@ final class ErasedFiles {
     private final ErasureConditions conditions;
     private volatile @Nullable Rewrite rewrite;
     private volatile int rewritten;
+    private volatile int doubted;
 
     ErasedFiles(ErasureConditions conditions) {
         this.conditions = conditions;
@@ -47,6 +48,12 @@ final class ErasedFiles {
     /** The latest ERASE of which it has found that no file has a row, or 0. Any thread may call. */
     int rewritten() {
         return rewritten;
+    }
+
+    /** Takes that finding back. The next search rules out no file by its bounds. Any thread may call. */
+    void doubt() {
+        doubted = rewritten;
+        rewritten = 0;
     }
 
     boolean isSearching() {
@@ -77,7 +84,11 @@ final class ErasedFiles {
                     .map(erasure -> new FilePruner(
                             table, conditions.get(erasure, deadline).filters(), 0))
                     .toList();
-            current = new Rewrite(erasures.rewriting(), version.version(), pruners, ConcurrentHashMap.newKeySet());
+            current = new Rewrite(
+                    erasures.rewriting(),
+                    version.version(),
+                    doubted == erasures.rewriting() ? List.of(new FilePruner(table, List.of(), 0)) : pruners,
+                    ConcurrentHashMap.newKeySet());
             rewrite = current;
         }
         List<ManifestRef> manifests = version.root().manifests();
@@ -101,8 +112,8 @@ final class ErasedFiles {
             }
         }
         if (manifests.stream().noneMatch(current::suspects)) {
-            rewritten = current.erasure;
             rewrite = null;
+            rewritten = current.erasure;
         }
         return found;
     }

@@ -42,6 +42,11 @@ public final class TableMaintenance implements AutoCloseable {
         return compactor.rewrittenErasure();
     }
 
+    /** See {@link ErasedFiles#doubt}. */
+    public void repeatRewrite() {
+        compactor.repeatRewrite();
+    }
+
     /** See {@link StoreScrub}. */
     public Supplier<String> newScrub() {
         return new StoreScrub(duty, garbage, compactor::oldestBasis);

@@ -63,6 +63,11 @@ public final class RepeatedRollups implements Scans {
         return new Remembered(question, all, question.rowsFrom(earlier), scans.scan(rest, deadline));
     }
 
+    @Override
+    public Scans withExpiredRows() {
+        return scans.withExpiredRows();
+    }
+
     @Nullable
     Answer earlier(RollupCacheKey question) {
         Answer earlier = answers.getIfPresent(question.shape());

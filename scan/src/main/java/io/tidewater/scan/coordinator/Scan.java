@@ -71,6 +71,7 @@ final class Scan {
     private final TableDefinition table;
     private final ScanRequest request;
     private final ScanSpec job;
+    private final boolean canExpire;
     private final Deadline deadline;
     private final ScanResult result;
     private volatile @Nullable TidewaterException lastRefusal;
@@ -80,11 +81,18 @@ final class Scan {
     // Replaced only while no task runs.
     private RetryBuffer rows;
 
-    Scan(Dependencies dependencies, TableDefinition table, ScanRequest request, ScanSpec job, ScanResult result) {
+    Scan(
+            Dependencies dependencies,
+            TableDefinition table,
+            ScanRequest request,
+            ScanSpec job,
+            boolean canExpire,
+            ScanResult result) {
         this.dependencies = dependencies;
         this.table = table;
         this.request = request;
         this.job = job;
+        this.canExpire = canExpire;
         this.deadline = result.deadline();
         this.result = result;
         // Given ranges are usually recent. And with no catalog at hand, the hot tier may still hold everything.
@@ -185,12 +193,14 @@ final class Scan {
             runTaskGroup(hot, List.of(), null);
             return;
         }
-        CutExpiry.check(
-                request.cut(),
-                version.floors(),
-                split.cold(),
-                table.timeColumn().orElse(null),
-                request.filters());
+        if (canExpire) {
+            CutExpiry.check(
+                    request.cut(),
+                    version.floors(),
+                    split.cold(),
+                    table.timeColumn().orElse(null),
+                    request.filters());
+        }
         try (Stream<DataFile> planned =
                 version.files(request.filters(), split.skippedThrough(version.boundary()), deadline)) {
             Iterator<DataFile> files = planned.iterator();

@@ -39,6 +39,15 @@ public final class ScanService implements Scans, AutoCloseable {
 
     @Override
     public Result scan(ScanRequest request, Deadline deadline) {
+        return scan(request, true, deadline);
+    }
+
+    @Override
+    public Scans withExpiredRows() {
+        return (request, deadline) -> scan(request, false, deadline);
+    }
+
+    private Result scan(ScanRequest request, boolean canExpire, Deadline deadline) {
         TableDefinition table =
                 dependencies.cluster().state().table(request.cut().tableId()).definition();
         if (table.schema().version() < request.cut().schemaVersion()) {
@@ -49,7 +58,7 @@ public final class ScanService implements Scans, AutoCloseable {
         }
         ScanSpec job = ScanSpec.of(table, request);
         ScanResult result = new ScanResult(engine, job, deadline);
-        Thread.startVirtualThread(new Scan(dependencies, table, request, job, result)::run);
+        Thread.startVirtualThread(new Scan(dependencies, table, request, job, canExpire, result)::run);
         return result;
     }
 

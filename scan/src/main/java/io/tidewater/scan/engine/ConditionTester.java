@@ -1,5 +1,8 @@
 package io.tidewater.scan.engine;
 
+import io.tidewater.columns.filter.PositionLookup;
+import io.tidewater.columns.filter.PositionSet;
+import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
@@ -10,6 +13,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,16 +44,22 @@ public record ConditionTester(
         }
         List<Column> all = Stream.concat(columns.stream(), Stream.of(StoredConditions.FIRST_MET))
                 .toList();
-        return new Input.Reopened(
-                Results.columnsOf(all),
-                () -> new SteppedRows(
-                        Results.columnsOf(all),
-                        rows.get(),
-                        (step, requireOpen) -> List.of(test(step, all, onFailure, requireOpen))));
+        List<PositionSet> sets = conditions.sets();
+        return new Input.Reopened(Results.columnsOf(all), () -> {
+            PositionLookup inAnySet = new PositionLookup(sets, List.of(), true);
+            return new SteppedRows(
+                    Results.columnsOf(all),
+                    rows.get(),
+                    (step, requireOpen) -> List.of(test(step, all, inAnySet, onFailure, requireOpen)));
+        });
     }
 
     private ColumnBatch test(
-            List<ColumnBatch> step, List<Column> all, ConditionRun.OnFailure onFailure, Runnable requireOpen) {
+            List<ColumnBatch> step,
+            List<Column> all,
+            PositionLookup inAnySet,
+            ConditionRun.OnFailure onFailure,
+            Runnable requireOpen) {
         int last = columns.size();
         BatchBuilder joined = new BatchBuilder(columns);
         step.forEach(batch -> copy(batch, joined));
@@ -61,14 +71,15 @@ public record ConditionTester(
                 .toArray();
         int[] firstMet;
         try {
-            firstMet = firstMet(conditions.numbersApart(), rows, ends, ConditionRun.OnFailure.THROW, requireOpen);
+            firstMet = firstMet(
+                    conditions.numbersApart(), rows, ends, inAnySet, ConditionRun.OnFailure.THROW, requireOpen);
         } catch (TidewaterException e) {
             if (!QueryErrors.isDueToSql(e)) {
                 throw e;
             }
             // Splitting is slow, and the rows that fail have most likely been taken by an earlier condition.
             int lastApart = conditions.numbersApart().max().orElseThrow();
-            firstMet = firstMet(IntStream.rangeClosed(1, lastApart), rows, ends, onFailure, requireOpen);
+            firstMet = firstMet(IntStream.rangeClosed(1, lastApart), rows, ends, inAnySet, onFailure, requireOpen);
         }
         BatchBuilder result = new BatchBuilder(all);
         copy(rows, result);
@@ -83,7 +94,12 @@ public record ConditionTester(
     }
 
     private int[] firstMet(
-            IntStream numbers, ColumnBatch rows, int[] ends, ConditionRun.OnFailure onFailure, Runnable requireOpen) {
+            IntStream numbers,
+            ColumnBatch rows,
+            int[] ends,
+            PositionLookup inAnySet,
+            ConditionRun.OnFailure onFailure,
+            Runnable requireOpen) {
         Function<EngineStatement, BatchStream> run = statement -> {
             requireOpen.run();
             return engine.run(statement.asLong(isLong), deadline);
@@ -91,21 +107,32 @@ public record ConditionTester(
         ColumnVector partitions = rows.column(rows.indexOf(Column.PARTITION.fieldId()));
         ColumnVector positions = rows.column(rows.indexOf(Column.POSITION.fieldId()));
         int[] firstMet = new int[rows.rowCount()];
+        int[] listed = IntStream.range(0, firstMet.length)
+                .filter(row -> inAnySet.contains(partitions.intAt(row), positions.longAt(row)))
+                .toArray();
         numbers.forEach(number -> {
-            StoredConditions.Condition condition = conditions.get(number);
-            BitSet open = new BitSet();
-            for (int row = 0; row < firstMet.length; row++) {
-                open.set(
-                        row,
-                        firstMet[row] == 0
-                                && number < ends[row]
-                                && positions.longAt(row) <= condition.boundary().get(partitions.intAt(row)));
-            }
-            List<Column> named = columns.stream()
-                    .filter(column -> condition.fieldIds().contains(column.fieldId()))
-                    .toList();
-            new ConditionRun(rows, named, onFailure, run)
-                    .rowsMeeting(condition.text(), open).stream().forEach(row -> firstMet[row] = number);
+            IntPredicate isOpen = row -> firstMet[row] == 0 && number < ends[row];
+            IntStream met = switch (conditions.get(number)) {
+                case StoredConditions.Listed(PositionSet set) -> {
+                    RowFilter.Positions own = set.newTest();
+                    yield IntStream.of(listed)
+                            .filter(isOpen)
+                            .filter(row -> own.contains(partitions.intAt(row), positions.longAt(row)));
+                }
+                case StoredConditions.Text condition -> {
+                    BitSet open = new BitSet();
+                    IntStream.range(0, firstMet.length)
+                            .filter(isOpen)
+                            .filter(row -> positions.longAt(row)
+                                    <= condition.boundary().get(partitions.intAt(row)))
+                            .forEach(open::set);
+                    List<Column> named = columns.stream()
+                            .filter(column -> condition.fieldIds().contains(column.fieldId()))
+                            .toList();
+                    yield new ConditionRun(rows, named, onFailure, run).rowsMeeting(condition.text(), open).stream();
+                }
+            };
+            met.forEach(row -> firstMet[row] = number);
         });
         return firstMet;
     }

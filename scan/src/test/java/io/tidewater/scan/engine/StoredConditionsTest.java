@@ -163,8 +163,9 @@ class StoredConditionsTest {
     }
 
     private static StoredConditions conditionsOf(List<String> predicates) {
-        return StoredConditions.ofDeletions(predicates.stream()
+        return StoredConditions.of(predicates.stream()
                 .map(predicate -> new Deletion(1, List.of(BOUNDARY), predicate, List.of(3, 4, 5, 6, 7), 0))
+                .map(StoredConditions.Condition::ofText)
                 .toList());
     }
 

@@ -1,7 +1,10 @@
 package io.tidewater.server.erase;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Task;
@@ -48,6 +51,7 @@ final class Eraser implements AutoCloseable {
     private final long term;
     private final Task rewriting;
     private final Task scrubbing;
+    private final TableConverter converter;
     private volatile String rewriteWaitsFor = "";
     private volatile String scrubWaitsFor = "";
 
@@ -56,10 +60,11 @@ final class Eraser implements AutoCloseable {
 
     private Pass pass = new Pass(0);
 
-    Eraser(NodeParts parts, long tableId, long term, Threads threads) {
+    Eraser(NodeParts parts, long tableId, long term, TableConverter converter, Threads threads) {
         this.parts = parts;
         this.tableId = tableId;
         this.term = term;
+        this.converter = converter;
         this.rewriting = parts.node()
                 .background()
                 .task(
@@ -77,6 +82,7 @@ final class Eraser implements AutoCloseable {
     }
 
     void wake() {
+        converter.wake();
         rewriting.wake();
         scrubbing.wake();
     }
@@ -101,6 +107,9 @@ final class Eraser implements AutoCloseable {
             return "";
         }
         if (erasures.inRewrite().isEmpty()) {
+            if (converter.nextErasure(table).isPresent()) {
+                return "old conditions to be converted";
+            }
             draining = draining > erasures.removed() ? draining : erasures.latest();
             Map<String, String> waiting = ask(
                     ScrubProtocol.Step.DRAIN, draining, member -> member.state().isRunning());
@@ -113,18 +122,33 @@ final class Eraser implements AutoCloseable {
             alter(latest -> latest.withErasures(latest.erasures()
                     .rewritingThrough(Math.max(draining, latest.erasures().rewriting()))));
         } else if (parts.lake().scrubbing().rewrittenErasure(tableId) == erasures.rewriting()) {
+            erasures.inRewrite().forEach(erasure -> requireNoRowLeft(table, erasure));
             List<Long> boundary = parts.lake()
                     .catalog()
-                    .conditionOf(erasures.inRewrite().getLast(), soon())
+                    .conditionOf(erasures.inRewrite().getLast(), NodeParts.soon())
                     .boundary();
-            alter(_ -> table.afterRewrite(boundary));
+            // Later ERASEs and other changes may have come during the scan.
+            alter(latest -> (latest.erasures().inRewrite().equals(erasures.inRewrite()) ? latest : table)
+                    .afterRewrite(boundary));
         }
         return "the table's files to be rewritten";
     }
 
+    /** Reads are about to stop testing for the rows, so any that the rewrite has missed would come back. */
+    private void requireNoRowLeft(TableDefinition table, Erasure erasure) {
+        long left = parts.query().countRowsLeft(table, erasure, NodeParts.afterLongScan());
+        if (left > 0) {
+            parts.lake().scrubbing().repeatRewrite(tableId);
+            throw new TidewaterException(
+                    ErrorCode.INTERNAL,
+                    "The rewrite left %s rows of the ERASE of version %s, so all files are tested again"
+                            .formatted(left, erasure.schemaVersion()));
+        }
+    }
+
     /** The statement does so itself, unless it is cut short. */
     private void noteFence() {
-        Deadline deadline = soon();
+        Deadline deadline = NodeParts.soon();
         deadline.await(parts.cluster().whenSettled(parts.cluster().state().version(), deadline));
         Erasures.Fence fence = deadline.await(parts.query().fenceAfter(tableId, draining, deadline));
         alter(latest -> {
@@ -193,17 +217,14 @@ final class Eraser implements AutoCloseable {
     }
 
     private void alter(UnaryOperator<TableDefinition> change) {
-        Deadline deadline = soon();
+        Deadline deadline = NodeParts.soon();
         parts.definitionOf(tableId)
                 .ifPresent(table -> deadline.await(parts.cluster().alterTable(change.apply(table), deadline)));
     }
 
-    private static Deadline soon() {
-        return Deadline.afterMillis(60_000);
-    }
-
     @Override
     public void close() {
+        converter.close();
         rewriting.close();
         scrubbing.close();
     }

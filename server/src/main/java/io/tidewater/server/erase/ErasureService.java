@@ -38,6 +38,7 @@ public final class ErasureService implements AutoCloseable {
     private final Scrubber scrubber;
     private final Map<Long, Eraser> erasers = new ConcurrentHashMap<>();
     private final Semaphore waits = new Semaphore(MAX_WAITS);
+    private final Semaphore conversions = new Semaphore(1, true);
     private boolean closed;
 
     public ErasureService(NodeParts parts) {
@@ -61,7 +62,14 @@ public final class ErasureService implements AutoCloseable {
         });
         state.tables().forEach((tableId, table) -> {
             if (!closed && isDueHere(table)) {
-                erasers.computeIfAbsent(tableId, _ -> new Eraser(parts, tableId, table.committerTerm(), threads))
+                erasers.computeIfAbsent(
+                                tableId,
+                                _ -> new Eraser(
+                                        parts,
+                                        tableId,
+                                        table.committerTerm(),
+                                        new TableConverter(parts, tableId, conversions, threads),
+                                        threads))
                         .wake();
             }
         });
@@ -69,7 +77,7 @@ public final class ErasureService implements AutoCloseable {
 
     private boolean isDueHere(TablePlacement table) {
         Erasures erasures = table.definition().erasures();
-        return erasures.scrubbed() < erasures.latest()
+        return (erasures.scrubbed() < erasures.latest() || TableConverter.hasOldDeletions(parts, table.definition()))
                 && table.committer().equals(parts.node().nodeId());
     }
 
@@ -122,8 +130,7 @@ public final class ErasureService implements AutoCloseable {
     }
 
     private static boolean namesErasure(Cut cut, TableDefinition table) {
-        return cut.tableId() == table.id()
-                && table.erasures().runs().stream().anyMatch(run -> run.first() <= cut.schemaVersion());
+        return cut.tableId() == table.id() && table.erasures().anyThrough(cut.schemaVersion());
     }
 
     private void await(long tableId, int version, Access access, Deadline deadline) {

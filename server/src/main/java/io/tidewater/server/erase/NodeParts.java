@@ -1,5 +1,6 @@
 package io.tidewater.server.erase;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.lake.LakePart;
 import io.tidewater.log.LogPart;
 import io.tidewater.objects.ObjectsPart;
@@ -9,11 +10,20 @@ import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /** The parts of a node that can hold rows. */
 public record NodeParts(
         NodeContext node, Cluster cluster, LogPart log, ObjectsPart objects, LakePart lake, QueryPart query) {
     Optional<TableDefinition> definitionOf(long tableId) {
         return Optional.ofNullable(cluster.state().tables().get(tableId)).map(TablePlacement::definition);
+    }
+
+    static Deadline soon() {
+        return Deadline.afterMillis(60_000);
+    }
+
+    static Deadline afterLongScan() {
+        return Deadline.afterMillis(TimeUnit.HOURS.toMillis(6));
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.spi.lake;
 
+import io.tidewater.core.Since;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.TableDefinition;
@@ -7,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which rows an ERASE removes.
@@ -14,10 +16,23 @@ import java.util.stream.Stream;
  * @param predicate as in a {@link Deletion}, but it holds for no row beyond the ERASE's boundary
  * @param filters every row that meets the predicate passes them
  * @param boundary by partition, the position of the last row that the ERASE saw. All are durable
+ * @param positions if not null, the bytes of a {@code PositionSet} that stands for the predicate, which is then empty
+ * @param isPlain true if the predicate was kept since it can neither fail nor change
  */
+@SuppressWarnings("ArrayRecordComponent")
 public record ErasureCondition(
-        String predicate, List<Integer> fieldIds, List<ColumnFilter> filters, List<Long> boundary) {
+        String predicate,
+        List<Integer> fieldIds,
+        List<ColumnFilter> filters,
+        List<Long> boundary,
+        @Since(6) byte @Nullable [] positions,
+        @Since(6) @Nullable Boolean isPlain) {
     private static final String END = " END";
+
+    /** As feature level 5 has it, with any predicate. */
+    public ErasureCondition(String predicate, List<Integer> fieldIds, List<ColumnFilter> filters, List<Long> boundary) {
+        this(predicate, fieldIds, filters, boundary, null, null);
+    }
 
     /** The condition for the rows up to the boundary that meet the predicate. */
     public static ErasureCondition upTo(
@@ -31,6 +46,23 @@ public record ErasureCondition(
                         .toList(),
                 filters,
                 boundary);
+    }
+
+    public ErasureCondition withPositions(byte[] found) {
+        return new ErasureCondition("", List.of(), filters, boundary, found, null);
+    }
+
+    public ErasureCondition asPlain() {
+        return new ErasureCondition(predicate, fieldIds, filters, boundary, null, true);
+    }
+
+    public ErasureCondition withFilters(List<ColumnFilter> others) {
+        return new ErasureCondition(predicate, fieldIds, others, boundary, positions, isPlain);
+    }
+
+    /** Whether it is as feature level 5 has it. */
+    public boolean needsConversion() {
+        return positions == null && isPlain == null;
     }
 
     /** The predicate that {@link #upTo} was given. */

@@ -9,6 +9,9 @@ public interface Scrubbing {
     /** On the table's committer: the latest ERASE of which it has found that no current file has a row, or 0. */
     int rewrittenErasure(long tableId);
 
+    /** On the table's committer: takes that finding back, and tests every file, whatever its bounds. */
+    void repeatRewrite(long tableId);
+
     /**
      * On the table's committer: work that deletes the objects which the table no longer needs. Each call of the result does what it can,
      * and says what it waits for. That is empty once all are gone.

@@ -2,6 +2,7 @@ package io.tidewater.sql.plan;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Functions;
 import io.tidewater.sql.tree.Item;
@@ -12,11 +13,13 @@ import io.tidewater.sql.tree.Select;
 import io.tidewater.sql.tree.SqlErrors;
 import io.tidewater.sql.tree.SqlPrinter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Replaces the subqueries of one DELETE or ERASE by constants that have their values, types and collations. */
@@ -24,11 +27,13 @@ final class SubqueryConstants {
     private static final Set<String> IN_ANY_ORDER = Set.of("min", "max", "count", "count_star");
     private static final Expr VALUE = Expr.Name.of("value");
 
+    private record Run(Query query, Set<Long> seesDeleted) {}
+
     private final ParsedSelect statement;
     private final Arguments arguments;
     private final BoundTypes types;
     private final DeletePlan.Subqueries subqueries;
-    private final Map<Query, List<Expr>> known = new HashMap<>();
+    private final Map<Run, Set<Expr>> known = new HashMap<>();
 
     SubqueryConstants(ParsedSelect statement, Arguments arguments, BoundTypes types, DeletePlan.Subqueries subqueries) {
         this.statement = statement;
@@ -37,29 +42,52 @@ final class SubqueryConstants {
         this.subqueries = subqueries;
     }
 
-    /** Each subquery is run once, however often it is replaced. */
-    Expr replace(Expr.Subquery subquery) {
+    /**
+     * Each subquery is run once, however often it is replaced.
+     *
+     * @param seesDeleted the IDs of the tables in which deleted rows count as live
+     */
+    Expr replace(Expr.Subquery subquery, Set<Long> seesDeleted) {
         Expr value = subquery.value();
         Operator comparison = subquery.comparison();
         if (value == null || comparison == null) {
-            return ofLiveRows(select(new Relation.None(), subquery)).getFirst();
+            return valuesOf(select(new Relation.None(), subquery), seesDeleted).getFirst();
         }
-        return any(value, comparison, ofLiveRows(subquery.query()));
+        return any(value, comparison, valuesOf(subquery.query(), seesDeleted));
     }
 
-    /** {@code value IN (query)}, for a query that sees the deleted rows of the statement's table too. */
-    Expr inWithDeleted(Expr value, Query query) {
-        return any(value, Operator.EQUAL, read(query, true));
+    /** Whether the deleted rows of these tables give the query other values. */
+    boolean differs(Query query, Set<Long> seesDeleted) {
+        return !Collections.disjoint(tablesWithDeletions(query), seesDeleted)
+                && !run(query, seesDeleted).equals(run(query, Set.of()));
+    }
+
+    Set<Long> tablesWithDeletions(Query query) {
+        return tablesOf(withViews(query))
+                .flatMap(name -> switch (types.sources().get(name)) {
+                    case Source.Table table -> Stream.of(table.definition());
+                    case Source.View view -> Stream.of(view.table());
+                    case null, default -> Stream.<TableDefinition>empty();
+                })
+                .filter(table -> !table.deletions().isEmpty())
+                .map(TableDefinition::id)
+                .collect(Collectors.toSet());
+    }
+
+    boolean goesByChance(Query query) {
+        Query whole = withViews(query);
+        return whole.blocks().anyMatch(SubqueryConstants::samples)
+                || whole.allNodes().anyMatch(Functions::isVolatile);
     }
 
     /** Whether a second run at the same cut could give other values. */
     boolean mayVary(Query query) {
         Query whole = withViews(query);
-        return whole.blocks().anyMatch(SubqueryConstants::choosesRows)
+        return goesByChance(query)
+                || whole.blocks().anyMatch(SubqueryConstants::choosesRows)
                 || tablesOf(whole).anyMatch(name -> types.sources().get(name) instanceof Source.Internal)
                 || whole.allNodes()
                         .anyMatch(node -> node instanceof Expr.Window
-                                || Functions.isVolatile(node)
                                 || (Functions.isAggregate(node) && !IN_ANY_ORDER.contains(((Expr.Call) node).name())));
     }
 
@@ -86,10 +114,13 @@ final class SubqueryConstants {
     private static boolean choosesRows(Query block) {
         return !block.limit().equals(Query.Limit.NONE)
                 || (block.body() instanceof Select select
-                        && (!select.sample().isEmpty()
-                                || (select.distinctOn() != null
-                                        && !select.distinctOn().isEmpty())
-                                || select.from().nodes().anyMatch(SubqueryConstants::isSampled)));
+                        && select.distinctOn() != null
+                        && !select.distinctOn().isEmpty());
+    }
+
+    private static boolean samples(Query block) {
+        return block.body() instanceof Select select
+                && (!select.sample().isEmpty() || select.from().nodes().anyMatch(SubqueryConstants::isSampled));
     }
 
     private static boolean isSampled(Relation relation) {
@@ -115,12 +146,19 @@ final class SubqueryConstants {
                                 .toList());
     }
 
-    private List<Expr> ofLiveRows(Query query) {
-        return known.computeIfAbsent(query, _ -> read(query, false));
+    private List<Expr> valuesOf(Query query, Set<Long> seesDeleted) {
+        return List.copyOf(run(query, differs(query, seesDeleted) ? seesDeleted : Set.of()));
+    }
+
+    private Set<Expr> run(Query query, Set<Long> seesDeleted) {
+        Set<Long> own = tablesWithDeletions(query).stream()
+                .filter(seesDeleted::contains)
+                .collect(Collectors.toSet());
+        return known.computeIfAbsent(new Run(query, own), _ -> read(query, own));
     }
 
     /** One for each distinct row. DuckDB spells each value, and says whether it reads that text as the same value. */
-    private List<Expr> read(Query query, boolean seesDeleted) {
+    private Set<Expr> read(Query query, Set<Long> seesDeleted) {
         Query whole = withViews(query)
                 .rewriteExpressions(
                         node -> node instanceof Expr.Parameter parameter ? arguments.literal(parameter) : node);
@@ -139,7 +177,7 @@ final class SubqueryConstants {
             JsonNode type = types.typeOfItem(select(rows, VALUE));
             constants.replaceAll(constant -> BoundTypes.withCollations(constant, type));
         }
-        return constants;
+        return new LinkedHashSet<>(constants);
     }
 
     private static Query select(Relation from, Expr... items) {

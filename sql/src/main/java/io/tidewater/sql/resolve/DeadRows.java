@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A row is dead if another of its primary key outranks it, even a deleted one.
- *   <li>A {@link Deletion} that counts at the cut marks the rows that were winners at its boundary and meet its predicate. A
+ *   <li>A {@link Deletion} that counts at the cut marks the rows that were winners at its boundary and meet its condition. A
  *       marked row is dead, and so is any other of its key and version.
  * </ul>
  *
@@ -72,7 +72,6 @@ public final class DeadRows {
     private final int earlierDeletions;
 
     private final boolean showsDeleted;
-    private @Nullable StoredConditions conditions;
 
     /**
      * @param added for changes, the rows that the cut has and the earlier one lacks
@@ -159,16 +158,13 @@ public final class DeadRows {
     }
 
     /** Those that {@link #select} applies. */
-    StoredConditions conditions() {
-        if (conditions == null) {
-            conditions = StoredConditions.ofDeletions(deletions);
-        }
-        return conditions;
+    List<Deletion> deletions() {
+        return deletions;
     }
 
-    /** Of the DELETEs that do not count at the earlier cut. */
-    StoredConditions newConditions() {
-        return StoredConditions.ofDeletions(deletions.subList(earlierDeletions, deletions.size()));
+    /** Those that do not count at the earlier cut. */
+    List<Deletion> newDeletions() {
+        return deletions.subList(earlierDeletions, deletions.size());
     }
 
     /** A SELECT of the keys of the {@link #STORED} rows that meet one of the conditions. */
@@ -223,15 +219,16 @@ public final class DeadRows {
         return List.copyOf(byField.values());
     }
 
-    /** A SELECT of the wanted rows. It has all its inputs but {@link #STORED}, which must suit the {@link #conditions}. */
-    EngineStatement select(List<Column> wanted) {
+    /** A SELECT of the wanted rows. It has all its inputs but {@link #STORED}, which must suit the deletions' conditions. */
+    EngineStatement select(List<Column> wanted, StoredConditions conditions) {
         String change = sign();
         boolean hasBoundaries = added != null || hasDeletions();
         // A list of positions that was read after the window would be sorted along with each row.
         String rows = hasBoundaries ? with(isWithin(0), "was_written", withBoundaries()) : STORED;
         // DuckDB would otherwise move the test of the change down, and copy every boundary into each predicate.
-        String signed =
-                hasDeletions() ? with(change, "change", withHiddenBy(rows) + BARRIER) : with(change, "change", rows);
+        String signed = hasDeletions()
+                ? with(change, "change", withHiddenBy(rows, conditions) + BARRIER)
+                : with(change, "change", rows);
         return new EngineStatement(
                 "SELECT %s FROM %s WHERE change <> 0".formatted(items(wanted), signed) + BARRIER,
                 List.of(),
@@ -288,10 +285,10 @@ public final class DeadRows {
     }
 
     /** Adds the number of the first deletion that hides each row, or else one beyond the last. */
-    private String withHiddenBy(String stored) {
+    private String withHiddenBy(String stored, StoredConditions conditions) {
         String rows = withBeatenBy(stored);
         String markedBy = first(number -> "CASE WHEN seen_by <= %1$s AND %1$s < beaten_by THEN %2$s END"
-                .formatted(number, conditions().sql(number)));
+                .formatted(number, conditions.sql(number)));
         return version.isEmpty()
                 ? with(markedBy, "hidden_by", rows)
                 : with(

@@ -7,12 +7,12 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
+import io.tidewater.scan.RowList;
 import io.tidewater.scan.RowMask;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.ConditionTester;
-import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
@@ -49,8 +49,11 @@ public final class LiveScans implements Scans {
         }
     }
 
+    /** A mask of positions that are not in the store travels with each task. */
+    private static final long MAX_MASK_BYTES = 4 << 20;
+
     private final Scans stored;
-    private final Engine engine;
+    private final ResolveTools tools;
     private final List<Start> starts;
     private final @Nullable DeadLists lists;
     private final Map<Long, Boolean> served = new ConcurrentHashMap<>();
@@ -59,14 +62,14 @@ public final class LiveScans implements Scans {
     private final Map<RowMask, Long> storedMasks = new ConcurrentHashMap<>();
 
     /** Scans that find the dead rows by themselves. */
-    public LiveScans(Scans stored, Engine engine, List<Start> starts) {
-        this(stored, engine, starts, null);
+    public LiveScans(Scans stored, ResolveTools tools, List<Start> starts) {
+        this(stored, tools, starts, null);
     }
 
-    public LiveScans(Scans stored, Engine engine, List<Start> starts, @Nullable DeadLists lists) {
+    public LiveScans(Scans stored, ResolveTools tools, List<Start> starts, @Nullable DeadLists lists) {
         this.lists = lists;
         this.stored = stored;
-        this.engine = engine;
+        this.tools = tools;
         this.starts = starts;
     }
 
@@ -112,8 +115,13 @@ public final class LiveScans implements Scans {
 
     /** Whether other nodes can tell the live rows by themselves, as {@link TableReads} needs. */
     public boolean canReadInPlace(Cut cut, List<ColumnFilter> filters, Deadline deadline) {
-        return new DeadRows(startOf(cut), cut, null, filters).conditions().areInline()
+        return conditionsOf(new DeadRows(startOf(cut), cut, null, filters), deadline)
+                        .areInline()
                 || liveRows(cut, filters, deadline) != null;
+    }
+
+    StoredConditions conditionsOf(DeadRows dead, Deadline deadline) {
+        return tools.conditionsOf(dead.deletions(), deadline);
     }
 
     /** The rows that are dead at the request's cut, and were not at the cut that lacked its {@code only}. */
@@ -249,7 +257,8 @@ public final class LiveScans implements Scans {
                         Results.columnsOf(named),
                         rows.open(columns),
                         (some, _) -> from.pick(live, columns, some, deadline)));
-        return owner.own(engine.run(Fragments.over(given, Objects.requireNonNull(request.fragment())), deadline));
+        return owner.own(
+                tools.engine().run(Fragments.over(given, Objects.requireNonNull(request.fragment())), deadline));
     }
 
     /**
@@ -269,15 +278,34 @@ public final class LiveScans implements Scans {
         Start start = startOf(request.cut());
         DeadRows dead = new DeadRows(start, request.cut(), request.only(), request.filters(), wanted);
         if (start.table.primaryKey() == null) {
-            return new ConditionScans(stored, engine, dead.conditions()).scan(rowByRow(request, dead), deadline);
+            StoredConditions conditions = conditionsOf(dead, deadline);
+            return new ConditionScans(stored, tools.engine(), conditions)
+                    .scan(
+                            rowByRow(request, dead, conditions)
+                                    .with(
+                                            wanted == DeadRows.Wanted.NEWLY_DEAD
+                                                    ? maskOf(
+                                                            start.table,
+                                                            tools.conditionsOf(dead.newDeletions(), deadline))
+                                                    : null),
+                            deadline);
         }
         return lazily(
                 request,
-                owner -> new ResolvingScan(owner, stored, engine, dead, request, deadline)
+                owner -> new ResolvingScan(owner, stored, tools, dead, request, deadline)
                         .start(
                                 candidates == null
                                         ? candidatesOf(request, start.table, dead, deadline)
                                         : List.of(candidates)));
+    }
+
+    /** For a scan that wants only rows which meet one of the conditions. Null unless their positions are known and few. */
+    private static @Nullable RowMask maskOf(TableDefinition table, StoredConditions conditions) {
+        return conditions
+                .union(MAX_MASK_BYTES)
+                .map(rows ->
+                        RowMask.only(table.timeFieldId(), List.of(RowList.of(rows, Long.MIN_VALUE, Long.MAX_VALUE))))
+                .orElse(null);
     }
 
     private static Result lazily(ScanRequest request, Function<LazyScan, BatchStream> start) {
@@ -287,10 +315,11 @@ public final class LiveScans implements Scans {
     /** For a table without a primary key: the request's fragment, on this node, of the live ones among these rows. */
     BatchStream over(ResolvingScan.Candidates rows, ScanRequest request, Deadline deadline) {
         DeadRows dead = new DeadRows(startOf(request.cut()), request.cut(), null, request.filters());
-        ScanRequest live = rowByRow(request, dead);
-        Input given = new ConditionTester(dead.conditions(), live.columns(), engine, request.isLong(), deadline)
+        StoredConditions conditions = conditionsOf(dead, deadline).onThisNode();
+        ScanRequest live = rowByRow(request, dead, conditions);
+        Input given = new ConditionTester(conditions, live.columns(), tools.engine(), request.isLong(), deadline)
                 .tested(() -> rows.open(live.columns()));
-        return engine.run(Fragments.over(given, Objects.requireNonNull(live.fragment())), deadline);
+        return tools.engine().run(Fragments.over(given, Objects.requireNonNull(live.fragment())), deadline);
     }
 
     /** Whether the changes up to this cut can have rows that went. */
@@ -324,20 +353,26 @@ public final class LiveScans implements Scans {
             return List.of(wanted);
         }
         // A DELETE can take any row, however old.
-        StoredConditions marking = dead.newConditions();
+        StoredConditions marking = tools.conditionsOf(dead.newDeletions(), deadline);
         ScanRequest.Fragment marked = new ScanRequest.Fragment(DeadRows.STORED, dead.selectKeys(marking), null, true);
         return List.of(
                 wanted,
-                key -> new ConditionScans(stored, engine, marking)
+                key -> new ConditionScans(stored, tools.engine(), marking)
                         .screen(
                                 new ScanRequest(
-                                        request.cut(), null, dead.storedColumns(key), onKey, marked, request.isLong()),
+                                                request.cut(),
+                                                null,
+                                                dead.storedColumns(key),
+                                                onKey,
+                                                marked,
+                                                request.isLong())
+                                        .with(maskOf(table, marking)),
                                 deadline));
     }
 
     /** Without a primary key no row depends on another, so the work stays where the rows are. */
-    private ScanRequest rowByRow(ScanRequest request, DeadRows dead) {
-        EngineStatement rows = dead.select(request.columns());
+    private ScanRequest rowByRow(ScanRequest request, DeadRows dead, StoredConditions conditions) {
+        EngineStatement rows = dead.select(request.columns(), conditions);
         ScanRequest.Fragment last = request.fragment();
         ScanRequest.Fragment both = last == null
                 ? new ScanRequest.Fragment(DeadRows.STORED, rows, null, true)

@@ -8,11 +8,11 @@ import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.ConditionTester;
-import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.ResumedStream;
+import io.tidewater.scan.engine.StoredConditions;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,15 +42,16 @@ final class ResolvingScan {
 
     private final LazyScan owner;
     private final Scans stored;
-    private final Engine engine;
+    private final ResolveTools tools;
     private final DeadRows dead;
     private final ScanRequest request;
     private final Deadline deadline;
 
-    ResolvingScan(LazyScan owner, Scans stored, Engine engine, DeadRows dead, ScanRequest request, Deadline deadline) {
+    ResolvingScan(
+            LazyScan owner, Scans stored, ResolveTools tools, DeadRows dead, ScanRequest request, Deadline deadline) {
         this.owner = owner;
         this.stored = owner.owning(stored);
-        this.engine = engine;
+        this.tools = tools;
         this.dead = dead;
         this.request = request;
         this.deadline = deadline;
@@ -107,10 +108,12 @@ final class ResolvingScan {
         // A condition may fail on any number of rows that had been replaced, so those are not tested.
         Supplier<BatchStream> ranked =
                 () -> run(over(new Input.Reopened(Results.columnsOf(columns), all), dead.selectWithBeatenBy(columns)));
+        StoredConditions conditions =
+                tools.conditionsOf(dead.deletions(), deadline).onThisNode();
         EngineStatement live = over(
-                new ConditionTester(dead.conditions(), columns, engine, request.isLong(), deadline)
-                        .tested(dead.conditions().areInline() ? all : ranked),
-                dead.select(request.columns()));
+                new ConditionTester(conditions, columns, tools.engine(), request.isLong(), deadline)
+                        .tested(conditions.haveTextApart() ? ranked : all),
+                dead.select(request.columns(), conditions));
         ScanRequest.Fragment fragment = request.fragment();
         return run(fragment == null ? live : Fragments.after(live, request.columns(), fragment));
     }
@@ -128,6 +131,6 @@ final class ResolvingScan {
     }
 
     private BatchStream run(EngineStatement statement) {
-        return owner.own(engine.run(statement.asLong(request.isLong()), deadline));
+        return owner.own(tools.engine().run(statement.asLong(request.isLong()), deadline));
     }
 }

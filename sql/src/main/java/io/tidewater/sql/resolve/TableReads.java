@@ -9,6 +9,7 @@ import io.tidewater.scan.RowMask;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.scan.engine.StoredConditions;
 import io.tidewater.scan.task.TableRead;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.PrimaryKey;
@@ -32,7 +33,7 @@ public final class TableReads {
 
     /**
      * @param scans the statement's, which know the table's definition at the cut
-     * @param deadline null if the read is only to be measured, and so need not wait for the lists of dead rows
+     * @param deadline null if the read is only to be measured, and so need not wait for lists or positions
      */
     public static TableRead of(
             LiveScans scans,
@@ -59,10 +60,9 @@ public final class TableReads {
                     0,
                     mask == null || mask.keepsAll() ? null : mask);
         }
-        if (deadline != null && !dead.conditions().areInline()) {
-            throw QueryErrors.of(ErrorCode.UNAVAILABLE, "The lists of dead rows went away while the query ran");
-        }
-        EngineStatement live = dead.select(wanted);
+        EngineStatement live = deadline == null
+                ? EngineStatement.of("FROM " + TableRead.ROWS)
+                : dead.select(wanted, requireInline(scans.conditionsOf(dead, deadline)));
         Map<String, Input.Batches> joined = new HashMap<>();
         live.inputs().forEach((name, input) -> joined.put(name, (Input.Batches) input));
         return new TableRead(
@@ -72,5 +72,12 @@ public final class TableReads {
                 splitBy == null ? null : DeadRows.plainlyNamed(splitBy),
                 "SELECT * FROM (%s) AS named(%s)".formatted(live.sql(), names),
                 joined);
+    }
+
+    private static StoredConditions requireInline(StoredConditions conditions) {
+        if (!conditions.areInline()) {
+            throw QueryErrors.of(ErrorCode.UNAVAILABLE, "The lists of dead rows went away while the query ran");
+        }
+        return conditions;
     }
 }

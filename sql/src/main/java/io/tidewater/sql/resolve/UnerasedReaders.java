@@ -72,6 +72,19 @@ public final class UnerasedReaders implements Scans, Views, Searches {
                 tables.merge(table.id(), new Table(table, table.erasures().pending()), UnerasedReaders::join));
     }
 
+    /** Readers that know only the ERASEs which came before this one. */
+    public UnerasedReaders before(Erasure later) {
+        UnerasedReaders earlier = new UnerasedReaders(scans, views, searches, catalog, engine, List.of());
+        tables.forEach((id, table) -> earlier.tables.put(
+                id,
+                new Table(
+                        table.newest,
+                        table.pending.stream()
+                                .takeWhile(each -> !each.equals(later))
+                                .toList())));
+        return earlier;
+    }
+
     private static Table join(Table one, Table other) {
         if (one.newest.revision() >= other.newest.revision()) {
             return one.newest.revision() == other.newest.revision() ? one : join(other, one);
@@ -88,14 +101,23 @@ public final class UnerasedReaders implements Scans, Views, Searches {
 
     @Override
     public Scans.Result scan(ScanRequest request, Deadline deadline) {
+        return scan(scans, request, deadline);
+    }
+
+    @Override
+    public Scans withExpiredRows() {
+        return (request, deadline) -> scan(scans.withExpiredRows(), request, deadline);
+    }
+
+    private Scans.Result scan(Scans written, ScanRequest request, Deadline deadline) {
         List<ErasureCondition> conditions = conditionsFor(request.cut(), request.only(), request.filters(), deadline);
         if (conditions.isEmpty()) {
-            return scans.scan(request, deadline);
+            return written.scan(request, deadline);
         }
         StoredConditions stored = StoredConditions.ofErasures(conditions);
         EngineStatement kept = select(request.columns(), INPUT, stored);
         ScanRequest.Fragment last = request.fragment();
-        return new ConditionScans(scans, engine, stored)
+        return new ConditionScans(written, engine, stored)
                 .scan(
                         new ScanRequest(
                                         request.cut(),

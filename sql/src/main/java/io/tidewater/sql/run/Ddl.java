@@ -77,7 +77,7 @@ final class Ddl {
             Selects selects,
             QueryLog log,
             Settings settings) {
-        this.deletes = new Deletes(selects, log, readers.cuts());
+        this.deletes = new Deletes(selects, log, readers, cluster);
         this.erases = new Erases(deletes, selects, readers.catalog());
         this.selects = selects;
         this.undropMillis = settings.get(UNDROP_TIME);
@@ -107,7 +107,9 @@ final class Ddl {
             TableDefinitions.Move move = next.get();
             withoutEffect(
                     () -> {
-                        propose(() -> cluster.moveViews(move.from(), move.to(), query.deadline()), query);
+                        propose(
+                                () -> cluster.moveViews(asStored(move.from()), asStored(move.to()), query.deadline()),
+                                query);
                         return names.refresh(query.deadline());
                     },
                     query);
@@ -374,7 +376,7 @@ final class Ddl {
             replace(TableDefinitions.replacePlainView(old.table(), old.plainView(), view), query);
         } else {
             TableDefinitions.Move move = TableDefinitions.movePlainView(old.table(), old.plainView(), table, view);
-            propose(() -> cluster.moveViews(move.from(), move.to(), query.deadline()), query);
+            propose(() -> cluster.moveViews(asStored(move.from()), asStored(move.to()), query.deadline()), query);
         }
     }
 
@@ -487,7 +489,11 @@ final class Ddl {
     }
 
     private void replace(TableDefinition table, RunningQuery query) {
-        propose(() -> cluster.alterTable(table, query.deadline()), query);
+        propose(() -> cluster.alterTable(asStored(table), query.deadline()), query);
+    }
+
+    private TableDefinition asStored(TableDefinition table) {
+        return deletes.storesPositions() ? table.packed() : table;
     }
 
     private TableDefinition table(String name, RunningQuery query) {

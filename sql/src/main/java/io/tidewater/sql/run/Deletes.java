@@ -2,35 +2,44 @@ package io.tidewater.sql.run;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Floors;
 import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.ErasureCondition;
+import io.tidewater.spi.sql.Conversions;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.plan.ClosedCondition;
+import io.tidewater.sql.plan.ConditionForm;
 import io.tidewater.sql.plan.DeletePlan;
 import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.statement.ParsedCommand;
 import io.tidewater.sql.tree.SqlErrors;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out what a DELETE or an ERASE stands for. Its queries are statements of their own, all at one cut. */
 final class Deletes {
     private static final int MAX_DELETIONS = 200;
-    private static final String SEES_DELETED = "The subquery of an ERASE sees the table's deleted rows too";
+
+    /** Counting more rows where they lie is much quicker than bringing their positions here. */
+    private static final long MAX_ROWS_BY_TIME = 16 << 20;
 
     /** @param token the table's cut once the statement holds */
     record Done(long rows, Token token) {}
@@ -38,16 +47,18 @@ final class Deletes {
     /** @param deletion null if it matches no row */
     record Prepared(@Nullable Deletion deletion, Done done) {}
 
+    /** @param at the cuts of the table and of those that its subqueries read */
+    record Begun(ParsedCommand.Delete command, TableDefinition table, DeletePlan plan, Token at, Cut cut) {}
+
     /**
-     * The live rows that meet a condition.
+     * The live rows that meet a condition as it was written.
      *
-     * @param at the cuts of the table and of those that its subqueries read
      * @param lastTime as in a {@link Deletion}
      */
-    record Survey(DeletePlan plan, Token at, Cut cut, long rows, long lastTime) {}
+    record Survey(Digest digest, long lastTime) {}
 
     /** Tells one set of a table's rows from another. */
-    private record Digest(long rows, BigDecimal hashes) {
+    record Digest(long rows, BigDecimal hashes) {
         static final Digest NONE = new Digest(0, BigDecimal.ZERO);
 
         /** @param parts each row starts with a count and a sum of hashes */
@@ -67,39 +78,99 @@ final class Deletes {
     private final Selects selects;
     private final QueryLog log;
     private final Supplier<Cuts> cuts;
+    private final Catalog catalog;
+    private final Cluster cluster;
 
-    Deletes(Selects selects, QueryLog log, Supplier<Cuts> cuts) {
+    Deletes(Selects selects, QueryLog log, QueryReaders readers, Cluster cluster) {
         this.selects = selects;
         this.log = log;
-        this.cuts = cuts;
+        this.cuts = readers.cuts();
+        this.catalog = readers.catalog();
+        this.cluster = cluster;
+    }
+
+    boolean storesPositions() {
+        return cluster.featureLevel() >= Conversions.LEVEL;
     }
 
     /** Blocks until every row that it has seen is durable. It holds only for this revision of the table. */
     Prepared prepare(ParsedCommand.Delete delete, TableDefinition table, RunningQuery query) {
-        Survey survey = survey(delete, table, query);
-        // Even if none matches, since a row that could still be lost may be what replaced one that does.
-        Cut next = awaitNextCut(survey, table, query);
-        if (survey.rows == 0) {
-            Token seen = query.await(cuts.get().forClient(Token.of(List.of(survey.cut))));
-            return new Prepared(null, new Done(0, seen.withLastRows(survey.at.lastRows())));
+        Begun begun = begin(delete, table, query);
+        if (!storesPositions()) {
+            return keepingCondition(begun, UnaryOperator.identity(), query);
         }
-        if (table.deletions().size() >= MAX_DELETIONS) {
+        ConditionForm form = begun.plan.form();
+        FoundRows found = asPartOf(query, List.of(begun.at), part -> find(begun, form == ConditionForm.TIMES, part));
+        boolean keepsCondition = switch (form) {
+            case TIMES -> found.count() > MAX_ROWS_BY_TIME || found.positions().isEmpty();
+            case NUMBERS -> found.positions().isEmpty();
+            case TEXT, OTHER -> false;
+        };
+        if (keepsCondition) {
+            return keepingCondition(begun, Deletion::asPlain, query);
+        }
+        byte[] positions = found.requirePositions().toBytes();
+        return finish(
+                begun,
+                found.count(),
+                next -> new Deletion(next.schemaVersion(), boundaryOf(next), "", List.of(), 0)
+                        .withPositions(
+                                catalog.storePositions(table.id(), next.schemaVersion(), positions, query.deadline()),
+                                found.lastTime()),
+                query);
+    }
+
+    /** It stops once they are too many. */
+    private FoundRows find(Begun begun, boolean isByTime, RunningQuery query) {
+        FoundRows found =
+                new FoundRows(begun.table, Floors.NONE, isByTime ? FoundRows.SMALL_BYTES : FoundRows.MAX_BYTES);
+        try (BatchStream rows = selects.plan(begun.plan.positions(), query).start()) {
+            for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {
+                found.add(batch);
+                if (!found.hasPositions() || (isByTime && found.count() > MAX_ROWS_BY_TIME)) {
+                    break;
+                }
+            }
+        }
+        return found;
+    }
+
+    private Prepared keepingCondition(Begun begun, UnaryOperator<Deletion> mark, RunningQuery query) {
+        ClosedCondition condition = begun.plan.closed();
+        begun.plan.requireSameOnEveryDay(condition);
+        Survey survey = survey(begun, query);
+        if (survey.digest.rows > 0) {
+            requireSameRows(begun, survey, condition, query);
+        }
+        return finish(
+                begun,
+                survey.digest.rows,
+                next -> mark.apply(new Deletion(
+                        next.schemaVersion(),
+                        boundaryOf(next),
+                        condition.predicate(),
+                        condition.fieldIds(),
+                        survey.lastTime)),
+                query);
+    }
+
+    private Prepared finish(Begun begun, long rows, Function<Cut, Deletion> deletion, RunningQuery query) {
+        // Even if none matches, since a row that could still be lost may be what replaced one that does.
+        Cut next = awaitNextCut(begun, query);
+        if (rows == 0) {
+            Token seen = query.await(cuts.get().forClient(Token.of(List.of(begun.cut))));
+            return new Prepared(null, new Done(0, seen.withLastRows(begun.at.lastRows())));
+        }
+        if (begun.table.deletions().size() >= MAX_DELETIONS) {
             throw new TidewaterException(
                     ErrorCode.TOO_LARGE,
                     "A table can have %s DELETEs, since each read applies them all. Copy its rows to a new table"
                             .formatted(MAX_DELETIONS));
         }
-        return new Prepared(
-                new Deletion(
-                        next.schemaVersion(),
-                        LongStream.of(next.positions()).boxed().toList(),
-                        survey.plan.predicate(),
-                        survey.plan.fieldIds(),
-                        survey.lastTime),
-                new Done(survey.rows, tokenOf(next, query)));
+        return new Prepared(deletion.apply(next), new Done(rows, tokenOf(next, query)));
     }
 
-    Survey survey(ParsedCommand.Delete delete, TableDefinition table, RunningQuery query) {
+    Begun begin(ParsedCommand.Delete delete, TableDefinition table, RunningQuery query) {
         QueryRequest request = query.request();
         if (!request.at().isEmpty() || !request.since().isEmpty() || request.follow() != null) {
             throw new TidewaterException(
@@ -112,76 +183,84 @@ final class Deletes {
         if (!at.hasAllLastRows()) {
             throw QueryErrors.of(ErrorCode.UNAVAILABLE, "Some partitions cannot name their last row now");
         }
-        DeletePlan plan = fresh.asDelete(delete.erases(), subqueriesOf(table, at, query));
-        ColumnBatch written = asPartOf(
+        return new Begun(
+                delete,
+                table,
+                fresh.asDelete(subqueriesAt(at, query)),
+                at,
+                fresh.snapshot().cut(table.id()));
+    }
+
+    Survey survey(Begun begun, RunningQuery query) {
+        ParsedSelect select = begun.plan.survey();
+        ColumnBatch row = asPartOf(
                 query,
-                List.of(at),
-                part -> selects.plan(plan.survey(), part).start().drain().getFirst());
-        Digest meant = Digest.NONE.plus(written);
-        Cut cut = fresh.snapshot().cut(table.id());
-        boolean isStored = delete.erases() || meant.rows > 0;
-        if (isStored && !meant.equals(asPartOf(query, List.of(at), part -> digestOfStored(plan, table, cut, part)))) {
-            throw plan.hasSeenDeleted()
-                    ? SqlErrors.invalid(
-                            "%s, and here their values would take other live rows than a SELECT gives."
-                                    + " Compare the whole key, as in (a, b) IN (SELECT (a, b) ...), or name the rows without a subquery",
-                            SEES_DELETED)
-                    : SqlErrors.invalid(
-                            "%s keeps its condition, and this one would then take other rows than a SELECT gives. Name the rows by a subquery: WHERE column IN (SELECT ...)",
-                            delete.tag());
+                List.of(begun.at),
+                part -> selects.plan(select, part).start().drain().getFirst());
+        return new Survey(
+                Digest.NONE.plus(row), row.column(2).isNull(0) ? Long.MAX_VALUE : FoundRows.timeAt(row.column(2), 0));
+    }
+
+    void requireSameRows(Begun begun, Survey survey, ClosedCondition condition, RunningQuery query) {
+        if (!takesSameRows(begun, survey, condition, query)) {
+            throw SqlErrors.invalid(
+                    "%s must rewrite its condition, and this one would then take other rows than a SELECT gives. Name the rows by a subquery: WHERE column IN (SELECT ...)",
+                    begun.command.tag());
         }
-        return new Survey(plan, at, cut, meant.rows, timeOf(written.column(2)));
     }
 
-    /** Of the live rows that the condition takes as it is stored. */
-    private Digest digestOfStored(DeletePlan plan, TableDefinition table, Cut cut, RunningQuery query) {
-        ConditionMatches live = selects.plan(plan.closed(), query).matches(cut, false);
-        ErasureCondition condition = live.conditionOf(plan, cut);
-        return live.read(
-                condition,
-                ErasureCondition.columnsFor(List.of(), List.of(condition), table),
-                "count(*), sum(hash(%s, %s))"
-                        .formatted(
-                                Deletion.nameOf(Column.PARTITION.fieldId()),
-                                Deletion.nameOf(Column.POSITION.fieldId())),
-                parts -> {
-                    Digest sum = Digest.NONE;
-                    for (ColumnBatch batch = parts.next(); batch != null; batch = parts.next()) {
-                        sum = sum.plus(batch);
-                    }
-                    return sum;
-                });
+    /** Whether the surveyed rows are just the live ones that the condition takes as it is stored. */
+    boolean takesSameRows(Begun begun, Survey survey, ClosedCondition condition, RunningQuery query) {
+        return survey.digest.equals(asPartOf(query, List.of(begun.at), part -> digestOf(condition, begun, part)));
     }
 
-    /** The surveyed rows under the table's next schema version, once they are durable. */
-    Cut awaitNextCut(Survey survey, TableDefinition table, RunningQuery query) {
+    private Digest digestOf(ClosedCondition condition, Begun begun, RunningQuery query) {
+        Selects.Planned planned = selects.plan(condition.rows(), query);
+        return planned.matches(begun.cut, false)
+                .read(
+                        ErasureCondition.upTo(
+                                boundaryOf(begun.cut), condition.predicate(), condition.fieldIds(), planned.filters()),
+                        begun.table,
+                        List.of(),
+                        "count(*), sum(hash(%s, %s))"
+                                .formatted(
+                                        Deletion.nameOf(Column.PARTITION.fieldId()),
+                                        Deletion.nameOf(Column.POSITION.fieldId())),
+                        parts -> {
+                            Digest sum = Digest.NONE;
+                            for (ColumnBatch batch = parts.next(); batch != null; batch = parts.next()) {
+                                sum = sum.plus(batch);
+                            }
+                            return sum;
+                        });
+    }
+
+    /** The statement's cut under the table's next schema version, once its rows are durable. */
+    Cut awaitNextCut(Begun begun, RunningQuery query) {
         // A restore can lose a start record, but no durable row.
-        long[] boundary = Token.of(List.of(survey.cut))
-                .withoutStarts(survey.at.lastRows())
+        long[] boundary = Token.of(List.of(begun.cut))
+                .withoutStarts(begun.at.lastRows())
                 .cuts()
                 .getFirst()
                 .positions();
         query.await(cuts.get()
                 .await(
-                        List.of(Token.of(List.of(survey.cut.withPositions(boundary)))),
+                        List.of(Token.of(List.of(begun.cut.withPositions(boundary)))),
                         Level.DURABLE.label(),
                         query.access(),
                         query.deadline()));
-        return new Cut(table.id(), boundary, table.schema().version() + 1, survey.cut.floors());
+        return new Cut(begun.table.id(), boundary, begun.table.schema().version() + 1, begun.cut.floors());
     }
 
     Token tokenOf(Cut cut, RunningQuery query) {
         return query.await(cuts.get().forClient(Token.of(List.of(cut))));
     }
 
-    private static long timeOf(ColumnVector time) {
-        if (time.isNull(0)) {
-            return Long.MAX_VALUE;
-        }
-        return time.type().widthBytes() == Integer.BYTES ? time.intAt(0) : time.longAt(0);
+    static List<Long> boundaryOf(Cut cut) {
+        return LongStream.of(cut.positions()).boxed().toList();
     }
 
-    private DeletePlan.Subqueries subqueriesOf(TableDefinition table, Token at, RunningQuery query) {
+    private DeletePlan.Subqueries subqueriesAt(Token at, RunningQuery query) {
         return new DeletePlan.Subqueries() {
             @Override
             public void requireOneColumn(ParsedSelect select) {
@@ -204,20 +283,13 @@ final class Deletes {
             }
 
             @Override
-            public void run(ParsedSelect select, boolean seesDeleted, Consumer<ColumnBatch> reader) {
+            public void run(ParsedSelect select, Set<Long> seesDeleted, Consumer<ColumnBatch> reader) {
                 asPartOf(query, List.of(at), part -> {
-                    Selects.Planned planned =
-                            seesDeleted ? selects.planWithDeleted(select, table, part) : selects.plan(select, part);
+                    Selects.Planned planned = selects.planWithDeleted(select, seesDeleted, part);
                     try (BatchStream rows = planned.start()) {
                         for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {
                             reader.accept(batch);
                         }
-                    } catch (TidewaterException e) {
-                        throw seesDeleted && e.code() == ErrorCode.INVALID_SQL
-                                ? SqlErrors.invalid(
-                                        "%s. To pass over rows that fail, put its condition in TRY(...). %s",
-                                        SEES_DELETED, e.problem().message())
-                                : e;
                     }
                     return planned;
                 });

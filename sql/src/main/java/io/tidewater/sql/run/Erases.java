@@ -1,28 +1,23 @@
 package io.tidewater.sql.run;
 
 import io.tidewater.core.Cut;
-import io.tidewater.core.PositionRanges;
-import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.core.schema.Column;
-import io.tidewater.core.schema.ColumnType;
-import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.ErasureCondition;
-import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.PrimaryKey;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.plan.ClosedCondition;
+import io.tidewater.sql.plan.ConditionForm;
+import io.tidewater.sql.plan.DeletePlan;
 import io.tidewater.sql.statement.ParsedCommand;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.List;
-import java.util.LongSummaryStatistics;
-import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
-/** Works out the {@link Erasure} that an ERASE stands for, and stores its condition. */
+/** Works out the {@link Erasure} that an ERASE stands for, and stores which rows it takes. */
 final class Erases {
     /** Each read of the table may have to apply them all. */
     private static final int MAX_PENDING = 100;
@@ -33,10 +28,17 @@ final class Erases {
     /** Each read holds their conditions, and DuckDB takes about 3 s to plan a MiB of them. */
     private static final int MAX_PENDING_BYTES = 2 << 20;
 
+    private static final String SEES_DELETED = "The subqueries of an ERASE see deleted rows too";
+    private static final String FOR_LIVE_ROWS = "To go by live rows alone, write WHERE (condition) IS TRUE";
+
     record Prepared(Erasure erasure, Deletes.Done done) {}
 
-    /** The stored rows that meet a condition, with those that have been replaced or deleted. */
-    private record Matches(ErasureCondition condition, Erasure.Footprint footprint, long rows) {}
+    /** The stored rows that meet a condition, with those that are replaced, deleted or expired. */
+    private record Matches(ClosedCondition closed, ErasureCondition condition, FoundRows rows) {
+        boolean include(Matches others) {
+            return rows.requirePositions().containsAll(others.rows.requirePositions());
+        }
+    }
 
     private final Deletes deletes;
     private final Selects selects;
@@ -52,85 +54,94 @@ final class Erases {
     Prepared prepare(ParsedCommand.Delete erase, TableDefinition table, RunningQuery query) {
         int maxPending = Math.clamp(MAX_PENDING_RANGES / table.partitionCount(), 1, MAX_PENDING);
         List<Erasure> pending = table.erasures().pending();
-        if (pending.size() >= maxPending
-                || pending.stream().mapToLong(Erasure::conditionBytes).sum() >= MAX_PENDING_BYTES) {
+        if (pending.size() >= maxPending || table.erasures().pendingBytes() >= MAX_PENDING_BYTES) {
             throw QueryErrors.overloaded(
                     "%s ERASEs wait for the files of %s to be rewritten. Try again later, with many values in one statement"
                             .formatted(pending.size(), table.name()));
         }
-        Deletes.Survey survey = deletes.survey(erase, table, query);
+        Deletes.Begun begun = deletes.begin(erase, table, query);
+        List<ClosedCondition> meanings = Stream.concat(
+                        Stream.of(begun.plan().closed()), withDeleted(begun.plan()).stream())
+                .toList();
+        meanings.forEach(meaning -> requireOnlyKey(meaning, table));
+        boolean storesPositions = deletes.storesPositions();
+        if (!storesPositions) {
+            meanings.forEach(begun.plan()::requireSameOnEveryDay);
+        }
+        Deletes.Survey survey = deletes.survey(begun, query);
+        deletes.requireSameRows(begun, survey, meanings.getFirst(), query);
+        Cut next = deletes.awaitNextCut(begun, query);
+        int maxBytes =
+                meanings.size() == 1 && (!storesPositions || meanings.getFirst().form() != ConditionForm.OTHER)
+                        ? FoundRows.SMALL_BYTES
+                        : FoundRows.MAX_ERASED_BYTES;
+        List<Matches> all = meanings.stream()
+                .map(meaning -> deletes.asPartOf(
+                        query, List.of(begun.at()), part -> match(meaning, begun, next, maxBytes, part)))
+                .toList();
+        Matches taken = all.size() == 1 ? all.getFirst() : widestOf(all, begun, survey, query);
+        ErasureCondition stored = taken.condition;
+        if (storesPositions) {
+            // Its text is scrubbed with the rows, so it may name a person.
+            stored = taken.closed.form() != ConditionForm.OTHER
+                            && taken.rows.positions().isEmpty()
+                    ? stored.asPlain()
+                    : stored.withPositions(taken.rows.requirePositions().toBytes());
+        }
+        return new Prepared(
+                catalog.prepareErasure(
+                        table.id(), stored, taken.rows.footprint(next.schemaVersion()), query.deadline()),
+                new Deletes.Done(taken.rows.count(), deletes.tokenOf(next, query)));
+    }
+
+    private static List<ClosedCondition> withDeleted(DeletePlan plan) {
+        try {
+            return plan.closedWithDeleted();
+        } catch (TidewaterException e) {
+            if (e.code() != ErrorCode.INVALID_SQL && e.code() != ErrorCode.TOO_LARGE) {
+                throw e;
+            }
+            throw new TidewaterException(
+                    e.code(),
+                    "%s. To pass over rows that fail, put an expression in TRY(...). %s. %s"
+                            .formatted(SEES_DELETED, FOR_LIVE_ROWS, e.problem().message()),
+                    e);
+        }
+    }
+
+    private static void requireOnlyKey(ClosedCondition condition, TableDefinition table) {
         PrimaryKey key = table.primaryKey();
-        if (key != null && !key.fieldIds().containsAll(survey.plan().fieldIds())) {
+        if (key != null && !key.fieldIds().containsAll(condition.fieldIds())) {
             throw SqlErrors.invalid(
                     "In a table with a primary key, ERASE can name only that key's columns, or it could bring back a replaced row."
                             + " To go by another column, write WHERE key_column IN (SELECT key_column FROM %s WHERE ...)",
                     table.name());
         }
-        Cut next = deletes.awaitNextCut(survey, table, query);
-        Matches matches = deletes.asPartOf(query, List.of(survey.at()), part -> match(survey, table, next, part));
-        return new Prepared(
-                catalog.prepareErasure(table.id(), matches.condition, matches.footprint, query.deadline()),
-                new Deletes.Done(matches.rows, deletes.tokenOf(next, query)));
     }
 
-    private Matches match(Deletes.Survey survey, TableDefinition table, Cut next, RunningQuery query) {
-        ConditionMatches stored = selects.plan(survey.plan().closed(), query).matches(survey.cut(), true);
-        ErasureCondition condition = stored.conditionOf(survey.plan(), next);
-        Optional<Column> time = table.timeColumn();
-        String day = time.map(column -> "%s::DATE - DATE '1970-01-01'".formatted(Deletion.nameOf(column.fieldId())))
-                .orElse("NULL");
-        return stored.read(
-                condition,
-                ErasureCondition.columnsFor(time.stream().toList(), List.of(condition), table),
-                "%s, count(*), min(%s), max(%<s), min(%s)::BIGINT, max(%<s)::BIGINT"
-                        .formatted(
-                                Deletion.nameOf(Column.PARTITION.fieldId()),
-                                Deletion.nameOf(Column.POSITION.fieldId()),
-                                day),
-                groups -> sumUp(groups, condition, table, next));
-    }
-
-    private static Matches sumUp(BatchStream groups, ErasureCondition condition, TableDefinition table, Cut next) {
-        SortedMap<Integer, LongSummaryStatistics> positions = new TreeMap<>();
-        LongSummaryStatistics days = new LongSummaryStatistics();
-        long rows = 0;
-        for (ColumnBatch batch = groups.next(); batch != null; batch = groups.next()) {
-            for (int row = 0; row < batch.rowCount(); row++) {
-                rows += batch.column(1).longAt(row);
-                addEnds(
-                        batch,
-                        2,
-                        row,
-                        positions.computeIfAbsent(batch.column(0).intAt(row), _ -> new LongSummaryStatistics()));
-                addEnds(batch, 4, row, days);
-            }
-        }
-        PositionRanges.Builder ranges = new PositionRanges.Builder();
-        positions.forEach((partition, ends) -> ranges.add(partition, ends.getMin() - 1, ends.getMax()));
-        long unitsPerDay = table.timeColumn()
-                        .filter(column -> column.type().equals(ColumnType.DATE))
-                        .isPresent()
-                ? 1
-                : TimeUnit.DAYS.toMicros(1);
-        // Days beyond this, as of an infinite time, stand for no limit.
-        long maxDay = Long.MAX_VALUE / unitsPerDay - 1;
+    private Matches match(ClosedCondition closed, Deletes.Begun begun, Cut next, int maxBytes, RunningQuery query) {
+        Selects.Planned planned = selects.plan(closed.rows(), query);
+        ErasureCondition condition = ErasureCondition.upTo(
+                Deletes.boundaryOf(next), closed.predicate(), closed.fieldIds(), planned.filters());
         return new Matches(
+                closed,
                 condition,
-                new Erasure.Footprint(
-                        next.schemaVersion(),
-                        ranges.build(),
-                        days.getMin() < -maxDay ? Long.MIN_VALUE : Math.min(days.getMin(), maxDay) * unitsPerDay,
-                        days.getMax() > maxDay
-                                ? Long.MAX_VALUE
-                                : (Math.max(days.getMax(), -maxDay) + 1) * unitsPerDay - 1),
-                rows);
+                planned.matches(begun.cut(), true)
+                        .find(
+                                condition,
+                                begun.table(),
+                                () -> new FoundRows(begun.table(), begun.cut().floors(), maxBytes)));
     }
 
-    /** A least and a greatest value, which lie in two columns side by side. */
-    private static void addEnds(ColumnBatch batch, int firstColumn, int row, LongSummaryStatistics ends) {
-        if (!batch.column(firstColumn).isNull(row)) {
-            ends.accept(batch.column(firstColumn).longAt(row));
-            ends.accept(batch.column(firstColumn + 1).longAt(row));
-        }
+    /** The one that misses no row which may be meant, if it takes no live row which may not be. */
+    private Matches widestOf(List<Matches> all, Deletes.Begun begun, Deletes.Survey survey, RunningQuery query) {
+        return all.stream()
+                .filter(one -> all.stream().allMatch(one::include))
+                .findFirst()
+                .filter(widest -> deletes.takesSameRows(begun, survey, widest.closed, query))
+                .orElseThrow(() -> SqlErrors.invalid(
+                        "%s, and here their values would take other live rows than a SELECT gives."
+                                + " Compare the whole key, as in (a, b) IN (SELECT (a, b) ...), or name the rows without a subquery. %s",
+                        SEES_DELETED, FOR_LIVE_ROWS));
     }
 }

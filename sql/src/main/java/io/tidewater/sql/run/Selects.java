@@ -3,6 +3,7 @@ package io.tidewater.sql.run;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Floors;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryRequest;
@@ -43,6 +44,7 @@ import io.tidewater.sql.resolve.DeadRows;
 import io.tidewater.sql.resolve.LiveScans;
 import io.tidewater.sql.resolve.LiveSearches;
 import io.tidewater.sql.resolve.LiveViews;
+import io.tidewater.sql.resolve.ResolveTools;
 import io.tidewater.sql.resolve.UnerasedReaders;
 import io.tidewater.sql.run.NameResolver.Entry;
 import io.tidewater.sql.statement.CommandParser;
@@ -117,7 +119,7 @@ final class Selects {
 
         private Planned(
                 ParsedSelect written, List<@Nullable Object> params, RunningQuery query, @Nullable Target target) {
-            this(written, params, query, target, null);
+            this(written, params, query, target, Set.of());
         }
 
         private Planned(
@@ -125,7 +127,7 @@ final class Selects {
                 List<@Nullable Object> params,
                 RunningQuery query,
                 @Nullable Target target,
-                @Nullable TableDefinition withDeleted) {
+                Set<Long> withDeleted) {
             this.query = query;
             Deadline deadline = query.deadline();
             ParsedSelect parsed = expandViews(written, query.access(), deadline);
@@ -184,16 +186,16 @@ final class Selects {
                     statement, sources, statement.hasJoins() ? snapshot.smallTables() : Set.of(), arguments, deadline);
         }
 
-        private LiveScans liveScans(List<TableDefinition> tables, @Nullable TableDefinition withDeleted) {
+        private LiveScans liveScans(List<TableDefinition> tables, Set<Long> withDeleted) {
             return new LiveScans(
                     unerased,
-                    engine,
+                    new ResolveTools(engine, readers.catalog()),
                     tables.stream()
-                            .map(table -> withDeleted != null && table.id() == withDeleted.id()
+                            .map(table -> withDeleted.contains(table.id())
                                     ? new LiveScans.Start(table, 0, true)
                                     : SinceCuts.startOf(query.request(), table, snapshot.cut(table.id())))
                             .toList(),
-                    withDeleted == null ? readers.deadLists() : null);
+                    withDeleted.isEmpty() ? readers.deadLists() : null);
         }
 
         private QueryReaders ofLiveRows() {
@@ -207,19 +209,25 @@ final class Selects {
                     readers.deadLists());
         }
 
-        DeletePlan asDelete(boolean erases, DeletePlan.Subqueries subqueries) {
-            return new DeletePlan(statement, erases, sources, arguments, subqueries, engine, query.deadline());
+        DeletePlan asDelete(DeletePlan.Subqueries subqueries) {
+            return new DeletePlan(statement, sources, arguments, subqueries, engine, query.deadline());
         }
 
-        /** Of the table that it reads first. */
-        ConditionMatches matches(Cut cut, boolean withDeadRows) {
+        /** Those of the table that it reads first. */
+        List<ColumnFilter> filters() {
+            return inputs.filters(plan.reads().getFirst()).filters();
+        }
+
+        /** Waits for the query's turn. */
+        ConditionMatches matches(Cut cut, boolean ofAllStoredRows) {
             awaitTurn(isLong());
             return new ConditionMatches(
-                    withDeadRows ? unerased : scans,
+                    ofAllStoredRows ? unerased.withExpiredRows() : scans,
                     engine,
-                    cut,
-                    inputs.filters(plan.reads().getFirst()).filters(),
-                    query);
+                    ofAllStoredRows ? cut.withFloors(Floors.NONE) : cut,
+                    query.isLong(),
+                    rows -> query.hold(rows, BatchStream::close),
+                    query.deadline());
         }
 
         Plan plan() {
@@ -384,9 +392,9 @@ final class Selects {
         return new Planned(statement, query.request().params(), query, null);
     }
 
-    /** For a SELECT that sees the rows which DELETEs have hidden in this table. */
-    Planned planWithDeleted(ParsedSelect statement, TableDefinition table, RunningQuery query) {
-        return new Planned(statement, query.request().params(), query, null, table);
+    /** For a SELECT that sees the rows which DELETEs have hidden in the tables with these IDs. */
+    Planned planWithDeleted(ParsedSelect statement, Set<Long> tableIds, RunningQuery query) {
+        return new Planned(statement, query.request().params(), query, null, tableIds);
     }
 
     /** Plans the query's SELECT, which starts at this index. It may share a plan with others that differ in their literals. */

@@ -33,6 +33,7 @@ final class Database {
             session.command("SET GLOBAL Calendar = 'gregorian'");
             InputFunction.register(database, session.connection(), Arena.global());
             RangeFunction.register(session.connection(), Arena.global());
+            PositionSetFunction.register(session.connection(), Arena.global());
             for (ScalarFunction.Library library : ServiceLoader.load(ScalarFunction.Library.class)) {
                 library.functions()
                         .forEach(function -> JavaFunctions.register(session.connection(), function, Arena.global()));

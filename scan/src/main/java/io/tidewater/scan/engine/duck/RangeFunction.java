@@ -1,5 +1,6 @@
 package io.tidewater.scan.engine.duck;
 
+import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.engine.RangeLookup;
@@ -39,23 +40,27 @@ final class RangeFunction {
     }
 
     private static void apply(long chunk, long output) {
-        long rows = Duck.DATA_CHUNK_GET_SIZE.call(chunk);
-        if (rows == 0) {
-            return;
+        if (Duck.DATA_CHUNK_GET_SIZE.call(chunk) > 0) {
+            RangeLookup ranges = Objects.requireNonNull(RANGES.get(Duck.MEMORY.get(ColumnBatch.LONG, data(chunk, 0))));
+            test(ranges::contains, chunk, output);
         }
-        RangeLookup ranges = Objects.requireNonNull(RANGES.get(Duck.MEMORY.get(ColumnBatch.LONG, data(chunk, 0))));
+    }
+
+    /** The chunk's second and third columns are the partition and the position. */
+    static void test(RowFilter.Positions wanted, long chunk, long output) {
+        long rows = Duck.DATA_CHUNK_GET_SIZE.call(chunk);
         long partitions = data(chunk, 1);
         long positions = data(chunk, 2);
         long results = Duck.VECTOR_GET_DATA.call(output);
         for (long row = 0; row < rows; row++) {
-            boolean inside = ranges.contains(
+            boolean inside = wanted.contains(
                     Duck.MEMORY.get(ColumnBatch.INT, partitions + 4 * row),
                     Duck.MEMORY.get(ColumnBatch.LONG, positions + 8 * row));
             Duck.MEMORY.set(ValueLayout.JAVA_BOOLEAN, results + row, inside);
         }
     }
 
-    private static long data(long chunk, int column) {
+    static long data(long chunk, int column) {
         return Duck.VECTOR_GET_DATA.call(Duck.DATA_CHUNK_GET_VECTOR.call(chunk, column));
     }
 }

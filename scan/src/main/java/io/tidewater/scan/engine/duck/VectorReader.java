@@ -151,7 +151,7 @@ final class VectorReader {
                 : json;
     }
 
-    private static MemorySegment bytesOf(long string) {
+    static MemorySegment bytesOf(long string) {
         long length = lengthOf(string);
         return MEMORY.asSlice(length <= MAX_INLINE_BYTES ? string + 4 : MEMORY.get(LONG, string + 8), length);
     }

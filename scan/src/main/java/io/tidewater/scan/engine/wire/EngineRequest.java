@@ -27,6 +27,8 @@ public record EngineRequest(
     /** The SQL function {@code (handle, _partition, _position)} that tells whether a row lies in a set of ranges. */
     public static final String RANGES_FUNCTION = "tidewater_in_ranges";
 
+    public static final String POSITION_SET_FUNCTION = "tidewater_in_position_set";
+
     public EngineRequest withSql(String other) {
         return new EngineRequest(describes, other, parameters, relations, sources, ranges, readsFiles, isLong);
     }

@@ -1,0 +1,253 @@
+package io.tidewater.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.client.Query;
+import io.tidewater.client.TidewaterClient;
+import io.tidewater.columns.filter.PositionSet;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.Floors;
+import io.tidewater.core.Token;
+import io.tidewater.core.schema.Column;
+import io.tidewater.server.sql.Answer;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.lake.ErasureCondition;
+import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.table.TableDefinition;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.platform.commons.support.ReflectionSupport;
+
+/** The positions that DELETE and ERASE store. In statements, @ stands for the test's own table. */
+class StoredPositionsTest {
+    /** Stands in for one method. */
+    private interface StandIn {
+        Object call(Object[] arguments, Supplier<Object> real);
+    }
+
+    /** By the name of the catalog's method. */
+    private static final Map<String, StandIn> OVERRIDES = new ConcurrentHashMap<>();
+
+    private static InProcessCluster cluster;
+    private static TidewaterClient client;
+    private static Cluster controller;
+    private static Catalog catalog;
+    private static int tableCount;
+
+    private String table;
+
+    @BeforeAll
+    static void start(@TempDir Path directory) throws IOException {
+        cluster = new InProcessCluster(
+                directory, Map.of("gc.grace", "300ms", "hot.max_bytes", "128MiB"), new Interposer() {
+                    @Override
+                    public Catalog catalogForQueries(Catalog real) {
+                        catalog = real;
+                        return overridden(Catalog.class, real, OVERRIDES);
+                    }
+
+                    @Override
+                    public Cluster clusterForTables(Cluster real) {
+                        controller = real;
+                        return real;
+                    }
+                });
+        client = cluster.client().build();
+    }
+
+    @AfterAll
+    static void stop() {
+        client.close();
+        cluster.close();
+    }
+
+    @BeforeEach
+    void nameTable() {
+        table = "t" + ++tableCount;
+        OVERRIDES.clear();
+    }
+
+    @Test
+    void aDeleteRunsAsItWasWritten() {
+        run("CREATE TABLE @ (id BIGINT) WITH (partitions = 2)", "INSERT INTO @ FROM range(100000)");
+        change(50_000, "DELETE FROM @ WHERE id IN (SELECT 2 * id FROM @)");
+        change(49_999, "DELETE FROM @ a WHERE EXISTS (FROM @ b WHERE b.id = a.id + 2)");
+        assertThat(rows(query("FROM @"))).isEqualTo("[[99999]]");
+    }
+
+    @Test
+    void allReadersAgreeOnMorePositionsThanAStatementHasRoomFor() {
+        run(
+                "CREATE TABLE @ (id INTEGER, day DATE) WITH (partitions = 2, key = id, time = day)",
+                "CREATE MATERIALIZED VIEW @_rest AS SELECT id % 8 AS rest, count(*) AS n FROM @ GROUP BY 1");
+        for (int first = 0; first < 2_400_000; first += 400_000) {
+            run("INSERT INTO @ SELECT range, DATE '2027-01-01' + (range %% 8 = 0)::INTEGER FROM range(%s, %s)"
+                    .formatted(first, first + 400_000));
+        }
+        change(300_000, "DELETE FROM @ WHERE day >= DATE '2027-01-03' - INTERVAL 1 DAY");
+        List<Token> deleted = IntStream.rangeClosed(1, 5)
+                .mapToObj(rest -> change(300_000, "DELETE FROM @ WHERE id % 8 = " + rest))
+                .toList();
+        assertThat(definition().deletions())
+                .map(deletion -> deletion.positions() == null)
+                .containsExactly(true, false, false, false, false, false);
+        Runnable read = () -> {
+            assertThat(rows(query("SELECT count(*), min(id) FROM @"))).isEqualTo("[[600000, 6]]");
+            assertThat(rows(query("SELECT id FROM @ WHERE id IN (0, 1, 2, 3, 4, 5, 6)")))
+                    .isEqualTo("[[6]]");
+            assertThat(rows(query("FROM @_rest ORDER BY 1"))).isEqualTo("[[6, 300000], [7, 300000]]");
+            assertThat(rows(query("SELECT count(*) FROM @ a JOIN @ b USING (id)")))
+                    .isEqualTo("[[600000]]");
+            assertThat(rows(query("SELECT count(*), min(id) FROM @").at(deleted.get(3))))
+                    .isEqualTo("[[900000, 5]]");
+            assertThat(rows(query("SELECT id, _sign FROM @ WHERE id < 8 ORDER BY 1")
+                            .since(deleted.get(2))
+                            .changes()))
+                    .isEqualTo("[[4, -1], [5, -1]]");
+        };
+        read.run();
+        client.whenReached("published", deleted).join();
+        read.run();
+    }
+
+    @Test
+    void aDeletedRowHidesTheSameVersionThatIsSentAgain() {
+        String rows = "INSERT INTO @ SELECT range, 1 FROM range(10000)";
+        run("CREATE TABLE @ (id BIGINT PRIMARY KEY, v INTEGER) WITH (partitions = 3, key = id, version = v)", rows);
+        change(5_000, "DELETE FROM @ WHERE id % 2 = 0");
+        run(rows, "INSERT INTO @ VALUES (2, 2)");
+        assertThat(rows(query("SELECT count(*) FROM @"))).isEqualTo("[[5001]]");
+        assertThat(rows(query("FROM @ WHERE id IN (0, 1, 2) ORDER BY 1"))).isEqualTo("[[1, 1], [2, 2]]");
+    }
+
+    @Test
+    void anEraseListsRowsThatRetentionHasHiddenButNotYetRemoved() {
+        run("CREATE TABLE @ (id INTEGER, day DATE) WITH (partitions = 1, time = day)");
+        Token written = change(2, "INSERT INTO @ VALUES (1, DATE '2020-01-01'), (2, current_date)");
+        client.whenReached("durable", List.of(written)).join();
+        long position = client.query(query("SELECT _position FROM @ WHERE id = 1"))
+                .toList()
+                .getFirst()
+                .getLong(0);
+        Deadline deadline = Deadline.afterMillis(120_000);
+        try (TableVersion old = catalog.pinCurrent(definition().id(), deadline).join()) {
+            run("ALTER TABLE @ SET (retention = '30 days')");
+            InProcessCluster.eventually(() -> !latestFloors().isEmpty());
+            Floors floors = latestFloors();
+            TableVersion unrewritten =
+                    overridden(TableVersion.class, old, Map.of("floors", (_, _) -> floors, "close", (_, _) -> null));
+            List<ErasureCondition> stored = new CopyOnWriteArrayList<>();
+            OVERRIDES.put(
+                    "pin",
+                    (arguments, real) -> arguments[0].equals(definition().id())
+                            ? CompletableFuture.completedFuture(unrewritten)
+                            : real.get());
+            OVERRIDES.put("prepareErasure", (arguments, real) -> {
+                OVERRIDES.remove("pin");
+                stored.add((ErasureCondition) arguments[1]);
+                return real.get();
+            });
+            change(0, "ERASE FROM @ WHERE id = 1");
+            assertThat(PositionSet.of(stored.getFirst().positions()).newTest().contains(0, position))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void anEraseIsNotRemovedWhileAFileHasItsRows() {
+        run("CREATE TABLE @ (id INTEGER) WITH (partitions = 1)", "INSERT INTO @ VALUES (1), (2)");
+        OVERRIDES.put("prepareErasure", (arguments, real) -> {
+            // By this, the rewrite skips every file.
+            ColumnFilter wrong = new ColumnFilter(Column.FIRST_USER_FIELD_ID, 9L, 9L, List.of());
+            arguments[1] = ((ErasureCondition) arguments[1]).withFilters(List.of(wrong));
+            return real.get();
+        });
+        client.whenReached("erased", List.of(change(1, "ERASE FROM @ WHERE id = 1")))
+                .join();
+        assertThat(rows(query("FROM @"))).isEqualTo("[[2]]");
+    }
+
+    @Test
+    void anEraseTriesAgainHoweverManyRacesItLoses() {
+        run("CREATE TABLE @ (id INTEGER) WITH (partitions = 1)", "INSERT INTO @ VALUES (1), (2)");
+        AtomicInteger attempts = new AtomicInteger();
+        OVERRIDES.put("prepareErasure", (_, real) -> {
+            if (attempts.incrementAndGet() <= 40) {
+                controller
+                        .alterTable(definition().skipping(0), Deadline.afterMillis(60_000))
+                        .join();
+            }
+            return real.get();
+        });
+        cluster.post(
+                        0,
+                        "/v1/sql",
+                        Map.of("sql", query("ERASE FROM @ WHERE id = 1").sql(), "timeout_ms", 120_000))
+                .ok();
+        assertThat(attempts).hasValue(41);
+        assertThat(rows(query("FROM @"))).isEqualTo("[[2]]");
+    }
+
+    private Floors latestFloors() {
+        try (TableVersion latest = catalog.pinCurrent(definition().id(), Deadline.afterMillis(60_000))
+                .join()) {
+            return latest.floors();
+        }
+    }
+
+    private static <T> T overridden(Class<T> type, T real, Map<String, StandIn> overrides) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(),
+                new Class<?>[] {type},
+                (_, method, arguments) -> overrides
+                        .getOrDefault(method.getName(), (_, call) -> call.get())
+                        .call(
+                                arguments,
+                                () -> ReflectionSupport.invokeMethod(
+                                        method, real, arguments == null ? new Object[0] : arguments))));
+    }
+
+    private TableDefinition definition() {
+        return controller.refresh(Deadline.afterMillis(60_000)).join().tables().values().stream()
+                .map(TablePlacement::definition)
+                .filter(each -> each.name().equals(table))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private Token change(long count, String statement) {
+        var answer = cluster.sql(0, query(statement).sql());
+        assertThat(answer.get("rows").asLong()).isEqualTo(count);
+        return Token.parse(answer.get("token").asText());
+    }
+
+    private void run(String... statements) {
+        Stream.of(statements).map(this::query).forEach(client::query);
+    }
+
+    private static String rows(Query query) {
+        return Answer.of(client.query(query)).rows().toString();
+    }
+
+    private Query query(String sql) {
+        return Query.of(sql.replace("@", table));
+    }
+}
