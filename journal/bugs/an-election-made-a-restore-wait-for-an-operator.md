@@ -8,6 +8,10 @@
 
 **Fix.** The writer's promise never to start it counts as the proof. The writer had a proof, or an operator's word, for all earlier incarnations. Nodes are still asked for their logs, and leases waited out.
 
-**Still open.** If the writer dies in that wait, or has begun to move pointers, there is no promise, and the restore needs `discard-logs`. The record alone does not show whether a cluster serves from it.
+**A second fix.** A writer that died in that wait, or had begun to move pointers, gave no promise. Now it announces the incarnation to the voters first. If a later leader of theirs has an empty log and finds that very incarnation, no other cluster can be serving it. It still claims the record, and waits out the leases in full.
 
-**Test.** In `FoundingTest`, `aBackupsRestoreOnSeveralMachinesGoesOnAfterAnElection` and `expectedFailureOfABackupsRestoreOnSeveralMachinesWhoseLeaderDies`.
+A mark in the record, "not started yet", was rejected. It must be cleared before the cluster serves, and a leader that died between clearing it and committing, as while it waits for three ingest nodes, would leave the same wait.
+
+**Cost.** Two calls at feature level 6. If all voters restart in that wait, nobody remembers, and an operator must decide.
+
+**Test.** In `ClusterBootstrapTest`, `aBackupsRestoreOnSeveralMachinesGoesOnAfterAnElection`, `aBackupsRestoreOnSeveralMachinesOutlivesItsLeader` and `aFirstStartOnSeveralMachinesOutlivesALeaderThatWasAboutToServe`.

@@ -36,12 +36,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /**
  * One cluster of a {@link RestoreSimulation}: its voters, reduced to a state and a production {@link RecordKeeper}, and one
  * other node, which commits through a production {@link NodeCatalog} and waits for its boundary.
  */
-final class Site implements RecordKeeper.Leader {
+final class Site implements RecordKeeper.Leader, PendingIncarnation.Voters {
     static final TableDefinition TABLE = Tables.readings(1);
     /** A controller that has been without trouble for this long has had time to erase any claim. */
     private static final long LIVE_AFTER_MILLIS = 12_000;
@@ -243,10 +244,25 @@ final class Site implements RecordKeeper.Leader {
                 Build.STABLE_LEVEL,
                 RestoreSimulation.TIMES,
                 pendingIncarnation,
-                pendingIncarnation::giveUp,
+                this,
                 scheduler::now,
                 () -> wallClock(scheduler),
                 scheduler.random()));
+    }
+
+    @Override
+    public void announce(PendingIncarnation.Id raise) {
+        pendingIncarnation.witness(raise);
+    }
+
+    @Override
+    public boolean haveWitnessed(PendingIncarnation.Id raise) {
+        return pendingIncarnation.hasWitnessed(raise);
+    }
+
+    @Override
+    public OptionalLong askToGiveUp(PendingIncarnation.Id raise) {
+        return pendingIncarnation.giveUp(raise);
     }
 
     private void stepKeeper() {

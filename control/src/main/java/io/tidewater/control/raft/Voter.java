@@ -6,6 +6,7 @@ import io.tidewater.control.protocol.VoterResponse;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Since;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
@@ -62,6 +63,10 @@ public final class Voter implements AutoCloseable {
     private static final Method<VoterStatus.LogEnd, Boolean> TAKE_OVER =
             Method.of(113, "take over", Method.Lane.CONTROLLER, VoterStatus.LogEnd.class, Boolean.class);
 
+    @Since(6)
+    private static final Method<Empty, Boolean> IS_REFUTED =
+            Method.of(114, "refuted incarnation", Method.Lane.CONTROLLER, Empty.class, Boolean.class);
+
     private static final long ROUND_MILLIS = 60;
     private static final long ASK_MILLIS = 500;
     private static final long HANDOVER_POLL_MILLIS = 10;
@@ -85,13 +90,16 @@ public final class Voter implements AutoCloseable {
     public record Term(
             long number, ControlState state, boolean inDoubt, LeaderFailureDetector.@Nullable Loss predecessor) {}
 
-    /** What this voter's store says of incarnations. Both calls may block. */
+    /** What this voter's store says of incarnations. Calls may block. */
     public interface Voucher {
         /** Whether another voter's incarnation is one of this store. */
         boolean vouchesFor(long ownIncarnation, long offered);
 
         /** That of this cluster's record, or 0 if the store has not just shown it. */
         long readIncarnation();
+
+        /** Whether the folder came from another address of the store, and this one's record was then of an earlier incarnation. */
+        boolean refutes(long incarnation);
     }
 
     private final String self;
@@ -154,6 +162,9 @@ public final class Voter implements AutoCloseable {
         peers.serve(
                 LeaderFailureDetector.PROBE,
                 (doubt, _) -> CompletableFuture.completedFuture(leaderWatch.hasLost(doubt.leader())));
+        peers.serve(
+                IS_REFUTED,
+                (_, _) -> CompletableFuture.supplyAsync(() -> voucher.refutes(status().incarnation()), inquiries));
         peers.serve(TAKE_OVER, (end, from) -> CompletableFuture.supplyAsync(() -> takeOver(from, end), inquiries));
         peers.serve(PeersRpc.RAFT, (message, _) -> receive(message));
         peers.onDisconnect(nodeId -> {
@@ -234,11 +245,14 @@ public final class Voter implements AutoCloseable {
         }
     }
 
-    /** Whether another voter's log is of a later incarnation than this one's state, if it has one. It blocks. */
+    /** Whether another voter's log is of a later incarnation than this one's state, and the store has not refuted it. It blocks. */
     public boolean hearsOfLaterIncarnation() {
-        Collection<VoterStatus> others = ask(voters, STATUS, Empty.VALUE).values();
-        long own = state().incarnation();
-        return own != 0 && others.stream().anyMatch(other -> other.incarnation() > own);
+        Map<String, VoterStatus> later = ask(voters, STATUS, Empty.VALUE);
+        ControlState own = state();
+        later.values().removeIf(other -> own.incarnation() == 0 || other.incarnation() <= own.incarnation());
+        Map<String, Boolean> refuted =
+                own.metadata().featureLevel() >= 6 ? ask(later.keySet(), IS_REFUTED, Empty.VALUE) : Map.of();
+        return later.keySet().stream().anyMatch(voter -> !refuted.getOrDefault(voter, false));
     }
 
     /** Completes with whether the change is known to have been applied. */

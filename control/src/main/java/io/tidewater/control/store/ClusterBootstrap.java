@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * the record, which a live cluster's keeper erases at its next check. The incarnation is raised under the claim's ETag, so it is raised only
  * if nobody has written since. Then the leases that the old cluster's nodes may still hold are waited out.
  * If an earlier leader has got that far and gives its incarnation up, there is nobody to ask, and only the rest of its wait is left.
+ * If it has died instead, the voters that witnessed its incarnation stand in for the operator.
  */
 final class ClusterBootstrap {
     static final long POLL_MILLIS = 50;
@@ -50,6 +51,9 @@ final class ClusterBootstrap {
 
     /** The voters that were present when that was last asked for. */
     private Map<String, String> askedAmong = Map.of();
+
+    /** Whether a leader of these very voters wrote the record's incarnation. Their log lacks it, so no voter serves it. */
+    private boolean witnessed;
 
     private RecordStore.Stored held;
     private boolean claimed;
@@ -112,6 +116,10 @@ final class ClusterBootstrap {
         }
         String doubt = objection != null || claimed ? objection : lackOfProof(places);
         if (restoring && doubt == null && !claimed && leasesEndMillis.isEmpty()) {
+            if (witnessed) {
+                // The claim replaces the one that the voters know, and this leader can die too.
+                others.announce(new PendingIncarnation.Id(found.incarnation(), nonce));
+            }
             claimed = write(found.withClaim(nonce), times.claimMillis());
             return claimed ? Status.WAITING : Status.OVERTAKEN;
         }
@@ -128,6 +136,9 @@ final class ClusterBootstrap {
         History history = restoring
                 ? found.history().fork(historyId, found.epochCeiling(), found.tables())
                 : new History(historyId, List.of());
+        if (hasWitnesses()) {
+            others.announce(new PendingIncarnation.Id(incarnation, nonce));
+        }
         // The claim stays in the record. Otherwise two leaders that raised the same record at once would write the same
         // bytes, and each take them for its own.
         raised = write(
@@ -150,7 +161,14 @@ final class ClusterBootstrap {
         if (found.claim() != 0 && !claimed && leasesEndMillis.isEmpty()) {
             others.askToGiveUp(PendingIncarnation.Id.of(found))
                     .ifPresent(rest -> leasesEndMillis = OptionalLong.of(clockMillis.getAsLong() + rest));
+            witnessed |= leasesEndMillis.isEmpty()
+                    && hasWitnesses()
+                    && others.haveWitnessed(PendingIncarnation.Id.of(found));
         }
+    }
+
+    private boolean hasWitnesses() {
+        return found.formatVersion() >= 6;
     }
 
     private boolean write(ClusterRecord next, long thenWaitMillis) {
@@ -180,10 +198,10 @@ final class ClusterBootstrap {
 
     /**
      * Why the old voters may still be running, if they may. A first start and a backup have no old voters. For an
-     * incarnation that was given up, the leader that wrote it has already proved that they have ended.
+     * incarnation that was given up or witnessed, the leader that wrote it has already proved that they have ended.
      */
     private @Nullable String lackOfProof(Map<String, String> places) {
-        if (found.incarnation() == 0 || found.isPlanted() || leasesEndMillis.isPresent()) {
+        if (found.incarnation() == 0 || found.isPlanted() || leasesEndMillis.isPresent() || witnessed) {
             return null;
         }
         if (found.places().isEmpty() || !found.places().entrySet().containsAll(places.entrySet())) {

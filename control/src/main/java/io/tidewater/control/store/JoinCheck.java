@@ -165,6 +165,12 @@ public final class JoinCheck implements Voter.Voucher, AutoCloseable {
         return isOwn ? record.incarnation() : 0;
     }
 
+    @Override
+    public boolean refutes(long incarnation) {
+        long stored = proved.join().incarnation();
+        return kept.clusterId() != 0 && !hasProof() && stored != 0 && stored < incarnation;
+    }
+
     /** Keeps the proof, now that this cluster has let the node in. One thread calls it. */
     public void joined(long clusterId, int featureLevel, ClusterState state) {
         peers.belongTo(clusterId);

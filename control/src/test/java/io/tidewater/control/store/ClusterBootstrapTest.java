@@ -3,6 +3,7 @@ package io.tidewater.control.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Build;
+import io.tidewater.core.Deadline;
 import io.tidewater.spi.cluster.DefinitionsLease;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.lang.reflect.InvocationHandler;
@@ -12,6 +13,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,18 +98,38 @@ class ClusterBootstrapTest {
     }
 
     @Test
-    void aRestoreOnSeveralMachinesNeedsAnOperatorOnceItsIncarnationMayHaveStarted() {
+    void otherVotersNeedAnOperatorSinceAnIncarnationMayHaveStartedElsewhere() {
         assertThat(run(beginToRestoreABackupOnSeveralMachines(), WHOLE_MILLIS))
                 .isEqualTo(ClusterBootstrap.Status.READY);
+        answering.clear();
 
         assertWaitsForAnOperator();
     }
 
-    /** A known issue: nothing else shows that the incarnation never started. */
     @Test
-    void expectedFailureOfABackupsRestoreOnSeveralMachinesWhoseLeaderDies() {
+    void aBackupsRestoreOnSeveralMachinesOutlivesItsLeader() {
+        answering.add(new PendingIncarnation(() -> nowMillis));
         beginToRestoreABackupOnSeveralMachines();
-        answering.clear();
+        answering.removeLast();
+
+        assertWaitsInFull();
+    }
+
+    @Test
+    void aFirstStartOnSeveralMachinesOutlivesALeaderThatWasAboutToServe() {
+        places = Map.of("n1", "");
+        store.delete(List.of(RecordStore.KEY), Deadline.afterMillis(10_000));
+        answering.add(new PendingIncarnation(() -> nowMillis));
+        assertThat(run(elect(), 1_000)).isEqualTo(ClusterBootstrap.Status.READY);
+        answering.removeLast();
+
+        assertWaitsInFull();
+    }
+
+    @Test
+    void itsOwnVotersNeedAnOperatorOnceAnIncarnationHasServed() {
+        run(beginToRestoreABackupOnSeveralMachines(), WHOLE_MILLIS);
+        records.replace(records.read(), records.read().record().ownedBy(8, VOTERS));
 
         assertWaitsForAnOperator();
     }
@@ -145,13 +167,30 @@ class ClusterBootstrapTest {
                 Build.STABLE_LEVEL,
                 TIMES,
                 own,
-                raise -> answering.stream()
-                        .flatMapToLong(voter -> voter.giveUp(raise).stream())
-                        .findFirst(),
+                new Answering(),
                 () -> nowMillis,
                 InstantSource.system(),
                 random);
         return new ClusterBootstrap(around, records.read(), random.nextLong(1, Long.MAX_VALUE), null);
+    }
+
+    private final class Answering implements PendingIncarnation.Voters {
+        @Override
+        public void announce(PendingIncarnation.Id raise) {
+            answering.forEach(voter -> voter.witness(raise));
+        }
+
+        @Override
+        public boolean haveWitnessed(PendingIncarnation.Id raise) {
+            return answering.stream().anyMatch(voter -> voter.hasWitnessed(raise));
+        }
+
+        @Override
+        public OptionalLong askToGiveUp(PendingIncarnation.Id raise) {
+            return answering.stream()
+                    .flatMapToLong(voter -> voter.giveUp(raise).stream())
+                    .findFirst();
+        }
     }
 
     private ClusterBootstrap.Status run(ClusterBootstrap attempt, long millis) {
