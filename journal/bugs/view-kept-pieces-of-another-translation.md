@@ -10,4 +10,4 @@
 
 **Cost.** Every such view is built again once. While two builds run together, its reads scan more and its stage may stand still.
 
-**Test.** `ViewFormatTest.storedPostgresViewsCompileAndHavePiecesOfTheirOwnTranslation`, which also freezes some translations beside their edition.
+**Test.** `TranslationTest.storedViewsCompileAndHavePiecesOfTheirOwnTranslation`, which also freezes some translations beside their edition.

@@ -179,6 +179,10 @@ SELECT * FROM spelled ORDER BY 1, 2
 REFUSED INSERT INTO spelled (s) {{VALUES|SELECT}} ({{ARRAY[1,2]|ROW(1,2)}})
 SELECT s FROM spelled WHERE s LIKE '%, %'
 
+REFUSED CREATE TABLE quoted_type (n "numeric")
+REFUSED INSERT INTO quoted_type VALUES (0.0004)
+REFUSED SELECT n FROM quoted_type
+
 -- Recursion
 WITH RECURSIVE t(k, v) AS (SELECT 1, {{0::numeric|1000.00|extract(year FROM date '2027-01-05')}} UNION {{|ALL}} SELECT k + 1, {{v + 0.25|v * 1.05|round(v / 3, 4)|v + 9999|round(v * 1.05, 2)}} FROM t WHERE k < 4) SELECT v FROM t ORDER BY k
 WITH RECURSIVE t(k, v, w) AS (SELECT 0::bigint, 0::numeric, 0::numeric UNION ALL SELECT id, v + price, v FROM t JOIN compared ON id = k + 1) SELECT v, w FROM t ORDER BY k
@@ -237,7 +241,10 @@ CREATE TABLE documents (id INTEGER, j TEXT, code TEXT)
 INSERT INTO documents VALUES (1, '{"k":"v","o":{"n":1.50},"b":1,"b":2}', '12'), (2, '{"k":"w"}', '78'), (3, NULL, NULL)
 SELECT a.id FROM {{documents a JOIN compared c USING (id) WHERE|(SELECT * FROM documents) a WHERE|documents a WHERE id IN (SELECT id FROM compared) AND}} {{j::json ->> 'k' = 'v'|(j::json -> 'o') ->> 'n' = '1.50'|j::json ->> code IS NULL|code::int = substr(code, a.id, a.id + 1)::int}} ORDER BY 1
 SELECT rank() OVER ({{PARTITION|ORDER}} BY {{j::json ->> 'k'|json_extract_path_text(j::json, 'k')|json_build_object('a', id, 'b', id)::text|substr(code, id, id)}}) FROM documents ORDER BY id
-REFUSED SELECT j::json ->> 'b' FROM documents ORDER BY id
+CREATE VIEW repeated AS SELECT id, j::json ->> 'b' AS b FROM documents
+CREATE MATERIALIZED VIEW by_repeated AS SELECT j::json ->> 'b' AS b, count(*) FROM documents GROUP BY 1
+SELECT * FROM {{repeated|by_repeated}} ORDER BY 1
+SELECT j::json {{-> 'a'|-> 'a' ->> 'é'|-> 'a' ->> 1}} FROM (VALUES ('{"a":{"é":1},"a":{"é":"x","é":2.50} }'), ('{"a":1,"\u0061":[0,"\""]}'), ('{"a":1,"a":null}')) v(j)
 FAILS SELECT {{json_build_object(code, id)|substr(code, 1, -id)}} FROM documents
 CREATE MATERIALIZED VIEW by_field AS SELECT j::json ->> 'k' AS k, max(array_to_string(ARRAY[code], ',')) AS codes, array_to_string(ARRAY[min(id)], ',') AS low FROM documents GROUP BY 1
 SELECT * FROM by_field ORDER BY k

@@ -21,6 +21,7 @@ import asyncpg
 import psycopg
 import pytest
 from conftest import ROOT, Cluster, free_ports
+from psycopg.pq.abc import PGresult
 
 RESOURCES = ROOT / "sql/src/main/resources/io/tidewater/sql"
 MAX_TUPLES = 120
@@ -67,6 +68,9 @@ ARRAYS = {"anyarray", "anycompatiblearray"}
 
 # Their values come by chance or from the server. Any row may be the first, or the mode of a tie.
 UNCOMPARED = {"random", "gen_random_uuid", "uuidv4", "uuidv7", "version", "any_value", "mode"}
+SENT_AS_ARRAYS = {"bytea", "float4", "interval"}
+# The translator types their operands without signatures.
+WITH_OWN_TYPING = {"||", "->", "->>", "=", "<", "<=", ">", ">="}
 
 
 class Result(NamedTuple):
@@ -81,13 +85,20 @@ class RefusedError(Exception):
         self.state = state
 
 
-def ask(connection: psycopg.Connection, sql: str) -> Result:
-    """The answer as it is spelled on the wire."""
-    found = connection.pgconn.exec_(sql.encode())
+def checked(found: PGresult) -> PGresult:
     if found.status == psycopg.pq.ExecStatus.FATAL_ERROR:
         state = found.error_field(psycopg.pq.DiagnosticField.SQLSTATE) or b""
         raise RefusedError(state.decode(), found.error_message.decode())
-    columns = range(found.nfields)
+    return found
+
+
+def ask(connection: psycopg.Connection, sql: str) -> Result:
+    return result_of(connection.pgconn.exec_(sql.encode()))
+
+
+def result_of(found: PGresult) -> Result:
+    """The answer as it is spelled on the wire."""
+    columns = range(checked(found).nfields)
     cells = [[found.get_value(row, column) for column in columns] for row in range(found.ntuples)]
     return Result(
         [(found.fname(column) or b"").decode() for column in columns],
@@ -145,14 +156,14 @@ def is_close(want: Any, got: Any, digits: int = 12) -> bool:
 
 
 def is_same(real: psycopg.Connection, oid: int, want: str | None, got: str | None) -> bool:
-    """Only floats may be close, and an array arrives as JSON."""
+    """Only floats may be close, and most arrays arrive as JSON."""
     if want is None or got is None or want == got:
         return want == got
     kind = psycopg.postgres.types[oid]
     try:
         if oid == kind.array_oid:
             want = ask(real, f"SELECT to_json({quote(want)}::{kind.name}[])").rows[0][0] or ""
-            if kind.name in {"timestamp", "timestamptz", "interval", "float4", "float8"}:
+            if kind.name in {"timestamp", "timestamptz", "float8"}:
                 elements = f"ARRAY(SELECT json_array_elements_text({quote(got)}))"
                 got = ask(real, f"SELECT to_json({elements}::{kind.name}[])").rows[0][0] or ""
             number = Decimal if kind.name == "numeric" else float
@@ -174,7 +185,21 @@ def is_same(real: psycopg.Connection, oid: int, want: str | None, got: str | Non
     return False
 
 
+def sent_as(oid: int) -> str:
+    """A type's name, but one for all of those that the manual says the port does not tell apart."""
+    kind = psycopg.postgres.types.get(oid)
+    if kind is None or kind.name == "record":
+        return "json"
+    if oid == kind.array_oid:
+        return f"{kind.name}[]" if kind.name in SENT_AS_ARRAYS else "json"
+    return (
+        "text" if kind.name in {"varchar", "bpchar", "name", '"char"', "timetz"} else kind.name.replace("int2", "int4")
+    )
+
+
 def differences(real: psycopg.Connection, want: Result, got: Result) -> list[str]:
+    if (wanted_types := list(map(sent_as, want.types))) != (given_types := list(map(sent_as, got.types))):
+        return [f"{wanted_types} but {given_types}"]
     if len(want.rows) != len(got.rows) or len(want.names) != len(got.names):
         return [f"{want.rows} but {got.rows}"]
     return [
@@ -184,9 +209,14 @@ def differences(real: psycopg.Connection, want: Result, got: Result) -> list[str
     ]
 
 
+def lines_of(file: str) -> list[str]:
+    """Without comments. An indented line continues the one before."""
+    lines = re.sub(r"\n +", " ", (RESOURCES / file).read_text()).splitlines()
+    return [line for line in lines if line and not line.startswith("#")]
+
+
 def listed_in(file: str) -> set[str]:
-    lines = (RESOURCES / file).read_text().splitlines()
-    return {name for line in lines if not line.startswith(("#", "[")) for name in line.split()}
+    return {name for line in lines_of(file) if not line.startswith("[") for name in line.split()}
 
 
 def test_every_name_that_both_have_is_listed(real: psycopg.Connection) -> None:
@@ -212,6 +242,31 @@ def signatures(real: psycopg.Connection) -> Iterator[tuple[str, str, tuple[str, 
             given = tuple(element if each in ELEMENTS else f"{element}[]" if each in ARRAYS else each for each in types)
             if name in ours - UNCOMPARED and all(each in VALUES for each in given):
                 yield name, form, given
+
+
+def declared_signatures(real: psycopg.Connection) -> dict[str, list[str]]:
+    """As signatures.txt writes them."""
+    kinds = {name: name for name in VALUES if name.isalnum() and name not in {"int2", "timetz", "uuid"}}
+    kinds |= dict.fromkeys(ELEMENTS - {"any"}, "other") | dict.fromkeys(ARRAYS, "array")
+    theirs = real.execute("""
+        SELECT name, ARRAY(
+            SELECT typname::text
+            FROM unnest(types) WITH ORDINALITY given(type, place) JOIN pg_type ON oid = type ORDER BY place)
+        FROM (SELECT proname::text, proargtypes::oid[] || prorettype FROM pg_proc WHERE provariadic = 0
+              UNION ALL SELECT oprname::text, ARRAY[oprleft, oprright, oprresult] FROM pg_operator) every(name, types)
+        ORDER BY 1, 2""")
+    ours = listed_in("postgres/shared.txt") - WITH_OWN_TYPING
+    found: dict[str, list[str]] = {}
+    for name, (*takes, gives) in theirs.fetchall():
+        if name in ours and all(each in kinds for each in takes) and takes:
+            written = ",".join(kinds[each] for each in takes) + ":" + kinds.get(gives, "other")
+            found.setdefault(name, []).append(written)
+    return found
+
+
+def test_the_signatures_are_those_of_postgres(real: psycopg.Connection) -> None:
+    listed = map(str.split, lines_of("postgres/signatures.txt"))
+    assert {name: rest for name, *rest in listed} == declared_signatures(real)
 
 
 def implied_signatures(real: psycopg.Connection) -> list[tuple[str, str, tuple[str, ...]]]:
@@ -315,6 +370,28 @@ def test_functions_and_operators(real: psycopg.Connection, port: psycopg.Connect
     assert compare_scalars(real, port, calls) > 700
 
 
+def test_strings_and_parameters_as_arguments(real: psycopg.Connection, port: psycopg.Connection) -> None:
+    """Each argument in turn has no type. It must get PostgreSQL's, and so must the result."""
+    strings, parameters = set(), set()
+    for call, types in scalar_calls(signatures(real)):
+        for index, each in enumerate(types):
+            rest = (*types[:index], "bool", *types[index + 1 :])
+            if all("[" not in other or other == "int4[]" for other in types):
+                strings.add((call.replace(f"a{index}", quote(VALUES[each][min(3, len(VALUES[each]) - 1)])), rest))
+                parameters.add(over(call.replace(f"a{index}", "$1"), tuples_of(rest)[:1]))
+    assert compare_scalars(real, port, sorted(strings), 6) > 400
+
+    def described(connection: psycopg.Connection, sql: str) -> list[str]:
+        connection.pgconn.prepare(b"", sql.encode())
+        found = connection.pgconn.describe_prepared(b"")
+        return [sent_as(found.param_type(0)), sent_as(found.ftype(0))] if found.nfields else []
+
+    both = [(sql, described(real, sql), described(port, sql)) for sql in sorted(parameters)]
+    wrong = [f"{sql}: {want} but {got}" for sql, want, got in both if want and got and want != got]
+    assert not wrong, "\n".join(wrong)
+    assert sum(bool(want and got) for _, want, got in both) > 400
+
+
 def test_casts(real: psycopg.Connection, port: psycopg.Connection) -> None:
     targets = [*VALUES, "numeric(10,2)", "varchar(2)", "float", "timestamp(0)", "timestamp(3)"]
     calls = [(f"CAST(a0 AS {target})", (source,)) for source in VALUES for target in targets]
@@ -325,11 +402,11 @@ def test_casts(real: psycopg.Connection, port: psycopg.Connection) -> None:
 def test_aggregates_and_windows(real: psycopg.Connection, port: psycopg.Connection) -> None:
     wrong = []
     compared = 0
-    alike = [each for each in implied_signatures(real) if len(set(each[2])) == 1]
-    for name, form, types in [*signatures(real), *alike]:
+    implied = implied_signatures(real)
+    for name, form, types in [*signatures(real), *implied]:
         if form not in "aw":
             continue
-        most = MAX_IMPLIED_TUPLES if (name, form, types) in alike else MAX_TUPLES
+        most = MAX_IMPLIED_TUPLES if (name, form, types) in implied else MAX_TUPLES
         rows = tuples_of(types, most) if types else [()] * 3
         finite = [row for row in rows if not re.search("NaN|Inf|1e15|90071|92233|16777", "".join(row))]
         call = f"{name}({', '.join(f'a{index}' for index in range(len(types))) or ('*' if form == 'a' else '')})"
@@ -484,12 +561,6 @@ def test_a_product_with_a_long_whole_numeric_parameter(port: psycopg.Connection)
     assert found == [(Decimal("12345678900000000.00"),)]
 
 
-def test_expected_failure_a_series_refuses_a_whole_numeric_parameter(port: psycopg.Connection) -> None:
-    for sql in "SELECT * FROM generate_series(%s, 5)", "SELECT gcd(%s, 10)":
-        with pytest.raises(psycopg.Error, match="No function matches"):
-            port.execute(sql, [Decimal(2)])
-
-
 def test_a_condition_that_converts_and_calls_error_beside_a_join(port: psycopg.Connection) -> None:
     port.execute("CREATE TABLE coded (id INTEGER, code TEXT)")
     port.execute("INSERT INTO coded VALUES (1, '7'), (2, 'none')")
@@ -516,8 +587,8 @@ def test_untyped_parameters(real: psycopg.Connection, port: psycopg.Connection) 
         want, got = (each.execute(f"SELECT {item}", [text]).fetchall() for each in (real, port))
         assert got == want, item
     for text in early, "2020-01-01 24:00:00", "2020-01-01T23:59:59.9999999":
-        with pytest.raises(psycopg.Error, match="the day in UTC"):
-            port.execute("SELECT date(%s)", [text])
+        want, got = (each.execute("SELECT date(%(t)s), %(t)s", {"t": text}).fetchall() for each in (real, port))
+        assert got == want, text
     for unit in "century", "Millennium":
         with pytest.raises(psycopg.Error, match="make_date"):
             port.execute("SELECT date_trunc(%s, TIMESTAMP '2027-01-05')", [unit])
@@ -549,10 +620,42 @@ def statements(file: str) -> Iterator[str]:
             yield from map("".join, itertools.product(*parts))
 
 
-@pytest.mark.parametrize("file", ["postgres_dialect.sql", "postgres_numeric.sql"])
-def test_statements(real: psycopg.Connection, port: psycopg.Connection, file: str) -> None:
+def differences_with_parameters(real: psycopg.Connection, port: psycopg.Connection, line: str) -> list[str]:
+    """The values are sent as text, with and without PostgreSQL's types, and in binary as they are described."""
+    sql, values = line.split(" <- ")
+    texts = [None if value == "NULL" else value.encode() for value in values.split("; ")]
+    checked(real.pgconn.prepare(b"", sql.encode()))
+    described = real.pgconn.describe_prepared(b"")
+    oids = [described.param_type(index) for index in range(len(texts))]
+    binary = [
+        checked(real.pgconn.exec_params(b"SELECT $1", [text], [oid], result_format=1)).get_value(0, 0)
+        for text, oid in zip(texts, oids, strict=True)
+    ]
+    want = result_of(real.pgconn.exec_params(sql.encode(), texts))
+    checked(port.pgconn.prepare(b"", sql.encode()))
+    told = checked(port.pgconn.describe_prepared(b""))
+    types = [*map(told.param_type, range(len(texts))), *result_of(told).types]
+    if list(map(sent_as, types)) != list(map(sent_as, oids + want.types)):
+        return [f"{oids + want.types} but described as {types}"]
+    answered = [
+        result_of(port.pgconn.exec_params(sql.encode(), texts)),
+        result_of(port.pgconn.exec_params(sql.encode(), texts, oids)),
+        result_of(port.pgconn.exec_params(sql.encode(), binary, param_formats=[1] * len(texts))),
+    ]
+    names = [f"{want.names} but {got.names}" for got in answered if got.names != want.names]
+    return names + [found for got in answered for found in differences(real, want, got)]
+
+
+def require_alike(real: psycopg.Connection, port: psycopg.Connection, lines: Iterable[str]) -> None:
     wrong = []
-    for line in statements(file):
+    for line in lines:
+        if line.startswith("OWN "):
+            ask(port, line.removeprefix("OWN "))
+            wrong += [f"{line}: PostgreSQL has it"] if answers(real, line.removeprefix("OWN ")) else []
+            continue
+        if " <- " in line:
+            wrong += [f"{line}: {found}" for found in differences_with_parameters(real, port, line)[:1]]
+            continue
         sql = line.removeprefix("REFUSED ").removeprefix("FAILS ")
         if line.startswith("FAILS "):
             wrong += [f"{sql}: no error"] if answers(real, sql) or answers(port, sql) else []
@@ -566,3 +669,45 @@ def test_statements(real: psycopg.Connection, port: psycopg.Connection, file: st
         found = differences(real, want, got) + ([f"{want.names} but {got.names}"] if want.names != got.names else [])
         wrong += [f"{sql}: {found[0]}"] if found else []
     assert not wrong, "\n".join(wrong)
+
+
+@pytest.mark.parametrize("file", ["postgres_dialect.sql", "postgres_numeric.sql"])
+def test_statements(real: psycopg.Connection, port: psycopg.Connection, file: str) -> None:
+    require_alike(real, port, statements(file))
+
+
+@pytest.fixture(scope="module")
+def orders(real: psycopg.Connection, port: psycopg.Connection) -> None:
+    require_alike(real, port, statements("postgres_orders.sql"))
+
+
+@pytest.mark.usefixtures("orders")
+@pytest.mark.parametrize("file", ["postgres_clauses.sql", "postgres_parameters.sql"])
+def test_statements_on_orders(real: psycopg.Connection, port: psycopg.Connection, file: str) -> None:
+    require_alike(real, port, statements(file))
+
+
+@pytest.mark.usefixtures("orders")
+def test_every_admitted_construct(real: psycopg.Connection, port: psycopg.Connection) -> None:
+    require_alike(real, port, lines_of("tree/postgres-grammar.txt")[::2])
+
+
+def test_arrays_that_json_would_misspell(real: psycopg.Connection, port: psycopg.Connection) -> None:
+    sql = r"SELECT ARRAY['\x5c61ff'::bytea, NULL, ''], ARRAY[0.1::real], ARRAY[interval '1 month'], ARRAY[]::bytea[]"
+    for binary in False, True:
+        assert port.execute(sql, binary=binary).fetchall() == real.execute(sql, binary=binary).fetchall()
+
+
+def test_an_isolation_level_without_begin_gives_its_request_one_cut(port: psycopg.Connection) -> None:
+    port.execute("CREATE TABLE isolated (n INTEGER)")
+    with psycopg.connect(port.info.dsn, autocommit=True) as reader:
+        with reader.pipeline():
+            reader.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+            assert reader.execute("SELECT n FROM isolated").fetchall() == []
+            port.execute("INSERT INTO isolated VALUES (1)")
+            assert reader.execute("SELECT n FROM isolated").fetchall() == []
+        assert not answers(
+            reader, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; INSERT INTO isolated VALUES (2); SELECT 1 / 0"
+        )
+        ask(reader, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; INSERT INTO isolated VALUES (3)")
+        assert reader.execute("SELECT n FROM isolated ORDER BY n").fetchall() == [(1,), (3,)]

@@ -4,10 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.derived.view.ViewKind;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.scan.engine.DuckEngine;
-import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.plan.ViewPlan;
@@ -52,32 +50,5 @@ class ViewFormatTest {
 
         assertThat(Files.write(Path.of("target/views.txt"), lines))
                 .hasSameTextualContentAs(Path.of("src/test/formats/views.txt"), UTF_8);
-    }
-
-    /** A change of these lines needs a higher {@code Translator.EDITION}. The last views are refused today, but a release took them. */
-    @Test
-    void storedPostgresViewsCompileAndHavePiecesOfTheirOwnTranslation(@TempDir Path directory) throws IOException {
-        List<String> lines = new ArrayList<>();
-        try (LoopbackNode node = new LoopbackNode("n1", directory, Map.of());
-                DuckEngine engine = new DuckEngine(node.context())) {
-            for (String item : List.of(
-                    "sum(wh / 2) FILTER (WHERE note LIKE 'a\\_%')",
-                    "sum(extract(epoch FROM ts - timestamp '2027-01-05') + extract(hour FROM ts))",
-                    "to_json(ARRAY[min(wh * 0.5), max(wh * 0.5)])",
-                    "max(extract(julian FROM ts))",
-                    "max(len((ARRAY[ARRAY[wh]])[1]))",
-                    "max((ARRAY[ts]::text[])[1])")) {
-                ViewDefinition view =
-                        Readings.view(1, SqlDialect.POSTGRES.mark("SELECT %s AS a FROM readings".formatted(item)));
-                ViewPlan plan = new ViewCompiler(engine)
-                        .compile(Readings.table(1, 0, List.of(view), List.of()), view, Deadline.afterMillis(60_000));
-                assertThat(ViewKind.storageId(view))
-                        .isNotEqualTo(ViewKind.storageId(Readings.view(1, "FROM readings")));
-                lines.add(Long.toHexString(ViewKind.storageId(view)) + " " + plan.partialSql("rows"));
-            }
-        }
-
-        assertThat(Files.write(Path.of("target/postgres-views.txt"), lines))
-                .hasSameTextualContentAs(Path.of("src/test/formats/postgres-views.txt"), UTF_8);
     }
 }

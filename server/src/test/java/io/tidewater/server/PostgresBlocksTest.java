@@ -409,6 +409,47 @@ class PostgresBlocksTest extends PostgresFixture {
     }
 
     @Test
+    void aDeleteOfABatchThatIsCountedAsFailedHasDeletedNothing() throws SQLException {
+        run("CREATE TABLE reloaded (n INTEGER NOT NULL); INSERT INTO reloaded VALUES (1), (2), (3)");
+        for (String failing : List.of("INSERT INTO reloaded VALUES (NULL)", "INSERT INTO reloaded FROM absent")) {
+            assertThat(countsOf("DELETE FROM reloaded WHERE n = 1", "ERASE FROM reloaded WHERE n = 2", failing))
+                    .containsOnly(Statement.EXECUTE_FAILED);
+        }
+        assertThat(countsOf("DELETE FROM reloaded WHERE absent", "INSERT INTO reloaded VALUES (4)"))
+                .containsOnly(Statement.EXECUTE_FAILED);
+        assertThat(run("FROM reloaded ORDER BY n")).containsExactly("1", "2", "3");
+
+        assertThat(countsOf(
+                        "DELETE FROM reloaded WHERE n < 3",
+                        "DELETE FROM reloaded WHERE n = 1",
+                        "INSERT INTO reloaded VALUES (1)"))
+                .containsExactly(2, 0, 1);
+        assertThat(countsOf("DELETE FROM reloaded WHERE n = 3", "INSERT INTO reloaded SELECT n + 4 FROM reloaded"))
+                .containsExactly(1, 1);
+        assertThat(run("FROM reloaded ORDER BY n")).containsExactly("1", "5");
+    }
+
+    @Test
+    void expectedFailureADeleteBeforeAFailingDeleteStaysButIsCountedAsFailed() throws SQLException {
+        run("CREATE TABLE thinned (n INTEGER); INSERT INTO thinned VALUES (1), (2)");
+
+        assertThat(countsOf("DELETE FROM thinned WHERE n = 1", "DELETE FROM thinned WHERE absent"))
+                .containsOnly(Statement.EXECUTE_FAILED);
+        assertThat(run("FROM thinned")).containsExactly("2");
+    }
+
+    private int[] countsOf(String... entries) throws SQLException {
+        try (Statement batch = connection.createStatement()) {
+            for (String entry : entries) {
+                batch.addBatch(entry);
+            }
+            return batch.executeBatch();
+        } catch (BatchUpdateException e) {
+            return e.getUpdateCounts();
+        }
+    }
+
+    @Test
     void writesOfASimpleQueryThatPostgresWouldUndoAreOwnedUpTo() throws SQLException {
         run("CREATE TABLE kept (n INTEGER)");
         try (Connection simple = open(0, "preferQueryMode=simple")) {

@@ -60,6 +60,7 @@ final class MessageLoop {
                 }
                 if (!skipping || message.type() == 'S') {
                     answer(message);
+                    executor.deletes().noteMessage(message.sizeBytes());
                 }
             } catch (UncheckedIOException e) {
                 throw e.getCause();
@@ -70,6 +71,9 @@ final class MessageLoop {
     }
 
     private void answer(FrontendMessage message) throws IOException {
+        if ("QHS".indexOf(message.type()) >= 0) {
+            executor.deletes().run();
+        }
         switch (message.type()) {
             case 'Q' -> query(message);
             case 'P' -> parse(message);
@@ -91,6 +95,7 @@ final class MessageLoop {
         if (in.lastRequestType() == 'd') {
             return;
         }
+        executor.deletes().giveUp();
         if (!(failure instanceof PostgresException)
                 && TidewaterException.from(failure).code() == ErrorCode.INTERNAL) {
             LOG.error("A PostgreSQL statement failed unexpectedly", failure);
@@ -163,7 +168,7 @@ final class MessageLoop {
         if (statements.size() > 1) {
             throw SqlState.SYNTAX_ERROR.error("A prepared statement cannot hold several statements");
         }
-        PreparedQuery prepared = new PreparedQuery(statements.getFirst(), oids);
+        PreparedQuery prepared = executor.prepare(statements.getFirst(), oids);
         session.statements().put(name, prepared, memory.another(), message.sizeBytes());
         out.send('1');
     }
@@ -190,8 +195,14 @@ final class MessageLoop {
             elements += parameters.getLast() instanceof List<?> array ? array.size() : 0;
             ArrayParameters.requireFew(elements);
         }
+        List<Integer> oids = executor.oidsInRun(
+                prepared, index -> index < binary.length && (binary[index] || parameters.get(index) == null));
         session.portals()
-                .put(name, new Portal(prepared, parameters, resultFormats), memory.another(), message.sizeBytes());
+                .put(
+                        name,
+                        new Portal(prepared, oids, parameters, resultFormats),
+                        memory.another(),
+                        message.sizeBytes());
         out.send('2');
     }
 

@@ -136,7 +136,9 @@ public final class AlternativePlans {
                     BlockPlanner.Context context = context(all, inPlace, arguments, deadline);
                     return context.binder()
                             .columnsAlone(rest)
-                            .filter(columns::equals)
+                            .filter(columns.stream()
+                                    .map(column -> column.withPostgresType(null))
+                                    .toList()::equals)
                             .map(_ -> Planner.pushDown(
                                     rest,
                                     context,

@@ -66,7 +66,7 @@ final class Dialects {
     }
 
     /** {@code binding} throws DuckDB's error for a query on these sources. */
-    Query translate(
+    Translator.Translation translate(
             ParsedSelect statement,
             Map<String, Source> sources,
             List<String> targets,
@@ -90,7 +90,9 @@ final class Dialects {
             return FunctionAllowlist.apply(parser.parse(view.sql(), deadline), SqlDialect.DUCKDB);
         }
         Translator.Defined defined = defined(table, view, deadline);
-        return translator.translate(defined.query(), SqlDialect.POSTGRES, defined.catalog(), List.of(), deadline);
+        return translator
+                .translate(defined.query(), SqlDialect.POSTGRES, defined.catalog(), List.of(), deadline)
+                .query();
     }
 
     private Translator.Table tableOf(Source source, Deadline deadline) {

@@ -1,7 +1,10 @@
 package io.tidewater.sql.plan;
 
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.spi.sql.SqlDialect;
+import io.tidewater.sql.postgres.Translator;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
@@ -18,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -46,6 +50,8 @@ public final class ParsedSelect {
     private final boolean makesDates;
     private final boolean makesRows;
     private final boolean remembered;
+    private final List<String> postgresTypes;
+    private final Map<Integer, String> parameterTypes = new HashMap<>();
     private int cteCount;
 
     /** A statement that is run once. */
@@ -65,6 +71,7 @@ public final class ParsedSelect {
         this.written = written;
         this.dialect = dialect;
         this.views = views;
+        postgresTypes = List.of();
         this.remembered = remembered;
         Query renamed = rename(FunctionAllowlist.apply(written, dialect), Map.of(), true);
         query = renamed.withCtes(
@@ -81,7 +88,8 @@ public final class ParsedSelect {
         query.blocks().forEach(this::findShapingParameters);
     }
 
-    private ParsedSelect(ParsedSelect original, Query changed, boolean remembered) {
+    private ParsedSelect(ParsedSelect original, Query changed, boolean remembered, List<String> postgresTypes) {
+        this.postgresTypes = postgresTypes;
         references.putAll(original.references);
         shapingParameters.addAll(original.shapingParameters);
         written = original.written;
@@ -138,7 +146,7 @@ public final class ParsedSelect {
 
     /** The same statement with literals for some uses of its parameters. */
     ParsedSelect with(Query changed) {
-        return changed.equals(query) ? this : new ParsedSelect(this, changed, false);
+        return changed.equals(query) ? this : new ParsedSelect(this, changed, false, postgresTypes);
     }
 
     SqlDialect dialect() {
@@ -161,8 +169,32 @@ public final class ParsedSelect {
     }
 
     /** The same statement in DuckDB's dialect. */
-    ParsedSelect translatedAs(Query changed) {
-        return new ParsedSelect(this, changed, remembered);
+    ParsedSelect translatedAs(Translator.Translation translation) {
+        ParsedSelect translated = new ParsedSelect(this, translation.query(), remembered, translation.types());
+        translated.parameterTypes.putAll(translation.parameterTypes());
+        return translated;
+    }
+
+    /** Its parameters as DuckDB describes them, but with a translation's types for lists and for those of which DuckDB tells none. */
+    List<ResultColumn> withParameterTypes(List<ResultColumn> found) {
+        List<ResultColumn> parameters = new ArrayList<>(found.subList(0, Math.min(found.size(), parameterCount)));
+        for (int index = 0; index < parameters.size(); index++) {
+            String type = parameterTypes.get(index + 1);
+            if (type != null
+                    && (type.endsWith("]") || found.get(index).sqlType().equals(ResultColumn.UNKNOWN_TYPE))) {
+                parameters.set(index, new ResultColumn(found.get(index).name(), type, ColumnType.TEXT, false));
+            }
+        }
+        return parameters;
+    }
+
+    /** Its result's columns, with the types that a translation has found for them. */
+    List<ResultColumn> withPostgresTypes(List<ResultColumn> columns) {
+        return postgresTypes.size() == columns.size()
+                ? IntStream.range(0, columns.size())
+                        .mapToObj(index -> columns.get(index).withPostgresType(postgresTypes.get(index)))
+                        .toList()
+                : columns;
     }
 
     ClockWords clockWords() {

@@ -3,7 +3,6 @@ package io.tidewater.sql.plan;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.batch.ResultColumn;
-import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.scan.cache.Memo;
 import io.tidewater.scan.engine.Engine;
@@ -54,6 +53,7 @@ public final class Planner {
     private final Parser parser;
     private final Dialects dialects;
     private final Memo<String, ParsedSelect> statements = new Memo<>(CACHED_STATEMENTS);
+    private final Memo<String, ParsedSelect> views = new Memo<>(CACHED_STATEMENTS);
     private final Memo<Shape, Plan> plans = new Memo<>(CACHED_STATEMENTS, Plan::weight);
 
     private final Memo<Translation, ParsedSelect> translations = new Memo<>(CACHED_STATEMENTS);
@@ -73,6 +73,12 @@ public final class Planner {
                         sql,
                         deadline,
                         () -> new ParsedSelect(parser.parse(sql, start, deadline), SqlDialect.of(sql), true));
+    }
+
+    /** Parses the text of a plain view that exists. */
+    public ParsedSelect parseView(String sql, Deadline deadline) {
+        Supplier<ParsedSelect> parse = () -> new ParsedSelect(parser.parse(sql, deadline), SqlDialect.of(sql));
+        return sql.length() > MAX_CACHED_CHARS ? parse.get() : views.get(sql, deadline, parse);
     }
 
     /**
@@ -169,32 +175,11 @@ public final class Planner {
     /** A statement's types, before its parameters have values. */
     public Engine.Description describe(ParsedSelect statement, Map<String, Source> sources, Deadline deadline) {
         Binder binder = new Binder(engine, statement.parameterCount(), List.of(), deadline);
-        Engine.Description found = binder.describe(declare(
-                inDuckDb(new Translation(statement, sources, List.of(), true), deadline)
-                        .query(),
-                new HashMap<>(sources),
-                binder));
-        List<ResultColumn> parameters = found.parameters();
-        return new Engine.Description(
-                parameters.subList(0, Math.min(parameters.size(), statement.parameterCount())),
-                withOpenAsText(statement, found));
-    }
+        ParsedSelect translated = inDuckDb(new Translation(statement, sources, List.of(), true), deadline);
+        Engine.Description found = binder.describe(declare(translated.query(), new HashMap<>(sources), binder));
 
-    /** In PostgreSQL an item that is just a parameter without a type is text. DuckDB would call it an INTEGER. */
-    private static List<ResultColumn> withOpenAsText(ParsedSelect statement, Engine.Description found) {
-        List<ResultColumn> columns = new ArrayList<>(found.columns());
-        if (statement.dialect() == SqlDialect.POSTGRES
-                && statement.query().body() instanceof Select select
-                && select.items().size() == columns.size()) {
-            for (int index = 0; index < columns.size(); index++) {
-                if (select.items().get(index).value() instanceof Expr.Parameter(int number)
-                        && number > 0
-                        && found.parameters().get(number - 1).sqlType().equals(ResultColumn.UNKNOWN_TYPE)) {
-                    columns.set(index, ResultColumn.of(columns.get(index).name(), ColumnType.TEXT));
-                }
-            }
-        }
-        return columns;
+        return new Engine.Description(
+                translated.withParameterTypes(found.parameters()), translated.withPostgresTypes(found.columns()));
     }
 
     /** The statement in DuckDB's dialect. It is the same object each time, if the statement is remembered. */
@@ -237,7 +222,8 @@ public final class Planner {
                         : node);
         Query query = declare(filled, sources, binder);
         // The statement is bound as it was written, so its errors and its types are DuckDB's own.
-        List<ResultColumn> columns = binder.describe(query).columns();
+        List<ResultColumn> columns =
+                shape.statement().withPostgresTypes(binder.describe(query).columns());
         shape.statement().clockWords().refuseMade(query, columns, binder);
         Query filtered = InnerFilters.apply(LateConversions.apply(query, sources, binder), sources)
                 .rewriteExpressions(Planner::narrowExists);

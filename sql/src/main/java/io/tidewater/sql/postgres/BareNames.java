@@ -18,6 +18,9 @@ import java.util.stream.Stream;
 
 /** The names that are no column: a table's alias, which stands for its whole row, and words such as {@code user}. */
 record BareNames(Terms terms) {
+    /** The call that the parser puts around such a word if it has no quotes. */
+    static final String UNQUOTED = "unquoted_word";
+
     private static final Map<String, String> WORDS = Map.of(
             "user", "tidewater",
             "current_user", "tidewater",
@@ -46,6 +49,15 @@ record BareNames(Terms terms) {
         }
         terms.refuse("The whole row of this outer join", "name a column");
         return plain;
+    }
+
+    /** PostgreSQL would take the word, and whoever wrote it probably meant the column. */
+    void requireNoColumn(Expr.Name word, Namespace names) {
+        if (!isBare(word, names)) {
+            String name = word.path().getFirst();
+            terms.refuse(
+                    "The word %s beside a column of that name".formatted(name), "write " + Identifiers.quote(name));
+        }
     }
 
     /** Empty unless it is IS NULL or IS NOT NULL of a whole row, which asks the same of each field. */

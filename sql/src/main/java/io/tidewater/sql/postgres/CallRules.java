@@ -60,7 +60,7 @@ final class CallRules {
         }
         return switch (call.name()) {
             case "list_value" ->
-                call(call, conversions.inOneColumn(operands)).mixedIf(() -> MixedScales.differInArray(operands));
+                call(call, conversions.elements(operands)).mixedIf(() -> MixedScales.differInArray(operands));
             case "+", "-", "*", "/", "%", "mod" -> arithmetic(call, operands);
             case "row" -> plain.asRowOf(operands);
             case "greatest", "least" ->
@@ -94,14 +94,18 @@ final class CallRules {
             case "||" -> operands.size() == 2 ? joined(call, operands) : plain;
             case "format" -> operands.isEmpty() ? plain : format(operands);
             case "generate_series" ->
-                terms.asNumberOf(terms.fill("unnest($1)", call(call, seriesBounds(operands))), operands);
+                NumericSeries.isAskedBy(operands)
+                        ? new NumericSeries(terms).values(operands)
+                        : terms.asNumberOf(terms.fill("unnest($1)", call(call, seriesBounds(operands))), operands);
             case "unnest" -> call(call, ofRowSource("unnest", operands));
             case "date_trunc" ->
                 withUnitChecked(Overloads.apply(call.name(), operands, terms).orElse(plain), operands);
             case "score" -> plain.neverNull();
             default -> {
                 List<Term> typed = ROUNDS.contains(call.name()) && operands.size() == 2
-                        ? List.of(operands.getFirst(), terms.describedAs(operands.getLast(), "INTEGER"))
+                        ? List.of(
+                                operands.getFirst(),
+                                terms.withStandIn(terms.describedAs(operands.getLast(), "INTEGER")))
                         : operands;
                 Term found = Overloads.apply(call.name(), typed, terms).orElse(plain);
                 if (found.equals(plain) && !Functions.exists(call.name())) {
@@ -110,6 +114,12 @@ final class CallRules {
                 if (call.name().equals("array_to_string") && operands.stream().anyMatch(Term::hasMixedScales)) {
                     throw SqlErrors.notAsInPostgres(
                             "The text of an array of numerics of several scales", "cast them to one");
+                }
+                if (call.name().equals("extract")
+                        && operands.size() == 2
+                        && "epoch".equalsIgnoreCase(operands.getFirst().string())
+                        && operands.getLast().kind() == TypeKind.INTERVAL) {
+                    yield found.ofDurations(() -> 1);
                 }
                 yield ROUNDS.contains(call.name()) ? found.withKind(found::kind).mixedIf(() -> false) : found;
             }
@@ -193,6 +203,7 @@ final class CallRules {
             List<Term> both = conversions.withCommonScale(List.of(operands.getFirst(), operands.get(2)));
             if (Terms.common(both).isNumber()
                     || both.getFirst().kind() == TypeKind.DATE
+                    || both.getFirst().kind() == TypeKind.TIMESTAMP
                     || both.getFirst().kind() == TypeKind.ARRAY) {
                 List<Term> changed = new ArrayList<>(operands);
                 changed.set(0, terms.fill("CASE WHEN true THEN $1 ELSE $2 END", both));
@@ -212,6 +223,12 @@ final class CallRules {
                             name, List.of(Item.of(argument.expr())), call.distinct(), call.orderBy(), call.filter())),
                     Stream.concat(Stream.of(argument), operands.stream().skip(1))
                             .toList());
+            if (call.name().equals("sum") && !call.distinct() && value.kind() == TypeKind.INTERVAL) {
+                return sumOfIntervals(value, over);
+            }
+            if (numerics.outgrowsDecimal(call.name(), value, value)) {
+                return own.withKind(TypeKind.NUMERIC);
+            }
             if (isStatistic
                     ? terms.require(value).compareTo(TypeKind.NUMERIC) <= 0
                     : value.digits() != null || (!call.distinct() && value.spelling() != null)) {
@@ -237,6 +254,20 @@ final class CallRules {
                         "CASE WHEN $2 <> 0 THEN coalesce($1, CAST('NaN' AS DOUBLE)) END", own, named.apply("regr_sxx"));
             default -> withKindOf(call, own, operands);
         };
+    }
+
+    /** DuckDB has none. Months, days and time are added each by themselves. */
+    private Term sumOfIntervals(Term value, BiFunction<String, Term, Term> over) {
+        Term months = terms.fill("12 * date_part('year', $1) + date_part('month', $1)", value);
+        Term days = terms.fill("date_part('day', $1)", value);
+        Term micros = terms.fill(
+                "(60 * date_part('hour', $1) + date_part('minute', $1)) * 60000000 + date_part('microseconds', $1)",
+                value);
+        return terms.fill(
+                "to_months(CAST($1 AS INTEGER)) + to_days(CAST($2 AS INTEGER)) + to_microseconds(CAST($3 AS BIGINT))",
+                Stream.of(months, days, micros)
+                        .map(part -> over.apply("sum", part))
+                        .toList());
     }
 
     /** Without the keys and the filter, which only choose rows. WITHIN GROUP takes its values from its keys. */
@@ -271,8 +302,8 @@ final class CallRules {
             Term signed = terms.asNumberOf(call(call, operands), operands);
             return operands.size() == 1 ? scales.like(signed, operands.getFirst()) : signed;
         }
-        Term left = beside(call, operands.getFirst(), operands.getLast());
-        Term right = beside(call, operands.getLast(), operands.getFirst());
+        Term left = beside(operands.getFirst(), operands.getLast());
+        Term right = beside(operands.getLast(), operands.getFirst());
         boolean divides = call.name().equals("/");
         TypeKind kind = terms.require(left).with(terms.require(right));
         if (divides && kind == TypeKind.UNKNOWN) {
@@ -287,37 +318,29 @@ final class CallRules {
         }
         boolean widens = kind == TypeKind.FLOAT4
                 && Stream.of(left, right).anyMatch(side -> side.kind().compareTo(TypeKind.NUMERIC) <= 0);
-        left = numerics.besideFloat(left);
-        right = numerics.besideFloat(right);
+        List<Term> both = conversions.besideFractions(List.of(left, right));
+        left = numerics.besideFloat(both.getFirst());
+        right = numerics.besideFloat(both.getLast());
         if (widens || (divides && kind == TypeKind.FLOAT8)) {
             kind = TypeKind.FLOAT8;
             left = terms.cast(left, "DOUBLE");
         }
         // DuckDB's // divides in its operands' type, and fails on a zero.
         Term result = divides ? terms.fill("$1 // $2", left, right) : call(call, List.of(left, right));
+        if (!terms.mayRefuse()
+                && kind == TypeKind.INT4
+                && call.name().equals("*")
+                && result.sqlType().equals("BIGINT")) {
+            // A stored view may count on the room that DuckDB's type has.
+            kind = TypeKind.INT8;
+        }
         return scales.arithmetic(result.withKind(kind), call.name(), left, right);
     }
 
-    /** An operand without a type takes one from the other. */
-    private Term beside(Expr.Call call, Term operand, Term other) {
-        return switch (other.kind()) {
-            case INT4 -> besideNumber(operand, "INTEGER");
-            case INT8 -> besideNumber(operand, "BIGINT");
-            case FLOAT8 -> besideNumber(operand, "DOUBLE");
-            case DATE, TIMESTAMP, TIMESTAMPTZ ->
-                call.name().equals("-")
-                        ? terms.describedAs(operand, other.kind().name())
-                        : operand;
-            default -> operand;
-        };
-    }
-
-    /** DuckDB finds no operator for a number and a string. Unlike a cast, {@code coalesce} lets a parameter keep a fraction. */
-    private Term besideNumber(Term given, String type) {
-        Term operand = terms.describedAs(given, type);
-        return operand.kind() == TypeKind.UNKNOWN
-                        && (operand.expr() instanceof Expr.Parameter || operand.string() != null)
-                ? terms.fill("coalesce($1, CAST(NULL AS %s))".formatted(type), operand)
+    /** DuckDB would narrow a constant to a SMALLINT that it meets. */
+    private Term beside(Term operand, Term other) {
+        return other.expr() instanceof Expr.Literal && operand.sqlType().equals("SMALLINT")
+                ? terms.cast(operand, "INTEGER")
                 : operand;
     }
 
@@ -328,7 +351,10 @@ final class CallRules {
                 && !right.isPadded()
                 && !((left.hasMixedScales() || right.hasMixedScales()) && (left.hasOpenScale() || right.hasOpenScale()))
                 && switch (call.name()) {
-                    case "*" -> areTyped && Conversions.scaleOf(left) + Conversions.scaleOf(right) <= MAX_PRODUCT_SCALE;
+                    case "*" ->
+                        areTyped
+                                && !numerics.outgrowsDecimal("*", left, right)
+                                && Conversions.scaleOf(left) + Conversions.scaleOf(right) <= MAX_PRODUCT_SCALE;
                     case "%", "mod" ->
                         !left.sqlType().equals(Term.NO_TYPE)
                                 && !right.sqlType().equals(Term.NO_TYPE)
@@ -337,7 +363,7 @@ final class CallRules {
                 };
     }
 
-    /** It has the type of its first operand, but compares the two as {@code =} does. */
+    /** It has the type that {@code =} gives its first operand. */
     private Term nullIf(Expr.Call call, List<Term> operands) {
         if (Numerics.varyAsChoices(operands)) {
             return numerics.of(terms.fill(
@@ -346,15 +372,17 @@ final class CallRules {
                     numerics.compare(operands.getFirst(), operands.getLast())));
         }
         List<Term> compared = conversions.comparable(operands);
-        return compared.equals(operands)
-                ? terms.asNumberOf(call(call, operands), operands)
-                : terms.asNumberOf(
-                        terms.fill(
-                                "CASE WHEN $2 = $3 THEN NULL ELSE $1 END",
-                                operands.getFirst(),
-                                compared.getFirst(),
-                                compared.getLast()),
-                        operands);
+        Term first = operands.getFirst();
+        Term chosen = compared.equals(operands)
+                ? call(call, operands)
+                : terms.fill("CASE WHEN $2 = $3 THEN NULL ELSE $1 END", first, compared.getFirst(), compared.getLast());
+        TypeKind common = Terms.common(operands);
+        boolean meetsFloat = common == TypeKind.FLOAT4 || common == TypeKind.FLOAT8;
+        if (meetsFloat && first.kind().compareTo(TypeKind.NUMERIC) <= 0) {
+            return terms.cast(chosen, "DOUBLE");
+        }
+        return terms.asNumberOf(
+                chosen, common == TypeKind.NUMERIC || first.kind() == TypeKind.UNKNOWN ? operands : List.of(first));
     }
 
     /** The operands of a function that gives rows. */
@@ -382,15 +410,21 @@ final class CallRules {
     private Term joined(Expr.Call call, List<Term> operands) {
         List<TypeKind> kinds = operands.stream().map(terms::require).toList();
         if (kinds.contains(TypeKind.ARRAY)) {
-            return Overloads.apply("||", operands, terms).orElseGet(() -> call(call, operands));
+            return Overloads.apply("||", operands.stream().map(terms::settled).toList(), terms)
+                    .orElseGet(() -> call(call, operands));
         }
         return kinds.contains(TypeKind.BYTEA) && !kinds.contains(TypeKind.TEXT)
-                ? call(call, operands)
-                : call(
+                ? call(
                         call,
                         operands.stream()
-                                .map(operand -> terms.describedAs(conversions.toText(operand), "TEXT"))
-                                .toList());
+                                .map(operand -> Signatures.as(operand, TypeKind.BYTEA, terms))
+                                .toList())
+                : call(
+                                call,
+                                operands.stream()
+                                        .map(operand -> terms.describedAs(conversions.toText(operand), "TEXT"))
+                                        .toList())
+                        .withKind(TypeKind.TEXT);
     }
 
     /** As a type's output function spells it, which for a boolean is not its cast. */

@@ -3,6 +3,7 @@ package io.tidewater.sql.postgres;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.sql.postgres.Namespace.Column;
 import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Functions;
 import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Order;
 import io.tidewater.sql.tree.Select;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** In PostgreSQL a subquery may repeat a label, and {@code "N"} is not {@code n}. DuckDB adds a suffix to either. */
@@ -77,6 +79,58 @@ final class ColumnLabels {
                         .orElse(key))
                 .toList();
         return select.withGroupBy(new Select.GroupBy(keys, groupBy.sets(), groupBy.all()));
+    }
+
+    /** A group key that HAVING repeats is computed from columns, where DuckDB would take the labels of their names. */
+    static Select withColumnsInHaving(Select select, Namespace names, Terms terms) {
+        Expr having = select.having();
+        if (having == null) {
+            return select;
+        }
+        Set<Expr> keys = new HashSet<>(select.groupBy().keys());
+        select.items().stream().map(Item::value).filter(Functions::isPerRow).forEach(keys::add);
+        keys.removeIf(Expr.Name.class::isInstance);
+        return select.withHaving(replacing(having, keys, key -> {
+            Expr qualified = key.rewrite(name -> asColumn(name, select, names));
+            if (qualified
+                    .nodes(Expr.Name.class)
+                    .noneMatch(name -> name.path().getFirst().isEmpty())) {
+                return qualified;
+            }
+            // Within an aggregate, a column comes before a label.
+            if (select.groupBy().isPlain()) {
+                return Expr.Call.of("min", key);
+            }
+            terms.refuse("A name in HAVING that is both a label and a column without a table", "rename the label");
+            return key;
+        }));
+    }
+
+    private static Expr replacing(Expr expr, Set<Expr> keys, UnaryOperator<Expr> change) {
+        if (keys.contains(expr)) {
+            return change.apply(expr);
+        }
+        return Functions.isAggregate(expr) ? expr : expr.mapChildren(child -> replacing(child, keys, change));
+    }
+
+    /** With COLLATE a sort key is an expression, and so names no label. */
+    static Expr withCollatedColumn(Expr key, Select select, Namespace names) {
+        return key instanceof Expr.Collate(Expr value, String collation)
+                        && !asColumn(value, select, names).equals(value)
+                ? new Expr.Collate(Expr.Cast.of(value, "TEXT"), collation)
+                : key;
+    }
+
+    /** Adds its table to the name of a column that is a label too. */
+    private static Expr asColumn(Expr expr, Select select, Namespace names) {
+        return bare(expr)
+                .filter(name -> select.items().stream()
+                        .anyMatch(item -> Identifiers.same(item.name(), name)
+                                && !item.value().equals(expr)))
+                .flatMap(name -> names.inFrom(List.of(name)).stream())
+                .<Expr>map(column -> Expr.Name.of(column.relation(), column.name()))
+                .findFirst()
+                .orElse(expr);
     }
 
     /** In ORDER BY and DISTINCT ON, DuckDB takes a label in any case, and PostgreSQL passes over all but the one that is spelled. */

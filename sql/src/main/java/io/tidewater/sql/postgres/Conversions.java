@@ -7,6 +7,7 @@ import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.SqlErrors;
 import java.math.BigDecimal;
+import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -29,6 +30,9 @@ final class Conversions {
         boolean isDay = target == TypeKind.DATE || target == TypeKind.TIMESTAMP || target == TypeKind.TIMESTAMPTZ;
         if (isDay && String.valueOf(value.string()).matches("(?s)\\s*\\d\\d?[-/].*")) {
             throw SqlErrors.notAsInPostgres("A date that does not start with its year", "write it as YYYY-MM-DD");
+        }
+        if (target == TypeKind.INTERVAL && value.kind() == TypeKind.TIME) {
+            return terms.fill("to_microseconds(epoch_us($1))", value);
         }
         return switch (target) {
             case NUMERIC ->
@@ -196,7 +200,9 @@ final class Conversions {
 
     /** A REAL meets any other number as a DOUBLE, where DuckDB would round that number to a REAL. */
     List<Term> comparable(List<Term> given) {
-        List<Term> operands = besideFloats(besideUntyped(given));
+        List<Term> operands = besideFloats(besideUntyped(describedAlike(given.stream()
+                .map(each -> describedAlike(List.of(given.getFirst(), each)).getLast())
+                .toList())));
         boolean hasReal = operands.stream()
                 .anyMatch(operand -> (!operand.traits().isConstant() || operand.expr() instanceof Expr.Cast)
                         && operand.kind() == TypeKind.FLOAT4);
@@ -230,12 +236,28 @@ final class Conversions {
                 .toList();
     }
 
-    /** A parameter among numbers is described with their type, where DuckDB would infer none. */
+    /** A parameter among values that are compared, or of which one is chosen, is described with the type that is common to them. */
     List<Term> describedAlike(List<Term> values) {
-        TypeKind kind = Terms.common(values);
-        String type = kind == TypeKind.NUMERIC ? Numerics.decimal(Numerics.SCALE) : kind.name();
-        return kind.isNumber()
-                ? values.stream().map(value -> terms.describedAs(value, type)).toList()
+        if (values.stream().noneMatch(value -> value.expr() instanceof Expr.Parameter)) {
+            return values;
+        }
+        return values.stream()
+                .filter(value -> value.kind().compareTo(TypeKind.UNKNOWN) < 0
+                        && value.kind() != TypeKind.TEXT
+                        && value.fields().isEmpty())
+                .max(Comparator.comparing(Term::kind))
+                .map(widest -> values.stream()
+                        .map(value -> terms.describedAs(value, Terms.typeOf(widest)))
+                        .toList())
+                .orElse(values);
+    }
+
+    /** A float that DuckDB has as an integer, as of {@code date_part}, must be one where it meets a fraction. */
+    List<Term> besideFractions(List<Term> values) {
+        return Terms.common(values) == TypeKind.FLOAT8
+                        && !values.stream()
+                                .allMatch(value -> TypeKind.of(value.sqlType()).isWhole())
+                ? values.stream().map(terms::settled).toList()
                 : values;
     }
 
@@ -250,7 +272,7 @@ final class Conversions {
 
     /** Where DuckDB takes one of several decimals, and their digits pass 38, it would round those with more places. */
     List<Term> withCommonScale(List<Term> choices) {
-        List<Term> given = besideUntyped(choices);
+        List<Term> given = besideFractions(besideUntyped(choices));
         if (Terms.common(given) != TypeKind.NUMERIC) {
             return given;
         }
@@ -285,6 +307,15 @@ final class Conversions {
                                                 || literal.text().length() < 20)))
                 ? values
                 : withCommonScale(values);
+    }
+
+    /** The elements of an array that is written out. */
+    List<Term> elements(List<Term> values) {
+        return inOneColumn(describedAlike(values).stream()
+                .map(value -> value.expr() instanceof Expr.Literal || value.expr() instanceof Expr.Cast
+                        ? value
+                        : terms.settled(value))
+                .toList());
     }
 
     /** 0 for all but decimals. */

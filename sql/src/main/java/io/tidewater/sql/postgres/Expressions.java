@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -39,6 +40,7 @@ final class Expressions {
     private final OperationRules operations;
     private final IdentityHashMap<Namespace, List<Expr>> groupKeys = new IdentityHashMap<>();
     private final Set<Expr> subscripted = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Set<Expr> wholeKeys = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Set<Expr> filters = Collections.newSetFromMap(new IdentityHashMap<>());
 
     Expressions(Terms terms, SelectTranslator blocks, SqlDialect dialect) {
@@ -58,7 +60,40 @@ final class Expressions {
         return translate(expr, names);
     }
 
-    Term translate(Expr expr, Namespace names) {
+    /** A key that is only a name may mean a label. No other name does, if there is a column for it. */
+    void noteLabels(Query query, Select select, Namespace names) {
+        select.items().forEach(item -> names.addLabel(item.name()));
+        query.orderBy().forEach(key -> wholeKeys.add(key.value()));
+        wholeKeys.addAll(select.groupBy().keys());
+        wholeKeys.addAll(Objects.requireNonNullElse(select.distinctOn(), List.of()));
+    }
+
+    /** A column by its table and name, if it is written as a field of its row, or if a label would hide it. */
+    private Expr qualified(Expr expr, Namespace names) {
+        if (Exprs.isOperation(expr, Operator.FIELD)
+                && expr.children().getFirst() instanceof Expr.Name(List<String> row)
+                && row.size() == 1
+                && expr.children().getLast() instanceof Expr.Literal field
+                && names.lookUp(row).get().isEmpty()) {
+            return Expr.Name.of(row.getFirst(), field.text());
+        }
+        if (!(expr instanceof Expr.Name(List<String> path)) || path.size() > 1 || wholeKeys.contains(expr)) {
+            return expr;
+        }
+        Namespace.Column column = names.behindLabel(path.getFirst()).orElse(null);
+        if (column == null) {
+            return expr;
+        }
+        if (column.relation().isEmpty()
+                || !names.columnsOfNearest(column.relation()).contains(column)) {
+            terms.refuse("A label with the name of this outer column", "rename " + Identifiers.quote(column.name()));
+            return expr;
+        }
+        return Expr.Name.of(column.relation(), column.name());
+    }
+
+    Term translate(Expr written, Namespace names) {
+        Expr expr = rewrites ? qualified(written, names) : written;
         if (rewrites) {
             noteWholeRows(expr, names);
             Optional<Term> ofRow = new BareNames(terms).nullTest(expr, names);
@@ -70,6 +105,14 @@ final class Expressions {
             case Expr.Name name -> {
                 if (rewrites) {
                     names.requireOneMeaning(name.path());
+                }
+                if (rewrites
+                        && names.inFrom(name.path())
+                                        .map(merged -> merged.value().expr())
+                                        .orElse(null)
+                                instanceof Expr.Cast cast) {
+                    // It is merged by USING, and DuckDB gives it one side's type.
+                    yield terms.cast(column(name, names), cast.type());
                 }
                 Term column = column(name, names)
                         .spelledBy(() -> digitColumn(name, names, Term::isPadded))
@@ -85,7 +128,15 @@ final class Expressions {
                                 .findFirst()
                                 .map(Namespace.Column::value));
             case Expr.Literal literal -> literal(literal);
-            case Expr.Parameter _ -> Term.of(expr, expr.equals(Expr.Parameter.NOW) ? "TIMESTAMPTZ" : Term.NO_TYPE);
+            case Expr.Parameter parameter -> terms.parameter(parameter);
+            case Expr.Call call
+            when rewrites
+                    && call.name().equals(BareNames.UNQUOTED)
+                    && call.children().size() == 1
+                    && call.argument(0) instanceof Expr.Name name -> {
+                new BareNames(terms).requireNoColumn(name, names);
+                yield translate(name, names);
+            }
             case Expr.Star _ ->
                 Term.of(expr.mapChildren(child -> translate(child, names).expr()), Term.NO_TYPE);
             case Expr.Subquery subquery -> subquery(subquery, names);
@@ -223,7 +274,8 @@ final class Expressions {
                                 .orElse(TypeKind.INVALID))
                 .paddedIf(() -> target.get().filter(Term::isPadded).isPresent())
                 .mixedIf(() -> target.get().filter(Term::hasMixedScales).isPresent())
-                .openIf(() -> target.get().filter(Term::hasOpenScale).isPresent());
+                .openIf(() -> target.get().filter(Term::hasOpenScale).isPresent())
+                .ofDurations(() -> target.get().map(Term::durations).orElse(0));
     }
 
     /** An exponent makes a DOUBLE in DuckDB. It stays one where the digits would soon overflow a DECIMAL. */
@@ -248,6 +300,13 @@ final class Expressions {
                 .map(child -> translate(child, names))
                 .toList();
         Query query = block.query();
+        if (values.size() == 1
+                && subquery.query().body() instanceof Select select
+                && Exprs.isCall(select.items().getFirst().value(), "any_element")
+                && select.items().getFirst().value().children().getFirst() instanceof Expr.Parameter(int number)
+                && values.getFirst().kind().compareTo(TypeKind.ARRAY) < 0) {
+            terms.expect(number, Terms.typeOf(values.getFirst()) + "[]");
+        }
         if (rewrites
                 && values.size() == 1
                 && !values.getFirst().fields().isEmpty()
@@ -269,8 +328,7 @@ final class Expressions {
         if (rewrites && values.size() == 1 && !values.getFirst().fields().isEmpty()) {
             values = List.of(comparableRow(values.getFirst(), block.columns().list()));
         }
-        Iterator<Term> next = values.iterator();
-        Expr translated = subquery.withQuery(query).mapChildren(_ -> next.next().expr());
+        Expr translated = withChildren(subquery.withQuery(query), values);
         return subquery.form() == Expr.Subquery.Form.SCALAR
                 ? reference(
                         translated,
@@ -330,17 +388,41 @@ final class Expressions {
 
     private Term rule(Expr expr, List<Term> operands) {
         return switch (expr) {
-            case Expr.Cast cast when !cast.orNull() -> conversions.cast(operands.getFirst(), cast.type());
+            case Expr.Cast cast
+            when !cast.orNull() -> {
+                Term value = conversions.cast(operands.getFirst(), cast.type());
+                if (cast.value() instanceof Expr.Parameter(int number) && number > 0) {
+                    terms.expect(number, value.kind() == TypeKind.INT4 ? cast.type() : Terms.typeOf(value));
+                }
+                yield value;
+            }
             // So an INSERT converts its VALUES.
             case Expr.Cast cast -> {
+                if (cast.value() instanceof Expr.Parameter(int number) && number > 0) {
+                    terms.expect(number, "TEXT");
+                }
                 Term value = conversions.beforeStoring(operands.getFirst(), cast.type());
                 yield terms.over(new Expr.Cast(value.expr(), cast.type(), true), List.of(value));
             }
-            case Expr.Call call -> calls.translate(call, operands);
-            case Expr.Window window -> calls.translate(window, operands);
+            case Expr.Call call ->
+                Signatures.apply(
+                        call, operands, terms, typed -> calls.translate((Expr.Call) withChildren(call, typed), typed));
+            case Expr.Window window ->
+                Signatures.apply(
+                        window.call(),
+                        WindowFrames.withTypedBounds(window, operands, terms),
+                        terms,
+                        typed -> calls.translate((Expr.Window) withChildren(window, typed), typed));
             case Expr.Operation operation -> operations.translate(operation.operator(), operands);
-            default -> terms.over(expr, operands);
+            case Expr.Collate _ -> terms.over(expr, operands);
+            case Expr.Name _, Expr.Positional _, Expr.Literal _, Expr.Parameter _, Expr.Star _, Expr.Subquery _ ->
+                throw new IllegalStateException("It has no operands: " + expr);
         };
+    }
+
+    private static Expr withChildren(Expr expr, List<Term> children) {
+        Iterator<Term> next = children.iterator();
+        return expr.mapChildren(_ -> next.next().expr());
     }
 
     /** PostgreSQL has no lambdas, so one stays as it is. The columns that it names are operands of its function. */

@@ -10,6 +10,7 @@ import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +18,9 @@ import java.util.stream.Stream;
 
 /** Lists the columns of a join, in which USING and NATURAL merge a column of each side into one. */
 record JoinColumns(Terms terms, SqlDialect dialect) {
+    /** The types to which a merged column is cast if either side has them. A whole number is shown in any wider type without a cast. */
+    private static final List<TypeKind> WIDER = List.of(TypeKind.FLOAT8, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+
     /** A column of USING comes first in PostgreSQL, and where its left side does in DuckDB. Both sides can still be named with their tables. */
     List<Column> of(Relation.Join join, List<Column> ofLeft, List<Column> ofRight) {
         List<Column> left = withPresence(join, ofLeft, Relation.Join.Type.RIGHT);
@@ -57,6 +61,11 @@ record JoinColumns(Terms terms, SqlDialect dialect) {
                     case RIGHT -> other.value();
                     default -> column.value();
                 };
+                TypeKind widest = Collections.max(
+                        List.of(column.value().kind(), other.value().kind()));
+                if (dialect == SqlDialect.POSTGRES && merged.kind() != widest && WIDER.contains(widest)) {
+                    merged = terms.cast(merged, widest.sqlType());
+                }
                 shared.add(new Column(column.name(), terms.asNumberOf(merged, List.of(column.value(), other.value()))));
                 columns.add(shared.getLast());
             });

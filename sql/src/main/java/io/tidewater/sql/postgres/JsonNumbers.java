@@ -14,15 +14,19 @@ final class JsonNumbers {
     /**
      * A part of a document, as DuckDB reads it and as it reads it from a copy whose numbers are marked strings.
      *
-     * @param repeatsKey whether an object around it has the key that leads to it twice. DuckDB would take the first value, and PostgreSQL the last
+     * @param repeatsKey whether an object around it has the key that leads to it twice. DuckDB takes the first value, and PostgreSQL the last
+     * @param last like {@code marked}, but by way of the last values, and always JSON
      */
-    record Part(Term plain, Term marked, Term repeatsKey) {}
+    record Part(Term plain, Term marked, Term repeatsKey, Term last) {}
 
     /** Starts a string that stands for a number. Unicode reserves this code point for a program's own use. */
     private static final String MARK = "\uFDD0";
 
     /** All up to the next number outside strings, and that number. */
     private static final String NEXT_NUMBER = "((?:\"(?:[^\"\\\\]|\\\\.)*\"|[^-0-9\"])*)([-0-9][-+.\\w]*)";
+
+    private static final String REFUSE_MARK =
+            "pg_error('JSON with the character U+FDD0 is not supported; use json_extract')";
 
     private final Terms terms;
     private final Conversions conversions;
@@ -88,25 +92,50 @@ final class JsonNumbers {
             return step.apply(document);
         }
         Part outer = document.jsonPart();
+
         Part part = outer == null
-                ? new Part(step.apply(document), step.apply(marked(document)), repeatsKey(document, key))
+                ? new Part(
+                        step.apply(document),
+                        step.apply(marked(document)),
+                        repeatsKey(document, key),
+                        lastOf(marked(withoutMarks(document)), key))
                 : new Part(
                         step.apply(outer.plain()),
                         step.apply(outer.marked()),
-                        terms.fill("$1 OR $2", outer.repeatsKey(), repeatsKey(outer.plain(), key)));
+                        terms.fill("$1 OR $2", outer.repeatsKey(), repeatsKey(outer.plain(), key)),
+                        lastOf(outer.last(), key));
         // Marking is slow, so it is left to the parts that show a fraction, an exponent or a 0 that may have had a
         // sign.
         Term text = terms.fill(
-                "CASE WHEN $5 THEN pg_error('JSON that repeats a key is not supported; use json_extract')"
+                "CASE WHEN $5 THEN regexp_replace(CAST($6 AS TEXT), $4, '\\1', 'g')"
                         + " WHEN NOT regexp_matches($1, '\\d[.e]|\\b0\\b') THEN $1"
-                        + " WHEN contains($1, $3) THEN pg_error('JSON with the character U+FDD0 is not supported; use json_extract')"
+                        + " WHEN contains($1, $3) THEN " + REFUSE_MARK
                         + " WHEN $1 IS NOT NULL THEN regexp_replace($2, $4, '\\1', 'g') END",
                 terms.cast(part.plain(), "TEXT"),
                 terms.cast(part.marked(), "TEXT"),
                 terms.string(MARK),
                 terms.string("\"?" + MARK + "([-+.\\w]*)\"?"),
-                part.repeatsKey());
+                part.repeatsKey(),
+                part.plain().kind() == TypeKind.JSON ? part.last() : terms.fill("$1 ->> '$'", part.last()));
         return part.plain().kind() == TypeKind.JSON ? terms.cast(text, "JSON").asJsonPart(part) : text;
+    }
+
+    private Term lastOf(Term document, Term key) {
+        String member = "json_extract($1, '$.*')[-list_position(list_reverse(json_keys($1)), CAST($2 AS TEXT))]";
+        String element = "json_extract($1, $2)";
+        return terms.fill(
+                key.kind().isWhole()
+                        ? element
+                        : key.string() != null ? member : "coalesce(%s, %s)".formatted(member, element),
+                document,
+                key);
+    }
+
+    private Term withoutMarks(Term document) {
+        return terms.fill(
+                "CASE WHEN contains($1, $2) THEN " + REFUSE_MARK + " ELSE $1 END",
+                terms.cast(document, "TEXT"),
+                terms.string(MARK));
     }
 
     private Term repeatsKey(Term object, Term key) {

@@ -5,8 +5,10 @@ import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +87,7 @@ final class Namespace {
 
     private final Columns from;
     private final List<Column> aliases = new ArrayList<>();
+    private final Set<String> labels = new HashSet<>();
     private final @Nullable Namespace outer;
 
     Namespace(Columns from, @Nullable Namespace outer) {
@@ -94,6 +97,24 @@ final class Namespace {
 
     List<Column> from() {
         return from.list();
+    }
+
+    /** Is told of all of the block's labels before any of its names is looked up. */
+    void addLabel(String label) {
+        labels.add(Identifiers.fold(label));
+    }
+
+    /** The column of an enclosing block that the name means in PostgreSQL, if DuckDB would come to a label first. */
+    Optional<Column> behindLabel(String name) {
+        boolean isHidden = false;
+        for (Namespace level = this; level != null; level = level.outer) {
+            Optional<Column> column = level.inFrom(List.of(name));
+            if (column.isPresent()) {
+                return isHidden ? column : Optional.empty();
+            }
+            isHidden |= level.labels.contains(Identifiers.fold(name));
+        }
+        return Optional.empty();
     }
 
     void addAlias(String name, Term value) {

@@ -107,9 +107,11 @@ final class Numerics {
         return isCutFromDecimal(value) ? digits(value) : compute("shown", digits(value), 0);
     }
 
-    /** For a cast to text, which fails unless its scale is PostgreSQL's too. */
+    /** For a cast to text, which fails unless its scale is PostgreSQL's too. A stored view may differ in its last zeros. */
     Term text(Term value) {
-        return isCutFromDecimal(value) ? digits(value) : compute("text", digits(value), 0);
+        return isCutFromDecimal(value)
+                ? digits(value)
+                : compute(terms.mayRefuse() ? "text" : "shown", digits(value), 0);
     }
 
     Term ofFloat(Term printed) {
@@ -132,7 +134,18 @@ final class Numerics {
 
     Term arithmetic(String operation, Term left, Term right) {
         Term result = compute(operation, digits(left), digits(right));
+        if (outgrowsDecimal(operation, left, right)) {
+            return terms.cast(result, "DOUBLE").withDigits(result).ofDurations(() -> 3);
+        }
         return of(operation.equals("/") ? result.asQuotientOf(left, right) : result);
+    }
+
+    /**
+     * Whether it takes three durations' seconds as factors, for which no DECIMAL has room. Views were stored when such seconds were
+     * DOUBLEs, so a view has one wherever it cannot keep the digits.
+     */
+    boolean outgrowsDecimal(String operation, Term left, Term right) {
+        return !terms.mayRefuse() && Terms.durationsIn(operation.equals("*"), List.of(left, right)) >= 3;
     }
 
     /** -1, 0 or 1. */
@@ -195,6 +208,7 @@ final class Numerics {
                     case "round/1", "trunc/1", "floor/1", "ceil/1", "ceiling/1", "sign/1" ->
                         varies ? rounded(name, first, 0) : null;
                     case "round/2", "trunc/2" -> varies ? rounded(name, first, last) : null;
+                    case "gcd/2", "lcm/2" -> areNumeric(operands) ? arithmetic(name, first, last) : null;
                     case "sqrt/1" -> areNumeric(operands) ? of(compute(name, digits(first), 0)) : null;
                     case "^/2", "pow/2", "power/2" -> areNumeric(operands) ? arithmetic(name, first, last) : null;
                     case "exp/1", "ln/1", "log/1", "log10/1", "log/2" -> {

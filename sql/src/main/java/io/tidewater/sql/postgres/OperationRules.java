@@ -57,7 +57,7 @@ final class OperationRules {
                                 operands,
                                 index -> terms.operation(Operator.IS_NOT_NULL, List.of(operands.get(index))));
             case ARRAY ->
-                terms.operation(operator, conversions.inOneColumn(operands))
+                terms.operation(operator, conversions.elements(operands))
                         .mixedIf(() -> MixedScales.differInArray(operands));
             case CASE -> choice(operands);
             case ELEMENT, SLICE -> subscript(operator, operands);
@@ -66,7 +66,10 @@ final class OperationRules {
                     List<Term> both = List.of(document, operands.getLast());
                     return Overloads.apply("->", both, terms).orElseGet(() -> terms.operation(operator, both));
                 });
-            default -> terms.operation(operator, operands);
+            case GROUPING ->
+                terms.operation(operator, operands).withType("BIGINT").withKind(TypeKind.INT4);
+            case AND, OR, NOT -> terms.operation(operator, operands).withKind(TypeKind.BOOL);
+            case FIELD, TRY, UNPACK, LAMBDA -> terms.operation(operator, operands);
         };
     }
 
@@ -152,7 +155,7 @@ final class OperationRules {
                     operator,
                     list.size() == 1 || Numerics.vary(operands)
                             ? comparable(operands)
-                            : conversions.besideUntyped(operands));
+                            : conversions.besideUntyped(conversions.describedAlike(operands)));
         }
         // DuckDB takes minutes over thousands of comparisons, and its own IN takes two nulls for equal.
         Term any;
@@ -214,7 +217,9 @@ final class OperationRules {
             if (!Overloads.isNatural(place)
                     && !Exprs.isCall(place.expr(), "list_value")
                     && terms.require(operands.getFirst()) == TypeKind.ARRAY) {
-                changed.set(index, terms.fill("CASE WHEN $1 < 0 THEN 0 ELSE $1 END", place));
+                Term whole =
+                        place.kind().isNumber() && !place.kind().isWhole() ? conversions.cast(place, "INTEGER") : place;
+                changed.set(index, terms.fill("CASE WHEN $1 < 0 THEN 0 ELSE $1 END", whole));
             }
         }
         return terms.operation(operator, changed);

@@ -18,16 +18,34 @@ record OrderedAggregates(Terms terms) {
                         isWithinGroup && terms.require(operands.get(1)).isNumber()
                                 ? interpolated(call, operands)
                                 : null;
-                    case "quantile_disc" -> isWithinGroup ? percentile(call, operands) : null;
-                    case "string_agg", "array_agg" -> call.arguments().isEmpty() ? null : gathered(call, operands);
+                    case "quantile_disc" ->
+                        isWithinGroup ? ofKeysKind(percentile(call, operands), operands.get(1)) : null;
+                    case "mode" ->
+                        operands.isEmpty()
+                                ? null
+                                : ofKeysKind(over(call, operands.getFirst(), operands), operands.getFirst());
+                    case "string_agg", "array_agg" ->
+                        call.arguments().isEmpty() ? null : ofKeysKind(gathered(call, operands), operands.getFirst());
                     default -> null;
                 });
+    }
+
+    /** For one of the key's values, or an array of them. */
+    private Term ofKeysKind(Term chosen, Term key) {
+        Term settled = terms.settled(key);
+        if (!settled.equals(key) && chosen.kind() == TypeKind.ARRAY) {
+            return terms.cast(chosen, settled.sqlType() + "[]");
+        }
+        return chosen.withKind(() -> chosen.kind().isNumber() ? key.kind() : chosen.kind());
     }
 
     /** DuckDB would interpolate in the values' own type. */
     private Term interpolated(Expr.Call call, List<Term> operands) {
         List<Order> keys = Order.map(call.orderBy(), key -> Expr.Cast.of(key, "DOUBLE"));
-        return terms.over(new Expr.Call(call.name(), call.arguments(), call.distinct(), keys, call.filter()), operands);
+        List<Term> typed = new ArrayList<>(operands);
+        typed.set(0, terms.withStandIn(terms.describedAs(operands.getFirst(), "DOUBLE")));
+        List<Item> fraction = List.of(Item.of(typed.getFirst().expr()));
+        return terms.over(new Expr.Call(call.name(), fraction, call.distinct(), keys, call.filter()), typed);
     }
 
     /** PostgreSQL rounds up a product of floats, so 0.55 of 100 rows is the 56th. */

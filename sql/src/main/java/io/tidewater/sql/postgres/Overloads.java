@@ -1,11 +1,8 @@
 package io.tidewater.sql.postgres;
 
 import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Listings;
 import io.tidewater.sql.tree.SqlErrors;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -113,20 +110,8 @@ final class Overloads {
 
     private static Map<String, List<Overload>> load() {
         Map<String, List<Overload>> overloads = new HashMap<>();
-        linesOf("overloads.txt").forEach(line -> add(line, overloads));
+        Listings.linesOf(Overloads.class, "overloads.txt").forEach(line -> add(line, overloads));
         return overloads;
-    }
-
-    /** Without comments. An indented line continues the one before. */
-    static Stream<String> linesOf(String resource) {
-        try (InputStream in = Objects.requireNonNull(Overloads.class.getResourceAsStream(resource))) {
-            return new String(in.readAllBytes(), StandardCharsets.UTF_8)
-                    .replaceAll("\n +", " ")
-                    .lines()
-                    .filter(line -> !line.isBlank() && !line.startsWith("#"));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     private static void add(String line, Map<String, List<Overload>> overloads) {

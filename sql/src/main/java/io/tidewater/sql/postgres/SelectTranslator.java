@@ -177,6 +177,7 @@ final class SelectTranslator {
         From from = relation(written.from(), outer);
         Namespace names = new Namespace(from.columns(), outer);
         Select select = dialect == SqlDialect.POSTGRES ? withNamesAsMeant(query, written, names) : written;
+        expressions.noteLabels(query, select, names);
         expressions.noteGroupKeys(select, names);
         Exprs.conjuncts(select.where()).forEach(expressions::noteFilter);
         List<Item> items = new ArrayList<>();
@@ -197,9 +198,10 @@ final class SelectTranslator {
                 .mapExpressions(translate)
                 .withItems(items)
                 .withFrom(from.relation());
-        List<Order> keys = query.orderBy().stream()
-                .map(key -> sortKey(key, select, values, names))
-                .toList();
+        List<Order> keys = (dialect == SqlDialect.POSTGRES
+                        ? Order.map(query.orderBy(), key -> ColumnLabels.withCollatedColumn(key, select, names))
+                        : query.orderBy())
+                .stream().map(key -> sortKey(key, select, values, names)).toList();
         return new Block(
                 new Query(List.of(), translated, keys, query.limit().map(translate)),
                 new Columns(() -> outputs(translated, values, names)),
@@ -211,7 +213,7 @@ final class SelectTranslator {
                 withMergedColumnsFirst(written, names), star -> columnsOfStar(star, names));
         new BareNames(terms).requireNoFunctionAsRow(select, names);
         ColumnLabels.requireKeysAreMeant(query.orderBy(), select, names.from());
-        return ColumnLabels.withGroupsByLabel(select, names.from());
+        return ColumnLabels.withColumnsInHaving(ColumnLabels.withGroupsByLabel(select, names.from()), names, terms);
     }
 
     /** None for anything but a plain star. */
@@ -437,18 +439,30 @@ final class SelectTranslator {
     }
 
     private From function(Relation.TableFunction function, Namespace names) {
-        List<Term> given = function.call().arguments().stream()
+        List<Term> written = function.call().arguments().stream()
                 .map(argument -> expressions.translate(argument.value(), names))
                 .toList();
+        List<Term> given = dialect == SqlDialect.POSTGRES ? Signatures.typed(function.call(), written, terms) : written;
         String name = function.call().name();
         boolean isSeries = name.equals("generate_series") || name.equals("range");
+        Term numeric =
+                dialect == SqlDialect.POSTGRES && name.equals("generate_series") && NumericSeries.isAskedBy(given)
+                        ? new NumericSeries(terms).values(given)
+                        : null;
         List<Term> operands = dialect == SqlDialect.POSTGRES ? new CallRules(terms).ofRowSource(name, given) : given;
-        Expr.Call call = CallRules.withOperands(function.call(), operands);
+        Expr.Call call =
+                numeric == null ? CallRules.withOperands(function.call(), operands) : (Expr.Call) numeric.expr();
+        Relation.Alias alias = numeric == null || !function.alias().columns().isEmpty()
+                ? function.alias()
+                : new Relation.Alias(
+                        function.aliasName(), List.of(name), function.alias().sample());
         Columns columns = new Columns(() -> {
             List<Column> own = new ArrayList<>();
-            if (isSeries || name.equals("unnest")) {
+            if (numeric != null) {
+                own.add(new Column(name, numeric));
+            } else if (isSeries || name.equals("unnest")) {
                 Term value = terms.over(isSeries ? Expr.Call.of("unnest", call) : call, operands);
-                own.add(new Column(name, isSeries ? terms.asNumberOf(value, operands) : value));
+                own.add(new Column(name, name.equals("generate_series") ? terms.asNumberOf(value, operands) : value));
             } else {
                 Relation any = new Relation.TableFunction(
                         Expr.Call.of(name, Expr.Literal.of("{}")), false, Relation.Alias.of(""));
@@ -460,7 +474,7 @@ final class SelectTranslator {
             return own;
         });
         return new From(
-                new Relation.TableFunction(call, function.withOrdinality(), function.alias()),
+                new Relation.TableFunction(call, function.withOrdinality(), alias),
                 named(columns, function.alias().orNamed(name)));
     }
 

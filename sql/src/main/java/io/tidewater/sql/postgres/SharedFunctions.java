@@ -1,6 +1,7 @@
 package io.tidewater.sql.postgres;
 
 import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Listings;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -13,7 +14,7 @@ final class SharedFunctions {
     private static final Pattern UNCOMPARED =
             Pattern.compile("(?s)(BIT|STRUCT|TUPLE).*|(BLOB|JSON|TIMETZ|TIME WITH TIME ZONE|.*])\\[]");
 
-    private static final Set<String> NAMES = Overloads.linesOf("shared.txt")
+    private static final Set<String> NAMES = Listings.linesOf(SharedFunctions.class, "shared.txt")
             .takeWhile(line -> !line.equals("[ANY TYPE]"))
             .flatMap(line -> Stream.of(line.split(" ", -1)))
             .collect(Collectors.toUnmodifiableSet());

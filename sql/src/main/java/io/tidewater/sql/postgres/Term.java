@@ -4,6 +4,7 @@ import io.tidewater.sql.tree.Expr;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,8 @@ final class Term {
     private Supplier<Optional<Term>> findScale = Optional::empty;
     private BooleanSupplier findOpenScale = () -> false;
     private @Nullable Boolean hasOpenScale;
+    private IntSupplier findDurations = () -> 0;
+    private @Nullable Integer durations;
     private @Nullable String sqlType;
     private @Nullable TypeKind kind;
 
@@ -84,6 +87,7 @@ final class Term {
         term.findMixedScales = this::hasMixedScales;
         term.findScale = findScale;
         term.findOpenScale = this::hasOpenScale;
+        term.findDurations = this::durations;
         return term;
     }
 
@@ -217,6 +221,20 @@ final class Term {
         return this;
     }
 
+    /** How many of its factors are the seconds of an interval. */
+    int durations() {
+        if (durations == null) {
+            durations = findDurations.getAsInt();
+        }
+        return durations;
+    }
+
+    /** Changes this term, which must be new. */
+    Term ofDurations(IntSupplier count) {
+        findDurations = count;
+        return this;
+    }
+
     Term withKind(TypeKind other) {
         return withKind(() -> other);
     }
@@ -249,7 +267,8 @@ final class Term {
                         () -> string() == null ? kind() : TypeKind.TEXT)
                 .paddedIf(this::isPadded)
                 .mixedIf(this::hasMixedScales)
-                .openIf(this::hasOpenScale);
+                .openIf(this::hasOpenScale)
+                .ofDurations(this::durations);
         term.origin = origin;
         return term;
     }

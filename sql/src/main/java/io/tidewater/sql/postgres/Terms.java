@@ -2,6 +2,7 @@ package io.tidewater.sql.postgres;
 
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Functions;
 import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Operator;
@@ -35,6 +36,9 @@ final class Terms {
     private final boolean isDescribed;
     /** If these are a stored view's terms, those of the statement that reads it. */
     private @Nullable Terms statement;
+
+    /** By its number, the type of the first use of each open parameter, if the statement is only described. */
+    private final Map<Integer, String> parameterTypes = new HashMap<>();
 
     private boolean lacksType;
     private boolean mayUseLambdas = true;
@@ -88,9 +92,59 @@ final class Terms {
 
     /** If the statement is only described, gives an open parameter the type that PostgreSQL tells its client. A value has its own. */
     Term describedAs(Term term, String type) {
-        return isDescribed && term.expr() instanceof Expr.Parameter && term.kind() == TypeKind.UNKNOWN
-                ? cast(term, type)
-                : term;
+        if (!isDescribed || !(term.expr() instanceof Expr.Parameter(int number)) || term.kind() != TypeKind.UNKNOWN) {
+            return term;
+        }
+        expect(number, type);
+        return cast(term, type);
+    }
+
+    /** Notes the type that a use of a parameter asks for.  */
+    void expect(int parameter, String type) {
+        if (isDescribed) {
+            parameterTypes.putIfAbsent(parameter, type);
+        }
+    }
+
+    Map<Integer, String> parameterTypes() {
+        return Map.copyOf(parameterTypes);
+    }
+
+    Term parameter(Expr.Parameter parameter) {
+        Term open = Term.of(parameter, parameter.equals(Expr.Parameter.NOW) ? "TIMESTAMPTZ" : Term.NO_TYPE);
+        String type = parameterTypes.get(parameter.number());
+        // Text is left open, since it may spell a value of any other type.
+        return type == null || type.equals("TEXT") ? open : cast(open, type);
+    }
+
+    /** For a place in which DuckDB takes no null, which every parameter is while its statement is described. */
+    Term withStandIn(Term value) {
+        return isDescribed
+                        && !value.traits().isConstant()
+                        && (value.kind().isNumber() || value.kind() == TypeKind.INTERVAL)
+                ? fill(value.kind().isNumber() ? "coalesce($1, 0)" : "coalesce($1, to_days(0))", value)
+                        .withKind(value.kind())
+                : value;
+    }
+
+    /** The number in a type that tells its kind, for a place that keeps no other, such as an array. */
+    Term settled(Term value) {
+        TypeKind own = TypeKind.of(value.sqlType());
+        if (!value.kind().isNumber() || value.kind() == own || !value.sqlType().matches(".*INT|INTEGER")) {
+            return value;
+        }
+        return cast(
+                value,
+                value.kind() == TypeKind.NUMERIC
+                        ? "DECIMAL(19,0)"
+                        : value.kind().sqlType());
+    }
+
+    /** DuckDB's name for the type that the value has in PostgreSQL. */
+    static String typeOf(Term value) {
+        return value.kind() == TypeKind.ARRAY || value.kind() == TypeKind.OTHER
+                ? value.sqlType()
+                : value.kind().sqlType();
     }
 
     List<ResultColumn> bind(Query query) {
@@ -185,7 +239,14 @@ final class Terms {
                 operands);
     }
 
+    /** See {@link Term#durations}. */
+    static int durationsIn(boolean isProduct, List<Term> operands) {
+        return operands.stream().mapToInt(Term::durations).reduce(0, isProduct ? Integer::sum : Math::max);
+    }
+
     private static Term scaledLike(Term term, List<Term> operands) {
+        term.ofDurations(
+                () -> term.expr() instanceof Expr.Cast ? 0 : durationsIn(Exprs.isCall(term.expr(), "*"), operands));
         term.openIf(() -> !(term.expr() instanceof Expr.Cast)
                 && operands.stream().anyMatch(Term::hasOpenScale)
                 && (term.kind() == TypeKind.NUMERIC
@@ -225,7 +286,10 @@ final class Terms {
     Term asNumberOf(Term term, List<Term> operands) {
         return term.withKind(() -> {
             TypeKind common = common(operands);
-            return common.isNumber() ? common : term.kind();
+            // DuckDB calls a choice among nulls an INTEGER.
+            return common.isNumber() || (common == TypeKind.UNKNOWN && term.kind() == TypeKind.INT4)
+                    ? common
+                    : term.kind();
         });
     }
 

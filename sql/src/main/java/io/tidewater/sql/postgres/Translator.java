@@ -9,6 +9,7 @@ import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Select;
@@ -23,7 +24,7 @@ import java.util.function.Supplier;
 /** Turns a confined query in PostgreSQL's dialect into one that means the same to DuckDB. Any thread may call, and calls block. */
 public final class Translator {
     /** Names the pieces of materialized views in this dialect. Raise it in any release that changes what a rule computes. */
-    public static final long EDITION = 1;
+    public static final long EDITION = 2;
 
     private static final int CACHED = 4_096;
     private static final int MAX_CACHED_CHARS = 1 << 10;
@@ -65,6 +66,14 @@ public final class Translator {
     /** A materialized view in PostgreSQL's dialect, whose columns have their types there. */
     public record Defined(Query query, Catalog catalog) implements Table {}
 
+    /**
+     * A query in DuckDB's dialect.
+     *
+     * @param types see {@link ResultColumn#postgresType}. There are none unless the query is shown in PostgreSQL's dialect
+     * @param parameterTypes by their numbers, if the query is only described
+     */
+    public record Translation(Query query, List<String> types, Map<Integer, String> parameterTypes) {}
+
     private final Engine engine;
     private final Parser parser;
     private final Memo<String, Expr> templates = new Memo<>(CACHED);
@@ -77,17 +86,22 @@ public final class Translator {
 
     /** Whether this dialect has a rule for the function, be it one that DuckDB lacks. */
     public static boolean knows(String function) {
-        return Overloads.has(function);
+        return Overloads.has(function) || function.equals(BareNames.UNQUOTED);
     }
 
     /**
      * @param dialect of the query itself. Its views have their own
      * @param targets the types that its columns are inserted as, or none if it is shown
      */
-    public Query translate(Query query, SqlDialect dialect, Catalog catalog, List<String> targets, Deadline deadline) {
+    public Translation translate(
+            Query query, SqlDialect dialect, Catalog catalog, List<String> targets, Deadline deadline) {
         Terms terms =
                 new Terms(probe -> bind(probe, deadline), template -> parse(template, deadline), catalog.isDescribed());
         terms = catalog.isStored() ? terms.ofStoredMaterializedView() : terms;
+        if (catalog.isDescribed()) {
+            // Each parameter learns its type, which then holds for all its uses.
+            new SelectTranslator(terms, catalog, dialect, new DigitColumns()).translate(query, null);
+        }
         DigitColumns digitColumns = new DigitColumns();
         SelectTranslator blocks = new SelectTranslator(terms, catalog, dialect, digitColumns);
         SelectTranslator.Block block = blocks.translate(query, null);
@@ -101,17 +115,45 @@ public final class Translator {
             catalog.requireValid(translated);
             throw SqlErrors.notAsInPostgres("An operand whose type is unclear", "cast it");
         }
-        return translated;
+        boolean isTyped = dialect == SqlDialect.POSTGRES && targets.isEmpty() && catalog.isShown();
+        return new Translation(
+                translated,
+                isTyped
+                        ? block.columns().list().stream()
+                                .map(column -> typeOf(column.value()))
+                                .toList()
+                        : List.of(),
+                terms.parameterTypes());
+    }
+
+    private static String typeOf(Term value) {
+        return switch (value.kind()) {
+            case UNKNOWN -> ResultColumn.UNKNOWN_TYPE;
+            case INVALID -> "";
+            default -> Terms.typeOf(value);
+        };
+    }
+
+    /**
+     * In a template, {@code pg_error(message)} fails. DuckDB's own {@code error} is volatile, and so cannot stand in a window's keys or within
+     * TRY. A node of an earlier release lacks this operation of {@code pg_numeric}, and so fails for the same rows.
+     */
+    private static Expr withFailures(Expr template) {
+        return template.rewrite(node -> Exprs.isCall(node, "pg_error")
+                ? Expr.Call.of(
+                        "pg_numeric", Expr.Literal.of("error"), node.children().getFirst(), Expr.Literal.of("0"))
+                : node);
     }
 
     private Expr parse(String template, Deadline deadline) {
         return templates.get(
                 template,
                 deadline,
-                () -> ((Select) parser.parse("SELECT " + template, deadline).body())
-                        .items()
-                        .getFirst()
-                        .value());
+                () -> withFailures(
+                        ((Select) parser.parse("SELECT " + template, deadline).body())
+                                .items()
+                                .getFirst()
+                                .value()));
     }
 
     private List<ResultColumn> bind(Query probe, Deadline deadline) {

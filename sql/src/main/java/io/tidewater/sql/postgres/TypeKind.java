@@ -53,6 +53,20 @@ enum TypeKind {
         };
     }
 
+    /** A type of this kind, unless it is ARRAY or a later one. */
+    String sqlType() {
+        return switch (this) {
+            case INT4 -> "INTEGER";
+            case INT8 -> "BIGINT";
+            case NUMERIC -> Numerics.decimal(Numerics.SCALE);
+            case FLOAT4 -> "REAL";
+            case FLOAT8 -> "DOUBLE";
+            case BOOL -> "BOOLEAN";
+            case BYTEA -> "BLOB";
+            default -> name();
+        };
+    }
+
     boolean isNumber() {
         return compareTo(FLOAT8) <= 0;
     }

@@ -43,13 +43,14 @@ public final class Parser {
         this.engine = engine;
     }
 
+    /** Parses a SELECT that is stored or generated. Rules that have come since it was accepted do not refuse it. */
     public Query parse(String sql, Deadline deadline) {
-        return parse(sql, 0, deadline);
+        return inTurn(sql.length(), deadline, () -> read(sql, 0, false, deadline));
     }
 
     /** Parses the SELECT that starts at this index of a longer statement. */
     public Query parse(String sql, int start, Deadline deadline) {
-        return inTurn(sql.length() - start, deadline, () -> read(sql, start, deadline));
+        return inTurn(sql.length() - start, deadline, () -> read(sql, start, true, deadline));
     }
 
     /** The plan that DuckDB's binder makes of SQL that names no table, before any optimizing. Empty if it does not bind. */
@@ -79,7 +80,7 @@ public final class Parser {
         }
     }
 
-    private Query read(String sql, int start, Deadline deadline) {
+    private Query read(String sql, int start, boolean isNew, Deadline deadline) {
         String select = SqlDialect.unmarked(sql).substring(start);
         JsonNode answer = serialize("json_serialize_sql(CAST($1 AS TEXT), skip_null := true)", select, TREES, deadline);
         if (answer.path("error").asBoolean()) {
@@ -100,7 +101,7 @@ public final class Parser {
         }
         JsonNode statement = answer.path("statements").path(0).path("node");
         return SqlDialect.of(sql) == SqlDialect.POSTGRES
-                ? PostgresSyntax.read(statement, select)
+                ? PostgresSyntax.read(statement, select, isNew)
                 : QueryReader.read(statement);
     }
 

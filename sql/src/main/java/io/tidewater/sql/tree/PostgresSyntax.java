@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.core.schema.Identifiers;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -32,8 +33,7 @@ final class PostgresSyntax {
             "decimal", "numeric",
             "boolean", "bool",
             "timestamp with time zone", "timestamptz",
-            "timestamp_s", "timestamp",
-            "timestamp_ms", "timestamp");
+            "time with time zone", "timetz");
 
     /** A weak label gives way to the type of a cast around it. */
     private record Label(String text, boolean isStrong) {
@@ -43,14 +43,26 @@ final class PostgresSyntax {
     private final String sql;
     private final byte[] bytes;
 
-    private PostgresSyntax(String sql) {
+    private final boolean isNew;
+
+    private PostgresSyntax(String sql, boolean isNew) {
+        this.isNew = isNew;
         this.sql = sql;
         bytes = sql.getBytes(UTF_8);
     }
 
-    static Query read(JsonNode statement, String sql) {
-        new PostgresSyntax(sql).visit(statement, true);
+    /** @param isNew false for a stored view, which only the rules of the first release with this dialect may refuse */
+    static Query read(JsonNode statement, String sql, boolean isNew) {
+        List<String> unknown = isNew ? PostgresGrammar.unknownIn(statement) : List.of();
+        if (isNew) {
+            new OtherReadings(sql).refuseIn(statement);
+        }
+        new PostgresSyntax(sql, isNew).visit(statement, true);
+        // The reader has better words for what no dialect has.
         Query query = QueryReader.read(statement);
+        if (!unknown.isEmpty()) {
+            throw SqlErrors.notAsInPostgres("The construct " + unknown.getFirst(), "write it another way");
+        }
         if (sql.contains("\"")) {
             query.blocks().forEach(block -> block.ctes().forEach(cte -> requireSpelledAlike(cte.name(), block, sql)));
         }
@@ -80,6 +92,7 @@ final class PostgresSyntax {
         if (!(node instanceof ObjectNode object)) {
             return;
         }
+        mergeModifiers(object);
         // The port has added PERCENT already, but a statement from elsewhere or a stored view lacks it.
         if (node.has("sample_size")
                 && !node.path("method").asText().equalsIgnoreCase("reservoir")
@@ -103,6 +116,12 @@ final class PostgresSyntax {
                 }
             }
             case "TYPE" -> restoreType(object);
+            case "OPERATOR_CAST" -> restoreCharacters(object);
+            case "COLUMN_REF" -> {
+                if (isNew && spelling(node).equals("user")) {
+                    enclose(object, "unquoted_word", object.deepCopy());
+                }
+            }
             case "FUNCTION" -> restoreFunction(object);
             case "SELECT_NODE" ->
                 label(object, isNamed || !node.path("modifiers").isEmpty());
@@ -123,13 +142,65 @@ final class PostgresSyntax {
         }
     }
 
+    /** The ORDER BY, LIMIT and OFFSET inside and outside a query's parentheses are those of one query. */
+    private static void mergeModifiers(ObjectNode query) {
+        if (!(query.get("modifiers") instanceof ArrayNode modifiers) || modifiers.size() < 2) {
+            return;
+        }
+        List<JsonNode> written = modifiers.valueStream().toList();
+        if (Stream.of("orders", "limit", "offset")
+                        .allMatch(part ->
+                                written.stream().filter(each -> each.has(part)).count() < 2)
+                && written.stream()
+                        .noneMatch(each -> each.path("limit_type").asText().equals("PERCENTAGE"))) {
+            ObjectNode limit = query.objectNode();
+            modifiers.removeAll();
+            for (JsonNode modifier : written) {
+                if (modifier.has("limit_type")) {
+                    limit.setAll((ObjectNode) modifier);
+                } else {
+                    modifiers.add(modifier);
+                }
+            }
+            if (!limit.isEmpty()) {
+                modifiers.add(limit);
+            }
+        }
+    }
+
+    /** To DuckDB every type of characters is text. */
+    private void restoreCharacters(ObjectNode cast) {
+        JsonNode type = cast.path("type_expr");
+        if (spelling(type).endsWith("\"char\"")) {
+            enclose(cast, "char", cast.path("child"));
+        } else if (type.path("type_name").asText().equalsIgnoreCase("bpchar")
+                || spelling(cast).startsWith("n'")) {
+            if (spelling(cast).matches("(?s)[a-z\\s]+'.*")) {
+                // Before a string, the type has no length of its own.
+                ((ObjectNode) type).remove("children");
+            }
+            if (isNew) {
+                enclose(cast, "unpadded", cast.deepCopy());
+            }
+        }
+    }
+
+    /** Makes the node a call. It keeps the fields that tell its label. */
+    private static void enclose(ObjectNode node, String function, JsonNode argument) {
+        node.put("class", "FUNCTION");
+        node.putObject("qualified_name").putArray("path").add(function);
+        node.putArray("arguments").addObject().set("expression", argument);
+    }
+
     private void restoreType(ObjectNode type) {
-        String spelled = spelling(type);
+        String spelled = isNew
+                ? spelling(type).replaceFirst("^\"(timestamp|timestamptz|interval|bpchar)\"", "$1")
+                : spelling(type);
         int size = type.at("/children/0/literal/text").asInt(-1);
         if (spelled.matches("(?s)float\\b.*")) {
             type.put("type_name", size < 0 || size > REAL_BITS ? "DOUBLE" : "FLOAT");
             type.remove("children");
-        } else if (spelled.matches("(?s)(n?char|character)\\b(?!\\s+varying).*")
+        } else if (spelled.matches("(?s)(national\\s+)?(n?char|character)\\b(?!\\s+varying).*")
                 || spelled.equals("\"char\"")
                 || (spelled.startsWith("bpchar") && size > 0)) {
             if (size > 1) {
@@ -173,7 +244,9 @@ final class PostgresSyntax {
             } else if (!given.isEmpty()) {
                 boolean isQuoted = sql.contains(Identifiers.quote(given)) || sql.contains("'" + given + "'");
                 ((ObjectNode) item).put("alias", isQuoted ? given : Identifiers.fold(given));
-            } else if (isNamed && !item.path("class").asText().equals("COLUMN_REF") && !hasStar(item)) {
+            } else if (isNamed
+                    && !item.path("class").asText().equals("COLUMN_REF")
+                    && (!hasStar(item) || spelling(item).matches("count\\([^(]*\\.\\*\\)"))) {
                 ((ObjectNode) item).put("alias", labelOf(item).text());
             }
         }
@@ -198,10 +271,16 @@ final class PostgresSyntax {
             }
             case "OPERATOR_CAST" -> labelOfCast(node);
             case "CASE_EXPR" -> orElse(labelOf(node.path("else_expr")), "case");
+            case "STRUCT_EXTRACT" ->
+                new Label(node.at("/children/1/literal/text").asText(), true);
             case "COLLATE" -> labelOf(node.path("child"));
             case "ARRAY_EXTRACT", "ARRAY_SLICE" -> labelOf(node.at("/children/0"));
             case "ARRAY_CONSTRUCTOR" -> new Label("array", true);
-            case "OPERATOR_COALESCE" -> new Label("coalesce", true);
+            // The port writes a parameter's cast to numeric so.
+            case "OPERATOR_COALESCE" ->
+                spelling(node.at("/children/1")).equals("::decimal(1,0)")
+                        ? new Label("numeric", false)
+                        : new Label("coalesce", true);
             case "GROUPING_FUNCTION" -> new Label("grouping", true);
             case "SUBQUERY" ->
                 switch (node.path("subquery_type").asText()) {
@@ -225,6 +304,9 @@ final class PostgresSyntax {
         if (spelling(cast).startsWith("cast($")) {
             return Label.NONE;
         }
+        if (spelling(cast).startsWith("n'")) {
+            return new Label("bpchar", false);
+        }
         if (spelling(cast).startsWith("date(")) {
             return new Label("date", true);
         }
@@ -235,7 +317,7 @@ final class PostgresSyntax {
         String name = spelling(type).equals("\"char\"")
                 ? "char"
                 : Identifiers.fold(type.path("type_name").asText());
-        return orElse(labelOf(cast.path("child")), TYPE_LABELS.getOrDefault(name, name));
+        return orElse(labelOf(cast.path("child")), TYPE_LABELS.getOrDefault(name, name.replaceFirst("_m?s$", "")));
     }
 
     private Label labelOfCall(JsonNode call) {

@@ -268,7 +268,9 @@ public final class CatalogRewriter {
             if (namesObject(type)) {
                 return " " + expand(isGiven(operand) ? "to_" + type : "pg_show_" + type, List.of(operand));
             }
-            return operand + "::" + TYPES.getOrDefault(type, next > start ? source(next - 1) : "");
+            String written = next > start ? source(next - 1) : "";
+            return operand + "::"
+                    + (type.equals("char") && !namesRelation ? written : TYPES.getOrDefault(type, written));
         }
 
         /** Whether a value is text from the client, and so a name to look up, and not a column's OID to show. */

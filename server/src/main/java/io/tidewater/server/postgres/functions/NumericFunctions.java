@@ -38,7 +38,7 @@ public final class NumericFunctions implements ScalarFunction.Library {
     private static final String SCALE_AT_MOST = "e+0";
     private static final Set<String> ROUNDS_BY_SCALE = Set.of("/", "variance", "sqrt", "^", "pow", "power");
     private static final Set<String> SETS_SCALE =
-            Set.of("round", "trunc", "floor", "ceil", "ceiling", "sign", "compare", "fit", "shown");
+            Set.of("round", "trunc", "floor", "ceil", "ceiling", "sign", "compare", "fit", "shown", "steps");
     private static final Set<String> MONOTONE =
             Set.of("+", "-", "*", "/", "sqrt", "abs", "round", "trunc", "floor", "ceil", "ceiling", "sign", "compare");
 
@@ -73,6 +73,7 @@ public final class NumericFunctions implements ScalarFunction.Library {
         }
         return switch (operation) {
             case "sort key" -> sortKey(parse(left));
+            case "error" -> throw invalid(left);
             case "unpad" -> withoutScale(parse(left));
             case "at most" -> left + SCALE_AT_MOST;
             case "scale" -> Integer.toString(isSure ? parse(left).scale() : MAX_DIGITS);
@@ -154,6 +155,14 @@ public final class NumericFunctions implements ScalarFunction.Library {
             case "/" -> left.divide(divisor(right), quotientScale(left, right), HALF_UP);
             case "%", "mod" -> left.remainder(divisor(right)).setScale(Math.max(left.scale(), right.scale()), HALF_UP);
             case "^", "pow", "power" -> power(left, right);
+            case "steps" -> left.divide(divisor(right), 0, RoundingMode.FLOOR);
+            case "gcd" -> commonDivisor(left, right);
+            case "lcm" -> {
+                BigDecimal common = commonDivisor(left, right);
+                yield common.signum() == 0
+                        ? common
+                        : left.multiply(right).abs().divide(common, common.scale(), HALF_UP);
+            }
             case "sqrt" -> root(left, scale(MIN_SIGNIFICANT_DIGITS - 2 * weight(left) - 1, left, left));
             case "variance" -> left.signum() == 0 ? BigDecimal.ZERO : compute("/", left, right);
             case "stddev" -> root(left, left.scale());
@@ -174,6 +183,15 @@ public final class NumericFunctions implements ScalarFunction.Library {
                 left.subtract(left.setScale(places(right), RoundingMode.DOWN)).movePointRight(places(right));
             default -> throw invalid("numeric has no operation " + operation);
         };
+    }
+
+    private static BigDecimal commonDivisor(BigDecimal left, BigDecimal right) {
+        int scale = Math.max(left.scale(), right.scale());
+        return new BigDecimal(
+                left.movePointRight(scale)
+                        .toBigInteger()
+                        .gcd(right.movePointRight(scale).toBigInteger()),
+                scale);
     }
 
     private static BigDecimal parse(String text) {

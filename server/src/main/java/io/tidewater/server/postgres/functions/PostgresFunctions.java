@@ -9,6 +9,7 @@ import static io.tidewater.core.schema.ColumnType.TIMESTAMP;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidewater.core.ErrorCode;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The functions that {@code io.tidewater.sql.postgres} translates into. Each gives NULL if an argument is NULL. */
 public final class PostgresFunctions implements ScalarFunction.Library {
+    private static final JsonFactory JSON = new JsonFactory();
     private static final int REMEMBERED_PATTERNS = 256;
     private static final int MAX_REMEMBERED_CHARS = 2_000;
     private static final Pattern ISO_TIME = Pattern.compile("\\d{4}-\\d\\d-\\d\\d(?:[T ]\\d\\d:\\d\\d:[\\d.]{2,9})?");
@@ -58,10 +60,6 @@ public final class PostgresFunctions implements ScalarFunction.Library {
                 function("pg_bytea", List.of(TEXT), BLOB, (all, row) -> TextFormat.parseBytes(text(all, 0, row))),
                 function("pg_text", List.of(REAL), TEXT, (all, row) -> output(PostgresType.FLOAT4, all, row)),
                 function("pg_text", List.of(DOUBLE), TEXT, (all, row) -> output(PostgresType.FLOAT8, all, row)),
-                // DuckDB's own error() is volatile, and so cannot stand in a window's keys or within TRY.
-                ofText("pg_error", message -> {
-                    throw new IllegalArgumentException(message);
-                }),
                 ofText("pg_interval_text", TextFormat::interval),
                 ofText("pg_regexp", pattern -> Patterns.regexp(pattern, false)),
                 ofText("pg_regexp_longest", remembered(pattern -> Patterns.regexp(pattern, true))),

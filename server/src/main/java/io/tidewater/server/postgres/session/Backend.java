@@ -468,11 +468,15 @@ final class Backend {
         return block.cutOf(named);
     }
 
+    /** The IDs of at least those that the statement reads. */
+    Set<Long> tablesNamedIn(String sql) {
+        return tablesWith(namesIn(sql)).stream().map(TableDefinition::id).collect(Collectors.toSet());
+    }
+
     private void awaitOwnWrites(String sql, Deadline deadline) {
         if (ownWrites.size() > 0) {
             boolean all = ownWrites.size() > MAX_PENDING_WRITES;
-            Set<Long> read =
-                    tablesWith(namesIn(sql)).stream().map(TableDefinition::id).collect(Collectors.toSet());
+            Set<Long> read = tablesNamedIn(sql);
             awaitOwnWrites(tableId -> all || read.contains(tableId), deadline);
         }
     }

@@ -3,6 +3,7 @@ package io.tidewater.server.postgres.session;
 import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.wire.SqlState;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -18,13 +19,15 @@ final class DeclaredColumns {
         String size = is(lexemes, at + 1, "(") && at + 2 < lexemes.size()
                 ? lexemes.get(at + 2).value()
                 : "";
-        if (size.isEmpty() && is(lexemes, at, "numeric", "decimal", "dec")) {
+        // It may have quotes.
+        String name = lexemes.get(at).isName() ? lexemes.get(at).value().toLowerCase(Locale.ROOT) : "";
+        if (size.isEmpty() && name.matches("numeric|decimal|dec")) {
             throw refusal("numeric without a scale", "give it one, as in numeric(18,6)");
         }
-        if (is(lexemes, at, "timestamp", "timestamptz") && size.matches("[0-5]")) {
+        if (name.matches("timestamp(tz)?") && size.matches("[0-5]")) {
             throw refusal("times that are rounded", "leave out the precision");
         }
-        if (is(lexemes, at, "char", "character", "bpchar") && !size.matches("1?")) {
+        if (name.matches("char|character|bpchar") && !size.matches("1?")) {
             throw refusal("text that is padded", "use text or varchar");
         }
         // It has 64 bits in PostgreSQL, and 32 in DuckDB.

@@ -30,6 +30,7 @@ final class Dialect implements CatalogRewriter.Context {
     private static final Pattern HAS_EXPRESSIONS = Pattern.compile("(?i)insert|delete|erase|view|\\bas\\b");
     private static final Pattern DEFINITION = Pattern.compile("(?i)create|alter");
     private static final Pattern NUMERIC_OR_ARRAY = Pattern.compile("(?i)numeric|decimal|\\[]");
+    private static final Pattern DATE_OF_PARAMETER = Pattern.compile("(?i)date\\s*+\\(\\s*+\\$");
     private static final int MAX_PRECISION = 38;
 
     private final PostgresSession session;
@@ -157,7 +158,9 @@ final class Dialect implements CatalogRewriter.Context {
                                     : Optional.empty())
                             .or(() -> united.get(at)
                                     ? asDeclaredText(lexeme, statement.declaredOids())
-                                    : Optional.empty());
+                                    : Optional.empty())
+                            // The space before it tells the user's cast from the port's, which gives no label.
+                            .or(() -> Optional.of(lexeme.value()).filter(_ -> isPostgres && cast != null));
                 case STRING ->
                     Casts.typedTime(lexemes, index)
                             .or(() -> Casts.withCodePoints(sql.substring(lexeme.start(), lexeme.end())));
@@ -196,7 +199,7 @@ final class Dialect implements CatalogRewriter.Context {
                     "%s is both a float and a numeric here; write %<s::float8::numeric".formatted(operand.value()));
         }
         int scale = Casts.scaleOf(String.valueOf(value));
-        return Optional.of("CAST(%s AS DECIMAL(%s,%s))"
+        return Optional.of("CAST( %s AS DECIMAL(%s,%s))"
                 .formatted(operand.value(), MAX_PRECISION, Math.clamp(scale, 0, MAX_PRECISION)));
     }
 
@@ -224,6 +227,31 @@ final class Dialect implements CatalogRewriter.Context {
         }
         numerics.removeAll(others);
         numerics.forEach(index -> found.putIfAbsent(index, PostgresType.NUMERIC.oid()));
+        return withOpenTypes(declaredOids, found);
+    }
+
+    /** A parameter without a type whose first use is {@code date($1)} is an instant. DuckDB's parser reads that call as a cast. */
+    static List<Integer> withInstantsOfDates(String sql, List<Integer> declaredOids) {
+        List<Lexeme> lexemes = DATE_OF_PARAMETER.matcher(sql).find() ? Lexer.all(sql) : List.of();
+        Set<Integer> seen = new HashSet<>();
+        Map<Integer, Integer> found = new HashMap<>();
+        for (int at = 0; at < lexemes.size() - 1; at++) {
+            int index = lexemes.get(at).kind() == Lexeme.Kind.PARAMETER
+                    ? lexemes.get(at).parameterNumber() - 1
+                    : -1;
+            if (index >= 0
+                    && seen.add(index)
+                    && at > 1
+                    && lexemes.get(at - 2).is("date")
+                    && lexemes.get(at - 1).is("(")
+                    && lexemes.get(at + 1).is(")")) {
+                found.put(index, PostgresType.TIMESTAMPTZ.oid());
+            }
+        }
+        return withOpenTypes(declaredOids, found);
+    }
+
+    private static List<Integer> withOpenTypes(List<Integer> declaredOids, Map<Integer, Integer> found) {
         List<Integer> oids = new ArrayList<>(declaredOids);
         found.forEach((index, oid) -> {
             oids.addAll(Collections.nCopies(Math.max(0, index + 1 - oids.size()), BindParameters.UNSPECIFIED));

@@ -5,6 +5,7 @@ import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.server.postgres.wire.MemoryReservation;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,16 @@ final class ImplicitTransaction {
         Settings taken = settings == null ? new Settings(current, current) : settings;
         settings = null;
         return taken;
+    }
+
+    /** Runs a statement that came before the held rows. */
+    <T> T beforeRows(Supplier<T> statement) {
+        HeldRows later = takeRows();
+        try {
+            return statement.get();
+        } finally {
+            held = later;
+        }
     }
 
     /** The caller writes them or not, and closes them. */

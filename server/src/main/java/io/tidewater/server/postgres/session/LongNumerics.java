@@ -59,7 +59,8 @@ final class LongNumerics {
                 String text = replacements.getOrDefault(lexeme.parameterNumber(), lexeme.value());
                 Casts.Cast cast = Casts.of(lexemes, at);
                 // Dialect writes coalesce for such a cast, and the column must keep the label that was described.
-                String constant = cast != null && cast.isToBareNumeric() ? " coalesce(%s, NULL)" : " (%s)";
+                String constant =
+                        cast != null && cast.isToBareNumeric() ? " coalesce(%s, NULL::DECIMAL(1,0))" : " (%s)";
                 sql.append(statement.sql(), copied, lexeme.start())
                         .append(text.startsWith("$") ? text : constant.formatted(text));
                 UnrolledStatement.requireRoom(sql.length());

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 public final class Portal {
     final PreparedQuery prepared;
     final List<@Nullable Object> parameters;
+
+    /** The types of the parameters. */
+    final List<Integer> oids;
     /** Which columns are binary, as {@link RowEncoder#spread} reads it. */
     final List<Boolean> formats;
 
@@ -30,6 +33,12 @@ public final class Portal {
     RowCursor rows;
 
     public Portal(PreparedQuery prepared, List<@Nullable Object> parameters, List<Boolean> formats) {
+        this(prepared, prepared.declaredOids, parameters, formats);
+    }
+
+    public Portal(
+            PreparedQuery prepared, List<Integer> oids, List<@Nullable Object> parameters, List<Boolean> formats) {
+        this.oids = oids;
         this.prepared = prepared;
         this.parameters = parameters;
         this.formats = formats;

@@ -118,6 +118,9 @@ public final class PostgresSession implements AutoCloseable {
 
     /** Writes the rows that are held outside a block. They are no longer held, even if that fails. */
     public void sync() {
+        if (block != null && block.isImplicit) {
+            leave(block, true);
+        }
         try (HeldRows rows = implicit.takeRows()) {
             if (rows != null) {
                 backend.commit(rows.table(), rows.build(), implicit.level(), startWork());
@@ -160,6 +163,9 @@ public final class PostgresSession implements AutoCloseable {
         if (block != null) {
             block.failed = true;
             error = withWhatStays(error, block);
+            if (block.isImplicit) {
+                leave(block, false);
+            }
         }
         if (rollBackImplicit()) {
             error = error.withDetail("The rows that were inserted since the last Sync are rolled back.");
@@ -262,6 +268,14 @@ public final class PostgresSession implements AutoCloseable {
                     local ? UnaryOperator.identity() : old -> old.equals(variables) ? changed : change.apply(old));
         }
         variables = changed;
+        // Without BEGIN such a level holds for the rest of the request, and only a block has one cut.
+        if (block == null
+                && name.equals(SessionVariables.ISOLATION)
+                && value != null
+                && !value.matches("(?is)read .*")) {
+            begin();
+            requireBlock(name).isImplicit = true;
+        }
     }
 
     void noteChange() {
@@ -324,6 +338,7 @@ public final class PostgresSession implements AutoCloseable {
             block = new TransactionBlock(implicit.takeSettings(variables), implicit.takeRows());
             variables = variables.withDefaultModes();
         }
+        block.isImplicit = false;
     }
 
     /** Returns whether it was committed, which a failed block never is. */

@@ -5,15 +5,15 @@ import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
-import io.tidewater.core.batch.TextParser;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.server.format.TextValues;
 import io.tidewater.server.postgres.types.PostgresType;
+import io.tidewater.server.postgres.types.RowEncoder;
+import io.tidewater.server.postgres.types.ShownColumns;
 import io.tidewater.server.postgres.wire.MessageWriter;
 import io.tidewater.server.postgres.wire.PostgresException;
+import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.sql.RowSpool;
-import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A result that is read row by row, and can be left and taken up again. */
@@ -33,6 +34,9 @@ final class RowCursor {
     private final Runnable letGo;
     private final Supplier<@Nullable RowSpool> rowSpools;
     private final CompletableFuture<Void> cancel;
+
+    /** The columns with the types that they have in PostgreSQL. */
+    private final List<ResultColumn> own;
 
     private List<ResultColumn> shown;
     private ColumnVector[] vectors = {};
@@ -49,7 +53,8 @@ final class RowCursor {
             Supplier<@Nullable RowSpool> rowSpools,
             CompletableFuture<Void> cancel) {
         this.columns = columns;
-        this.shown = columns;
+        own = ShownColumns.of(columns);
+        shown = own;
         this.batches = batches;
         this.letGo = letGo;
         this.rowSpools = rowSpools;
@@ -84,17 +89,15 @@ final class RowCursor {
 
     /**
      * Gives values the types that the client was promised. They can differ, since a parameter's value may decide a
-     * column's type. A value that does not fit exactly fails.
+     * column's type. Only a null, and a whole number that the promised type of number holds, can then be sent.
      */
     void showAs(List<ResultColumn> promised) {
-        if (!promised.equals(columns) && !namesOf(promised).equals(namesOf(columns))) {
-            throw PostgresException.resultTypeChanged();
-        }
+
         shown = promised;
     }
 
     /** A name that was made from an expression with a parameter varies with an array's length, so it does not count. */
-    private static List<String> namesOf(List<ResultColumn> columns) {
+    static List<String> namesOf(List<ResultColumn> columns) {
         return columns.stream()
                 .map(column -> MADE_NAME.matcher(column.name()).find() ? "" : column.name())
                 .toList();
@@ -149,64 +152,25 @@ final class RowCursor {
     }
 
     private ColumnVector convert(ColumnVector actual, int index) {
-        if (shown.get(index).equals(columns.get(index))
-                || PostgresType.of(shown.get(index)) == PostgresType.of(columns.get(index))) {
-            return actual;
-        }
+        PostgresType type = PostgresType.of(shown.get(index));
         // A parameter of more digits than a DECIMAL has is a DOUBLE, which a numeric can hold.
-        if (PostgresType.of(shown.get(index)) == PostgresType.NUMERIC
-                && actual.type().equals(ColumnType.DOUBLE)) {
+        if (RowEncoder.oidOf(shown.get(index)) == RowEncoder.oidOf(columns.get(index))
+                || (type == PostgresType.NUMERIC && actual.type().equals(ColumnType.DOUBLE))) {
             return actual;
         }
-        // PostgreSQL's numeric has no fixed scale, so a whole number keeps its own.
-        boolean wholeAsNumeric = PostgresType.of(shown.get(index)) == PostgresType.NUMERIC
-                && actual.type().fitsIn(ColumnType.BIGINT);
-        BatchBuilder converted =
-                builderOf(List.of(wholeAsNumeric ? ResultColumn.of("", ColumnType.decimal(38, 0)) : shown.get(index)));
-        try {
-            for (int each = 0; each < actual.rowCount(); each++) {
-                if (actual.isNull(each)) {
-                    converted.column(0).addNull();
-                } else {
-                    char[] text = TextValues.format(actual, each).toCharArray();
-                    TextParser.parseInto(converted.column(0), text, 0, text.length);
-                }
-            }
-        } catch (IllegalArgumentException _) {
+        boolean isOwn = type == PostgresType.of(own.get(index));
+        if (!isOwn
+                && (type == PostgresType.TEXT || type == PostgresType.FLOAT8)
+                && !IntStream.range(0, actual.rowCount()).allMatch(actual::isNull)) {
             throw PostgresException.resultTypeChanged();
         }
-        ColumnVector result = converted.build().column(0);
-        for (int each = 0; each < actual.rowCount(); each++) {
-            if (!actual.isNull(each) && !isKept(actual.valueAt(each), result.valueAt(each))) {
-                throw PostgresException.resultTypeChanged();
-            }
+        try {
+            return ShownColumns.convert(actual, shown.get(index));
+        } catch (ArithmeticException _) {
+            throw isOwn
+                    ? SqlState.OUT_OF_RANGE.error(type.displayName() + " out of range")
+                    : PostgresException.resultTypeChanged();
         }
-        return result;
-    }
-
-    /** Text is read as any type that it spells, so a conversion that succeeds may yet have rounded or decoded the value. */
-    private static boolean isKept(@Nullable Object actual, @Nullable Object shown) {
-        if (actual instanceof byte[] || shown instanceof byte[]) {
-            return false;
-        }
-        if (shown instanceof String || !(actual instanceof Number || shown instanceof Number)) {
-            return true;
-        }
-        if (!(shown instanceof Float || shown instanceof Double)) {
-            return (actual instanceof Number && shown instanceof Number)
-                    ? new BigDecimal(actual.toString()).compareTo(new BigDecimal(shown.toString())) == 0
-                    : String.valueOf(actual).equals(String.valueOf(shown));
-        }
-        double number = ((Number) shown).doubleValue();
-        return switch (actual) {
-            case Float _ -> true;
-            case Double precise -> Double.compare(precise, number) == 0;
-            // No double is 0.1, so the one that prints so stands for it.
-            case BigDecimal decimal
-            when decimal.stripTrailingZeros().scale() > 0 -> decimal.compareTo(BigDecimal.valueOf(number)) == 0;
-            case Number whole -> new BigDecimal(whole.toString()).compareTo(new BigDecimal(number)) == 0;
-            case null, default -> false;
-        };
     }
 
     private static BatchBuilder builderOf(List<ResultColumn> columns) {

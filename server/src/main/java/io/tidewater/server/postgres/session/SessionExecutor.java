@@ -8,11 +8,13 @@ import io.tidewater.server.postgres.statement.Statement;
 import io.tidewater.server.postgres.types.BindParameters;
 import io.tidewater.server.postgres.types.PostgresType;
 import io.tidewater.server.postgres.types.RowEncoder;
+import io.tidewater.server.postgres.types.ShownColumns;
 import io.tidewater.server.postgres.wire.MemoryReservation;
 import io.tidewater.server.postgres.wire.MessageReader;
 import io.tidewater.server.postgres.wire.MessageWriter;
 import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.server.postgres.wire.SqlState;
+import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.spi.sql.SqlService;
 import java.io.IOException;
 import java.util.List;
@@ -20,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,6 +40,7 @@ public final class SessionExecutor {
     private final MessageWriter out;
     private final MemoryReservation memory;
     private final CopyProtocol copies;
+    private final DeferredDeletes deletes;
 
     public SessionExecutor(PostgresSession session, MessageReader in, MessageWriter out, MemoryReservation memory) {
         this.session = session;
@@ -44,6 +48,20 @@ public final class SessionExecutor {
         this.out = out;
         this.memory = memory;
         copies = new CopyProtocol(session, in, out, memory);
+        deletes = new DeferredDeletes(session, out);
+    }
+
+    public DeferredDeletes deletes() {
+        return deletes;
+    }
+
+    public PreparedQuery prepare(Statement statement, List<Integer> declaredOids) {
+        boolean isPostgres = session.variables().dialect() == SqlDialect.POSTGRES;
+        return new PreparedQuery(
+                statement,
+                isPostgres && statement instanceof Statement.Read(Statement.Sql sql)
+                        ? Dialect.withInstantsOfDates(sql.text(), declaredOids)
+                        : declaredOids);
     }
 
     /** The columns of the statement's result, if it has one, found without running it. */
@@ -58,6 +76,23 @@ public final class SessionExecutor {
             analyze(prepared);
         }
         return Objects.requireNonNull(prepared.parameterOids);
+    }
+
+    /**
+     * The types of a query's parameters in one run. Each keeps the one that the client was told, if its value has no spelling by which
+     * {@link UntypedValues} could read it.
+     */
+    public List<Integer> oidsInRun(PreparedQuery prepared, IntPredicate isBinaryOrNull) {
+        List<Integer> told = prepared.parameterOids;
+        return told == null || session.variables().dialect() != SqlDialect.POSTGRES
+                ? prepared.declaredOids
+                : IntStream.range(0, told.size())
+                        .mapToObj(index -> told.get(index) != PostgresType.TEXT.oid()
+                                        && told.get(index) != PostgresType.TEXT.arrayOid()
+                                        && isBinaryOrNull.test(index)
+                                ? told.get(index)
+                                : prepared.declaredOid(index))
+                        .toList();
     }
 
     /**
@@ -86,6 +121,7 @@ public final class SessionExecutor {
     /** Starts a query, which costs no more than planning it once, and never a statement that changes anything. */
     public Optional<RowEncoder> describe(Portal portal) {
         session.admit(portal.prepared.statement);
+        deletes.runBefore(portal.prepared.statement);
         if (portal.prepared.statement instanceof Statement.SetConfig) {
             return Optional.of(portal.prepared.encoder(RowCursor.textColumns("set_config"), portal.formats));
         }
@@ -99,6 +135,7 @@ public final class SessionExecutor {
     public void execute(Portal portal, int maxRows) throws IOException {
         Statement statement = portal.prepared.statement;
         session.admit(statement);
+        deletes.runBefore(statement);
         Optional<RowCursor> rows = rowsOf(portal);
         if (rows.isPresent()) {
             send(portal, rows.get(), maxRows > 0 ? maxRows : Long.MAX_VALUE);
@@ -108,7 +145,9 @@ public final class SessionExecutor {
             throw SqlState.WRONG_STATE.error("This portal has already been run");
         } else {
             portal.done = true;
-            out.commandComplete(perform(portal));
+            if (!deletes.defer(portal)) {
+                out.commandComplete(perform(portal));
+            }
         }
     }
 
@@ -143,7 +182,7 @@ public final class SessionExecutor {
                         : prepared.declaredOid(index))
                 .toList();
         prepared.version = version;
-        return found;
+        return new SqlService.Description(found.parameters(), ShownColumns.of(found.columns()));
     }
 
     private Optional<RowCursor> rowsOf(Portal portal) {
@@ -152,8 +191,7 @@ public final class SessionExecutor {
         }
         if (portal.rows == null) {
             portal.rows = switch (portal.prepared.statement) {
-                case Statement.Read(Statement.Sql sql) ->
-                    backend.read(sql, portal.prepared.declaredOids, portal.parameters);
+                case Statement.Read(Statement.Sql sql) -> backend.read(sql, portal.oids, portal.parameters);
                 case Statement.Show show -> show(show);
                 case Statement.Wait wait -> {
                     String stage = valueOf(wait.stage(), portal);
@@ -185,6 +223,11 @@ public final class SessionExecutor {
 
     private void send(Portal portal, RowCursor rows, long maxRows) {
         Statement statement = portal.prepared.statement;
+        if (portal.prepared.promised == null && portal.formats.contains(true) && !portal.prepared.hasFixedColumns()) {
+            // The client reads by what it was told of an earlier statement with this text, as asyncpg does without its
+            // cache.
+            portal.prepared.promised = analyze(portal.prepared).columns();
+        }
         if (portal.prepared.promised != null && statement instanceof Statement.Read && portal.rowsSent == 0) {
             requireAsPromised(portal, rows.columns(), portal.prepared.promised);
             rows.showAs(portal.prepared.promised);
@@ -212,15 +255,19 @@ public final class SessionExecutor {
 
     /** A result may have other types than were promised because of its parameters' values, but not because a table has changed. */
     private void requireAsPromised(Portal portal, List<ResultColumn> actual, List<ResultColumn> promised) {
-        if (actual.equals(promised)
-                || RowEncoder.areDescribedAlike(promised, actual, portal.prepared.hasFixedColumns())) {
+        if (actual.equals(promised) || areAlike(promised, actual, portal.prepared.hasFixedColumns())) {
             return;
         }
         PreparedQuery fresh = new PreparedQuery(portal.prepared.statement, portal.prepared.declaredOids);
         if (portal.prepared.hasFixedColumns()
-                || !RowEncoder.areDescribedAlike(promised, analyze(fresh).columns(), false)) {
+                || !areAlike(promised, analyze(fresh).columns(), false)) {
             throw PostgresException.resultTypeChanged();
         }
+    }
+
+    private static boolean areAlike(List<ResultColumn> some, List<ResultColumn> others, boolean withScales) {
+        return RowEncoder.areDescribedAlike(some, others, withScales)
+                && RowCursor.namesOf(some).equals(RowCursor.namesOf(others));
     }
 
     /** Returns the command tag. */
@@ -270,7 +317,8 @@ public final class SessionExecutor {
     private String steerBlock(Statement statement) {
         return switch (statement) {
             case Statement.Begin(String tag, Map<String, String> modes) -> {
-                if (session.block() != null) {
+                TransactionBlock open = session.block();
+                if (open != null && !open.isImplicit) {
                     out.warning(SqlState.ACTIVE_TRANSACTION.error("there is already a transaction in progress"));
                 }
                 session.begin();
@@ -280,6 +328,7 @@ public final class SessionExecutor {
             case Statement.SetModes(Map<String, String> modes, boolean forSession) -> {
                 modes.forEach((name, value) ->
                         session.assign(forSession ? SessionVariables.DEFAULT + name : name, value, !forSession));
+
                 yield "SET";
             }
             case Statement.End(boolean commit) -> {

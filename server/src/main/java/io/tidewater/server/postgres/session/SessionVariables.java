@@ -55,7 +55,7 @@ final class SessionVariables {
     private static final String DIALECT = "tidewater.dialect";
     private static final String TIMEOUT = "statement_timeout";
     private static final String READ_ONLY = "transaction_read_only";
-    private static final String ISOLATION = "transaction_isolation";
+    static final String ISOLATION = "transaction_isolation";
     private static final String TOKEN_GAPS = ", \t\n\r\f\013";
     private static final int MAX_FREE_CHARS = 1_024;
     private static final int ENTRY_BYTES = 64;

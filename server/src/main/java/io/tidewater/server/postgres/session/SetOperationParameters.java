@@ -6,7 +6,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 
-/** Finds the parameters that are a whole item of a SELECT in a statement with a set operation, where DuckDB would make their column text. */
+/** Finds the parameters that are a whole item of the outermost SELECT, or of any in a statement with a set operation. There DuckDB would give them other types. */
 final class SetOperationParameters {
     private static final List<String> BEFORE_ITEM = List.of("select", "distinct", "all", ",");
 
@@ -15,7 +15,9 @@ final class SetOperationParameters {
     /** Their places among the lexemes. */
     static BitSet placesIn(List<Lexeme> lexemes) {
         BitSet places = new BitSet();
-        if (lexemes.stream().noneMatch(lexeme -> lexeme.is("union") || lexeme.is("except") || lexeme.is("intersect"))) {
+        boolean unites = lexemes.stream()
+                .anyMatch(lexeme -> lexeme.is("union") || lexeme.is("except") || lexeme.is("intersect"));
+        if (!unites && !lexemes.isEmpty() && lexemes.getFirst().is("insert")) {
             return places;
         }
         Deque<Boolean> enclosing = new ArrayDeque<>();
@@ -29,7 +31,7 @@ final class SetOperationParameters {
                 inItems = !enclosing.isEmpty() && enclosing.pop();
             } else if (lexeme.is("select") || lexeme.is("by")) {
                 inItems = lexeme.is("select");
-            } else if (inItems && lexeme.kind() == Lexeme.Kind.PARAMETER) {
+            } else if (inItems && (unites || enclosing.isEmpty()) && lexeme.kind() == Lexeme.Kind.PARAMETER) {
                 places.set(at, BEFORE_ITEM.stream().anyMatch(lexemes.get(at - 1)::is) && endsItem(lexemes, at + 1));
             }
         }

@@ -50,6 +50,9 @@ final class TransactionBlock {
     SessionVariables lasting;
     boolean failed;
 
+    /** Whether it has had no BEGIN, and so ends with its request. */
+    boolean isImplicit;
+
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final Map<Long, Cut> cuts = new HashMap<>();
 

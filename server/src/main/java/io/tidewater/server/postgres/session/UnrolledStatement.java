@@ -120,7 +120,7 @@ public record UnrolledStatement(
                                         .start())
                         .append(
                                 isNull
-                                        ? " CASE WHEN false THEN " + list + " END "
+                                        ? " CASE WHEN true THEN NULL ELSE " + list + " END "
                                         : staysList ? " " + list : " (" + list + ")");
                 copied = lexemes.get(ofList != null && keepsScales ? ofList.last() : at)
                         .end();

@@ -152,13 +152,15 @@ final class UntypedValues {
         return new UnrolledStatement(sql, statement.declaredOids(), values, statement.compared());
     }
 
-    /** Gives each open parameter the type of its first use, if all its uses have one and none is text. */
+    /** Gives each open parameter the type of its first use, if all its uses have one and none is text. A translation's own choice holds. */
     SqlService.Description withParameterTypes(SqlService.Description described, Finder finder) {
         Map<Integer, String> types =
                 firstTypes(find(finder), (_, met) -> !met.types().contains("TEXT"));
         List<ResultColumn> parameters = new ArrayList<>(described.parameters());
         types.forEach((index, type) -> {
-            if (index < parameters.size() && PostgresType.withSqlName(type) != PostgresType.TEXT) {
+            if (index < parameters.size()
+                    && (!isPostgres || BindParameters.oidOf(parameters.get(index)) == PostgresType.TEXT.oid())
+                    && PostgresType.withSqlName(type) != PostgresType.TEXT) {
                 parameters.set(index, new ResultColumn(parameters.get(index).name(), type, ColumnType.TEXT, false));
             }
         });
@@ -439,7 +441,7 @@ final class UntypedValues {
             String replacement = replacements.apply(at);
             if (replacement != null) {
                 result.append(sql, copied, lexemes.get(at).start())
-                        .append(' ')
+                        .append(at > 0 && lexemes.get(at - 1).is("(") ? "" : " ")
                         .append(replacement)
                         .append(' ');
                 copied = lexemes.get(at).end();

@@ -201,11 +201,11 @@ public final class StatementParser {
         while (!words.atEnd()) {
             if (words.accept("isolation level serializable")) {
                 modes.put("transaction_isolation", "serializable");
-            } else if (words.accept(
-                    "isolation level repeatable read",
-                    "isolation level read committed",
-                    "isolation level read uncommitted")) {
+            } else if (words.accept("isolation level repeatable read")) {
                 modes.put("transaction_isolation", "repeatable read");
+            } else if (words.accept("isolation level read committed", "isolation level read uncommitted")) {
+
+                modes.put("transaction_isolation", "read committed");
             } else if (words.accept("read only")) {
                 modes.put("transaction_read_only", "on");
             } else if (words.accept("read write")) {

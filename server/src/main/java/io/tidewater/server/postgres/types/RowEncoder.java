@@ -8,11 +8,13 @@ import io.tidewater.server.postgres.wire.SqlState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the bodies of a result's RowDescription and DataRow messages. */
 public final class RowEncoder {
     private final List<ResultColumn> columns;
     private final PostgresType[] types;
+    private final @Nullable ArrayResults[] arrays;
     private final boolean[] binary;
     private final boolean scalesAreFixed;
 
@@ -22,6 +24,10 @@ public final class RowEncoder {
         this.columns = columns;
         types = new PostgresType[columns.size()];
         Arrays.setAll(types, index -> PostgresType.of(columns.get(index)));
+        arrays = new ArrayResults[columns.size()];
+        for (int index = 0; index < arrays.length; index++) {
+            arrays[index] = ArrayResults.of(columns.get(index));
+        }
         binary = spread(formats, columns.size());
     }
 
@@ -29,11 +35,16 @@ public final class RowEncoder {
     public static boolean areDescribedAlike(List<ResultColumn> some, List<ResultColumn> others, boolean withScales) {
         return some.size() == others.size()
                 && IntStream.range(0, some.size())
-                        .allMatch(index -> PostgresType.of(some.get(index)) == PostgresType.of(others.get(index))
+                        .allMatch(index -> oidOf(some.get(index)) == oidOf(others.get(index))
                                 && (!withScales
                                         || PostgresType.modifier(some.get(index).carrier())
                                                 == PostgresType.modifier(
                                                         others.get(index).carrier())));
+    }
+
+    public static int oidOf(ResultColumn column) {
+        ArrayResults array = ArrayResults.of(column);
+        return array == null ? PostgresType.of(column).oid() : array.element().arrayOid();
     }
 
     /** Whether each value is binary, given no format, one for all, or one for each. */
@@ -55,7 +66,7 @@ public final class RowEncoder {
             MessageWriter.writeString(out, columns.get(index).name())
                     .writeInt(0)
                     .writeShort(0)
-                    .writeInt(types[index].oid())
+                    .writeInt(oidOf(columns.get(index)))
                     .writeShort(types[index].lengthBytes())
                     .writeInt(
                             scalesAreFixed
@@ -73,7 +84,12 @@ public final class RowEncoder {
             if (vectors[index].isNull(row)) {
                 continue;
             }
-            if (binary[index]) {
+            ArrayResults array = arrays[index];
+            if (array != null && binary[index]) {
+                array.writeBinary(vectors[index].textAt(row), out);
+            } else if (array != null) {
+                array.writeText(vectors[index].textAt(row), out);
+            } else if (binary[index]) {
                 BinaryFormat.write(types[index], vectors[index], row, out);
             } else {
                 TextFormat.write(types[index], vectors[index], row, out);

@@ -82,11 +82,23 @@ pg_get_keywords = SELECT unnest(string_split(
   || 'union unique unpack unpivot using variadic verbose when where window with', ' ')) AS word;
 
 quote_ident = CASE WHEN regexp_full_match($1, '[a-z_][a-z0-9_]*')
-    AND $1 NOT IN ('all', 'case', 'check', 'column', 'default', 'desc', 'end', 'from', 'group', 'limit', 'offset', 'order',
-                   'select', 'table', 'to', 'user', 'where', 'window')
+    AND NOT contains(' '
+      || 'all analyse analyze and any array as asc asymmetric authorization between bigint binary bit boolean both case cast char '
+      || 'character check coalesce collate collation column concurrently constraint create cross current_catalog current_date '
+      || 'current_role current_schema current_time current_timestamp current_user dec decimal default deferrable desc distinct do '
+      || 'else end except exists extract false fetch float for foreign freeze from full grant greatest group grouping having ilike '
+      || 'in initially inner inout int integer intersect interval into is isnull join json json_array json_arrayagg json_exists '
+      || 'json_object json_objectagg json_query json_scalar json_serialize json_table json_value lateral leading least left like '
+      || 'limit localtime localtimestamp merge_action national natural nchar none normalize not notnull null nullif numeric offset '
+      || 'on only or order out outer overlaps overlay placing position precision primary real references returning right row '
+      || 'select session_user setof similar smallint some substring symmetric system_user table tablesample then time timestamp to '
+      || 'trailing treat trim true union unique user using values varchar variadic verbose when where window with xmlattributes '
+      || 'xmlconcat xmlelement xmlexists xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable ', ' ' || $1 || ' ')
   THEN $1 ELSE '"' || replace($1, '"', '""') || '"' END;
 parse_ident = regexp_extract_all(replace($1, '"', ''), '[^.]+');
 json_build_object = json_object($0);
 array_remove = list_filter($1, lambda kept_element: kept_element IS DISTINCT FROM $2);
-array_lower = CASE WHEN len($1) > 0 THEN 1 END;
-array_upper = nullif(len($1), 0);
+pg_dimension = CASE WHEN $2 = 1 THEN nullif(len($1), 0)
+  WHEN $2 > 1 AND typeof($1) LIKE '%][]' THEN error('The bounds of a further dimension are not supported; use len') END;
+array_lower = CASE WHEN pg_dimension($1, $2) > 0 THEN 1 END;
+array_upper = CAST(pg_dimension($1, $2) AS INTEGER);
