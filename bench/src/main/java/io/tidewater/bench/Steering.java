@@ -14,7 +14,7 @@ import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SynchronizedHistogram;
 
 /** Lets a script change a run's rates of reads, and ask for the figures of any stretch of it. Any thread may call. */
-final class Steering {
+public final class Steering {
     private static final int DIGITS = 2;
     private static final long PROMPT_MICROS = 1_000_000;
 
@@ -26,7 +26,7 @@ final class Steering {
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
     /** Obeys the lines {@code rate NAME PER_SECOND} and {@code report FROM TO}, until they end or one is neither. */
-    void obey(BufferedReader commands, Consumer<String> out) {
+    public void obey(BufferedReader commands, Consumer<String> out) {
         try {
             commands.lines().map(line -> List.of(line.split(" ", -1))).forEach(words -> {
                 switch (words.size() == 3 ? words.getFirst() : "") {
@@ -44,15 +44,15 @@ final class Steering {
         }
     }
 
-    CompletableFuture<Void> whenEnded() {
+    public CompletableFuture<Void> whenEnded() {
         return ended;
     }
 
-    double rateOf(String name, double usual) {
+    public double rateOf(String name, double usual) {
         return rates.getOrDefault(name, usual);
     }
 
-    void record(String name, long dueNanos, long tookNanos, boolean failed) {
+    public void record(String name, long dueNanos, long tookNanos, boolean failed) {
         Cell cell = new Cell(name, TimeUnit.MICROSECONDS.toSeconds(Timeline.toEpochMicros(dueNanos)), failed);
         micros.computeIfAbsent(cell, _ -> new SynchronizedHistogram(DIGITS))
                 .recordValue(Math.max(0, tookNanos) / 1_000);

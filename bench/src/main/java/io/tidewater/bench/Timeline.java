@@ -3,8 +3,8 @@ package io.tidewater.bench;
 import java.util.concurrent.locks.LockSupport;
 
 /** Due times are on the monotonic clock, and rows get wall-clock times that keep step with it. */
-final class Timeline {
-    static final long SECOND_NANOS = 1_000_000_000;
+public final class Timeline {
+    public static final long SECOND_NANOS = 1_000_000_000;
 
     private static final long ORIGIN_NANOS = System.nanoTime();
     private static final long ORIGIN_MICROS = System.currentTimeMillis() * 1_000;
@@ -12,7 +12,7 @@ final class Timeline {
     private Timeline() {}
 
     /** Nanoseconds since this class was loaded, so that times may be compared directly. */
-    static long now() {
+    public static long now() {
         return System.nanoTime() - ORIGIN_NANOS;
     }
 
@@ -20,7 +20,7 @@ final class Timeline {
         return ORIGIN_MICROS + nanos / 1_000;
     }
 
-    static void sleepUntil(long nanos) throws InterruptedException {
+    public static void sleepUntil(long nanos) throws InterruptedException {
         for (long left = nanos - now(); left > 0; left = nanos - now()) {
             LockSupport.parkNanos(left);
             if (Thread.interrupted()) {

@@ -11,6 +11,10 @@ import java.sql.SQLException;
 interface Asker extends AutoCloseable {
     Answer ask(PeakRead read) throws IOException, SQLException;
 
+    default boolean isOpen() {
+        return true;
+    }
+
     @Override
     default void close() throws IOException, SQLException {}
 

@@ -25,9 +25,19 @@ final class HttpAsker implements Asker {
     private static final int TIMEOUT_MILLIS = 60_000;
     private static final String LENGTH = "content-length:";
 
+    /** The node's own error, after which the connection can go on. */
+    static final class ErrorAnswer extends IOException {
+        private static final long serialVersionUID = 1;
+
+        ErrorAnswer(String message) {
+            super(message);
+        }
+    }
+
     private final Socket socket;
     private final DataInputStream in;
     private final String head;
+    private boolean isOpen = true;
 
     HttpAsker(Target target, String address) throws IOException {
         InetSocketAddress node = Network.parseAddress(address);
@@ -44,21 +54,36 @@ final class HttpAsker implements Asker {
         socket.setTcpNoDelay(true);
         socket.setSoTimeout(TIMEOUT_MILLIS);
         in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-        head = "POST /v1/sql HTTP/1.1\r\nhost: " + address + "\r\ncontent-type: application/json\r\n"
+        head = " HTTP/1.1\r\nhost: " + address + "\r\ncontent-type: application/json\r\n"
                 + (target.key() == null ? "" : "authorization: Bearer " + target.key() + "\r\n");
     }
 
     @Override
     public Answer ask(PeakRead read) throws IOException {
+        return ask(read, TIMEOUT_MILLIS / 2);
+    }
+
+    Answer ask(PeakRead read, long timeoutMillis) throws IOException {
         List<Object> params = new ArrayList<>(read.params());
         params.replaceAll(value -> value instanceof Number ? value : PeakRead.textOf(value));
-        String body = JSON.writeValueAsString(Map.of(
-                "sql", read.sql(), "params", params, "after", read.after().toString()));
-        socket.getOutputStream().write((head + LENGTH + body.length() + "\r\n\r\n" + body).getBytes(US_ASCII));
+        Map<String, Object> query = Map.of(
+                "sql", read.sql(), "params", params, "after", read.after().toString(), "timeout_ms", timeoutMillis);
+        Answer answer = Answer.EMPTY;
+        for (JsonNode row : post("/v1/sql", query).path("rows")) {
+            answer = answer.plusRow(row.path(1).asLong(), row.path(2).asLong());
+        }
+        return answer;
+    }
+
+    JsonNode post(String path, Object value) throws IOException {
+        String body = JSON.writeValueAsString(value);
+        socket.getOutputStream()
+                .write(("POST " + path + head + LENGTH + body.length() + "\r\n\r\n" + body).getBytes(US_ASCII));
 
         String status = line();
         int length = 0;
         for (String header = line(); !header.isEmpty(); header = line()) {
+            isOpen &= !header.equalsIgnoreCase("connection: close");
             if (header.regionMatches(true, 0, LENGTH, 0, LENGTH.length())) {
                 length = Integer.parseInt(header.substring(LENGTH.length()).strip());
             }
@@ -66,13 +91,14 @@ final class HttpAsker implements Asker {
         byte[] bytes = new byte[length];
         in.readFully(bytes);
         if (!status.contains(" 200 ")) {
-            throw new IOException(status + " " + new String(bytes, UTF_8));
+            throw new ErrorAnswer(status + " " + new String(bytes, UTF_8));
         }
-        Answer answer = Answer.EMPTY;
-        for (JsonNode row : JSON.readTree(bytes).path("rows")) {
-            answer = answer.plusRow(row.path(1).asLong(), row.path(2).asLong());
-        }
-        return answer;
+        return JSON.readTree(bytes);
+    }
+
+    @Override
+    public boolean isOpen() {
+        return isOpen;
     }
 
     @Override

@@ -6,15 +6,17 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
-import org.jspecify.annotations.Nullable;
 
 /** One connection of pgJDBC. A read's token is set in the same round trip. */
 final class PostgresAsker implements Asker {
     private final Connection connection;
     private final boolean setsToken;
-    private @Nullable PreparedStatement statement;
+    private final Map<String, PreparedStatement> statements = new HashMap<>();
 
     /** {@code options} are the driver's, as in its URL. */
     PostgresAsker(Target target, String address, String options, boolean setsToken) throws SQLException {
@@ -32,13 +34,20 @@ final class PostgresAsker implements Asker {
         this.setsToken = setsToken;
     }
 
-    /** Every read has the same text. */
+    void execute(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
     @Override
     public Answer ask(PeakRead read) throws SQLException {
+        PreparedStatement statement = statements.get(read.sql());
         if (statement == null) {
             statement =
                     connection.prepareStatement((setsToken ? "SELECT set_config('tidewater.after', ?, false); " : "")
                             + read.sql().replaceAll("\\$\\d", "?"));
+            statements.put(read.sql(), statement);
         }
         int number = 1;
         if (setsToken) {
