@@ -5,6 +5,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.Position;
+import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Laggard;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -80,7 +82,7 @@ final class CutChooser {
                 || doubted.stream()
                         .anyMatch(mark -> Position.epoch(mark.position())
                                 != table.assignments().get(mark.partition()).epoch())) {
-            return gather(table, memory, marks, staleOk, deadline);
+            return gather(table, memory, marks, staleOk, deadline).answer();
         }
         return memory.latestCuts
                 .join(limit -> gather(table, memory, List.of(), false, limit), deadline, timer)
@@ -89,69 +91,88 @@ final class CutChooser {
                                 && doubted.stream()
                                         .allMatch(mark -> proves(shared.cut().positions(), mark))
                         ? CompletableFuture.completedFuture(shared)
-                        : gather(table, memory, marks, false, deadline));
+                        : gather(table, memory, marks, false, deadline).answer());
     }
 
-    private CompletableFuture<Cuts.Chosen> gather(
+    private SharedRounds.Round<Cuts.Chosen> gather(
             TablePlacement table, TableCutState memory, List<Token.Mark> marks, boolean staleOk, Deadline deadline) {
         TableDefinition definition = table.definition();
-        return durable(definition.id(), deadline).thenCompose(start -> {
-            // A partition that does not answer is read at the boundary, unless a token reaches beyond it.
-            List<Token.Mark> doubted = unproved(marks, start.positions());
-            Set<Integer> required = doubted.stream().map(Token.Mark::partition).collect(Collectors.toSet());
-            Gathering gathering = new Gathering(table, doubted, deadline);
-            LeaderRound<Integer> round = gathering.hedged();
-            Deadline patience = deadline.atMostMillis(Math.min(STALE_PATIENCE_MILLIS, deadline.remainingMillis() / 2));
-            CompletableFuture<List<Integer>> skipped = !staleOk
-                    ? CompletableFuture.completedFuture(List.of())
-                    : memory.silentPartitions.ask(
-                            router,
-                            definition.id(),
-                            memory.allPartitions.stream()
-                                    .filter(partition -> !required.contains(partition))
-                                    .toList(),
-                            patience,
-                            round);
-            CompletableFuture<List<Integer>> unanswered = staleOk
-                    ? router.askInRounds(definition.id(), List.copyOf(required), Integer::intValue, deadline, round)
-                    : router.askAll(definition.id(), deadline, round);
-            isolation.watch(
-                    unanswered,
-                    () -> gathering.heardOthers,
-                    () -> gathering.giveUp(unanswered, staleOk ? required::contains : _ -> true));
-            return unanswered.thenCompose(missing -> skipped.thenCompose(behind -> {
-                if (!missing.isEmpty()) {
-                    throw router.unreachable(definition.id(), missing);
-                }
-                List<Laggard> laggards = behind.stream()
-                        .sorted()
-                        .map(partition -> memory.silentPartitions.laggard(table, partition))
-                        .toList();
-                Cut given = gathering.cut();
-                CompletableFuture<Cut> whole = behind.isEmpty()
-                        ? CompletableFuture.completedFuture(given)
-                        : memory.currentVersions
-                                .join(limit -> learnBoundary(definition, limit), deadline, timer)
-                                .thenCompose(_ -> durable(definition.id(), deadline))
-                                .thenCompose(durable -> withDurable(given, durable, deadline));
-                return whole.thenCompose(cut -> finish(cut, deadline)).thenApply(cut -> new Cuts.Chosen(cut, laggards));
-            }));
-        });
+        AtomicReference<@Nullable Gathering> begun = new AtomicReference<>();
+        CompletableFuture<Cuts.Chosen> chosen = durable(definition.id(), deadline)
+                .thenCompose(start -> {
+                    // A partition that does not answer is read at the boundary, unless a token reaches beyond it.
+                    List<Token.Mark> doubted = unproved(marks, start.positions());
+                    Set<Integer> required =
+                            doubted.stream().map(Token.Mark::partition).collect(Collectors.toSet());
+                    Gathering gathering = new Gathering(table, doubted, deadline);
+                    begun.set(gathering);
+                    LeaderRound<Integer> round = gathering.hedged();
+                    Deadline patience =
+                            deadline.atMostMillis(Math.min(STALE_PATIENCE_MILLIS, deadline.remainingMillis() / 2));
+                    CompletableFuture<List<Integer>> skipped = !staleOk
+                            ? CompletableFuture.completedFuture(List.of())
+                            : memory.silentPartitions.ask(
+                                    router,
+                                    definition.id(),
+                                    memory.allPartitions.stream()
+                                            .filter(partition -> !required.contains(partition))
+                                            .toList(),
+                                    patience,
+                                    round);
+                    CompletableFuture<List<Integer>> unanswered = staleOk
+                            ? router.askInRounds(
+                                    definition.id(), List.copyOf(required), Integer::intValue, deadline, round)
+                            : router.askAll(definition.id(), deadline, round);
+                    isolation.watch(
+                            unanswered,
+                            () -> gathering.heardOthers,
+                            () -> gathering.giveUp(unanswered, staleOk ? required::contains : _ -> true));
+                    return unanswered.thenCompose(missing -> skipped.thenCompose(behind -> {
+                        if (!missing.isEmpty()) {
+                            throw router.unreachable(definition.id(), missing);
+                        }
+                        List<Laggard> laggards = behind.stream()
+                                .sorted()
+                                .map(partition -> memory.silentPartitions.laggard(table, partition))
+                                .toList();
+                        Cut given = gathering.cut();
+                        CompletableFuture<Cut> whole = behind.isEmpty()
+                                ? CompletableFuture.completedFuture(given)
+                                : memory.currentVersions
+                                        .join(limit -> learnBoundary(definition, limit), deadline, timer)
+                                        .thenCompose(_ -> durable(definition.id(), deadline))
+                                        .thenCompose(durable -> withDurable(given, durable, deadline));
+                        return whole.thenCompose(cut -> finish(cut, deadline))
+                                .thenApply(cut -> new Cuts.Chosen(cut, laggards));
+                    }));
+                });
+        return new SharedRounds.Round<>(chosen, () -> whyLate(definition, begun.get()));
+    }
+
+    private TidewaterException whyLate(TableDefinition table, @Nullable Gathering gathering) {
+        List<Integer> missing = gathering == null ? List.of() : gathering.missing(_ -> true);
+        return missing.isEmpty()
+                ? new TidewaterException(
+                        ErrorCode.UNAVAILABLE,
+                        "The catalog of table %s could not be read in time".formatted(table.name()))
+                : router.unreachable(table.id(), missing);
     }
 
     /** Whatever keeps a leader from answering may have kept the news of its last commits away too. */
-    private CompletableFuture<Empty> learnBoundary(TableDefinition table, Deadline deadline) {
-        return catalog.whenCurrent(table.id(), deadline.atMostMillis(BOUNDARY_PATIENCE_MILLIS))
-                .handle((_, failure) -> {
-                    if (failure != null) {
-                        throw new TidewaterException(
-                                ErrorCode.UNAVAILABLE,
-                                "A partition of %s does not answer, and neither the store nor the committer tells its durable position"
-                                        .formatted(table.name()),
-                                failure);
-                    }
-                    return Empty.VALUE;
-                });
+    private SharedRounds.Round<Empty> learnBoundary(TableDefinition table, Deadline deadline) {
+        Problem unknown = Problem.of(
+                ErrorCode.UNAVAILABLE,
+                "A partition of %s does not answer, and neither the store nor the committer tells its durable position"
+                        .formatted(table.name()));
+        return new SharedRounds.Round<>(
+                catalog.whenCurrent(table.id(), deadline.atMostMillis(BOUNDARY_PATIENCE_MILLIS))
+                        .handle((_, failure) -> {
+                            if (failure != null) {
+                                throw new TidewaterException(unknown, failure);
+                            }
+                            return Empty.VALUE;
+                        }),
+                unknown::toException);
     }
 
     /**
@@ -361,16 +382,17 @@ final class CutChooser {
 
         /** Ends the wait with the needed partitions that no answer has had, if there are any. */
         void giveUp(CompletableFuture<List<Integer>> unanswered, IntPredicate needed) {
-            List<Integer> missing;
-            synchronized (this) {
-                missing = IntStream.range(0, givenBy.length)
-                        .filter(partition -> givenBy[partition] == 0 && needed.test(partition))
-                        .boxed()
-                        .toList();
-            }
+            List<Integer> missing = missing(needed);
             if (!missing.isEmpty()) {
                 unanswered.complete(missing);
             }
+        }
+
+        synchronized List<Integer> missing(IntPredicate needed) {
+            return IntStream.range(0, givenBy.length)
+                    .filter(partition -> givenBy[partition] == 0 && needed.test(partition))
+                    .boxed()
+                    .toList();
         }
 
         private StageProtocol.After after(List<Integer> partitions) {

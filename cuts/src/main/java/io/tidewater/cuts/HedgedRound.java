@@ -25,6 +25,9 @@ final class HedgedRound<T> implements LeaderRound<T> {
     /** A leader is late when it has taken this many times as long as all but an eighth of them. */
     private static final int LATE_FACTOR = 3;
 
+    /** While more than these, and most of the leaders, are awaited, it is the cluster or this node that is busy. */
+    private static final int FEW = 3;
+
     /** Asks others about a leader's items, and says whether they answered for all. */
     interface StandIns<T> {
         CompletableFuture<Boolean> ask(String leader, List<T> items);
@@ -98,9 +101,9 @@ final class HedgedRound<T> implements LeaderRound<T> {
                 if (unanswered == 0) {
                     return;
                 }
-                if (leftNanos > 0) {
-                    alarm = timer.schedule(
-                            this::watch, Math.min(leftNanos, LEAST_PATIENCE_NANOS), TimeUnit.NANOSECONDS);
+                if (leftNanos > 0 || unanswered > Math.max(FEW, parts.size() / 2)) {
+                    long pauseNanos = leftNanos > 0 ? Math.min(leftNanos, LEAST_PATIENCE_NANOS) : MOST_PATIENCE_NANOS;
+                    alarm = timer.schedule(this::watch, pauseNanos, TimeUnit.NANOSECONDS);
                     return;
                 }
             }

@@ -3,6 +3,7 @@ package io.tidewater.cuts;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,7 +11,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
  * Lets callers that would put the same question share one round of it, which starts after all of them have asked. So when
@@ -21,39 +22,35 @@ final class SharedRounds<T> {
     /** Callers whose deadlines lie this close together fail together. */
     private static final long SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    private record Caller<T>(
-            Function<Deadline, CompletableFuture<T>> round, Deadline deadline, CompletableFuture<T> answer) {}
+    /** @param whyLate the error for a caller whose time runs out while the round goes on for others */
+    record Round<T>(CompletableFuture<T> answer, Supplier<TidewaterException> whyLate) {}
+
+    private record Caller<T>(Function<Deadline, Round<T>> round, Deadline deadline, CompletableFuture<T> answer) {}
 
     // Guarded by this.
     private List<Caller<T>> waiting = new ArrayList<>();
     private int running;
 
     /** @param round fails by the deadline that it is given. Any one caller's may be run for all */
-    CompletableFuture<T> join(
-            Function<Deadline, CompletableFuture<T>> round, Deadline deadline, ScheduledExecutorService timer) {
+    CompletableFuture<T> join(Function<Deadline, Round<T>> round, Deadline deadline, ScheduledExecutorService timer) {
         Caller<T> caller = new Caller<>(round, deadline, new CompletableFuture<>());
-        enter(List.of(caller), timer);
-        return caller.answer();
-    }
-
-    private void enter(List<Caller<T>> callers, ScheduledExecutorService timer) {
-        List<Caller<T>> batch;
         List<Caller<T>> queue;
         synchronized (this) {
             queue = waiting;
-            queue.addAll(callers);
-            batch = running < MAX_RUNNING ? take(queue) : List.of();
+            queue.add(caller);
         }
-        if (!batch.isEmpty()) {
-            start(batch, timer);
-        } else if (!callers.isEmpty()) {
+        if (!start(takeIfRoom(), timer)) {
             // The running rounds may have later deadlines, and only a round of its own can tell a caller which leader
             // is missing.
-            Caller<T> soonest = soonestOf(callers);
             Future<?> alarm = timer.schedule(
-                    () -> start(take(queue), timer), soonest.deadline().remainingMillis() / 2, TimeUnit.MILLISECONDS);
-            soonest.answer().whenComplete((_, _) -> alarm.cancel(false));
+                    () -> start(take(queue), timer), deadline.remainingMillis() / 2, TimeUnit.MILLISECONDS);
+            caller.answer().whenComplete((_, _) -> alarm.cancel(false));
         }
+        return caller.answer();
+    }
+
+    private synchronized List<Caller<T>> takeIfRoom() {
+        return running < MAX_RUNNING ? take(waiting) : List.of();
     }
 
     /** Gives nothing if that queue has had its round. */
@@ -67,52 +64,55 @@ final class SharedRounds<T> {
         return queue;
     }
 
-    private void start(List<Caller<T>> batch, ScheduledExecutorService timer) {
+    /**
+     * Returns whether there was a caller. The round has the latest of their deadlines. Under overload some caller is always about to
+     * run out of time, so a round that ended with the soonest would never finish.
+     */
+    private boolean start(List<Caller<T>> batch, ScheduledExecutorService timer) {
         if (batch.isEmpty()) {
-            return;
+            return false;
         }
-        long soonestNanos = soonestOf(batch).deadline().nanos();
-        Deadline limit = new Deadline(soonestNanos
-                + batch.stream()
-                        .mapToLong(caller -> caller.deadline().nanos() - soonestNanos)
-                        .filter(laterNanos -> laterNanos <= SLACK_NANOS)
-                        .max()
-                        .orElseThrow());
-        CompletableFuture.completedFuture(limit)
-                .thenCompose(batch.getLast().round())
-                .whenComplete((answer, failure) -> end(batch, limit, answer, failure, timer));
-    }
-
-    private void end(
-            List<Caller<T>> batch,
-            Deadline limit,
-            T answer,
-            @Nullable Throwable failure,
-            ScheduledExecutorService timer) {
-        synchronized (this) {
-            running--;
-        }
-        // A round that failed before its deadline would have failed for the callers with later deadlines too.
-        boolean ranOut = limit.remainingMillis() <= 1;
-        List<Caller<T>> again = new ArrayList<>();
+        long nowNanos = System.nanoTime();
+        Deadline limit = Collections.max(
+                        batch,
+                        Comparator.comparingLong(caller -> caller.deadline().nanos() - nowNanos))
+                .deadline();
+        Round<T> round = begin(batch.getLast(), limit);
         for (Caller<T> caller : batch) {
-            if (failure == null) {
-                caller.answer().complete(answer);
-            } else if (ranOut
-                    && caller.deadline().nanos() - limit.nanos() > 0
-                    && TidewaterException.from(failure).code().isTransient()) {
-                again.add(caller);
-            } else {
-                caller.answer().completeExceptionally(failure);
+            if (limit.nanos() - caller.deadline().nanos() > SLACK_NANOS) {
+                Future<?> expiry = timer.schedule(
+                        () -> caller.answer()
+                                .completeAsync(
+                                        () -> {
+                                            throw round.whyLate().get();
+                                        },
+                                        Runnable::run),
+                        caller.deadline().remainingMillis(),
+                        TimeUnit.MILLISECONDS);
+                caller.answer().whenComplete((_, _) -> expiry.cancel(false));
             }
         }
-        enter(again, timer);
+        round.answer().whenComplete((answer, failure) -> {
+            synchronized (this) {
+                running--;
+            }
+            for (Caller<T> caller : batch) {
+                if (failure == null) {
+                    caller.answer().complete(answer);
+                } else {
+                    caller.answer().completeExceptionally(failure);
+                }
+            }
+            start(takeIfRoom(), timer);
+        });
+        return true;
     }
 
-    private static <T> Caller<T> soonestOf(List<Caller<T>> callers) {
-        long nowNanos = System.nanoTime();
-        return callers.stream()
-                .min(Comparator.comparingLong(caller -> caller.deadline().nanos() - nowNanos))
-                .orElseThrow();
+    private static <T> Round<T> begin(Caller<T> caller, Deadline limit) {
+        try {
+            return caller.round().apply(limit);
+        } catch (RuntimeException e) {
+            return new Round<>(CompletableFuture.failedFuture(e), () -> TidewaterException.from(e));
+        }
     }
 }

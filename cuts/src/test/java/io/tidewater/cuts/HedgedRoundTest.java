@@ -1,10 +1,12 @@
 package io.tidewater.cuts;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.cuts.route.LeaderRound;
 import io.tidewater.spi.node.LateNodes;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -66,13 +71,34 @@ class HedgedRoundTest {
         assertThatThrownBy(ask()::join).hasMessageContaining("lost");
     }
 
+    @Test
+    void nobodyElseIsAskedWhileMostLeadersAreLate() throws Exception {
+        Map<String, List<Integer>> items =
+                IntStream.range(0, 12).boxed().collect(Collectors.toMap(number -> "n" + number, List::of));
+        Map<String, CompletableFuture<List<Integer>>> answers =
+                LeaderRound.each(items, (_, _) -> new CompletableFuture<>());
+        new HedgedRound<Integer>(_ -> answers, this::standIn, lateNodes, timer).ask(items);
+        // The timer runs its tasks in the order of their times, so the round has been looked at since its patience
+        // ended.
+        timer.schedule(() -> {}, 300, TimeUnit.MILLISECONDS).get();
+        assertThat(hedged).isEmpty();
+
+        timer.submit(() -> IntStream.range(1, 12)
+                        .forEach(number ->
+                                requireNonNull(answers.get("n" + number)).complete(List.of())))
+                .get();
+        assertThat(hedged.take()).isEqualTo("n0");
+    }
+
+    private CompletableFuture<Boolean> standIn(String node, List<Integer> items) {
+        hedged.add(node);
+        return standIns;
+    }
+
     private CompletableFuture<List<Integer>> ask() {
         return new HedgedRound<Integer>(
                         _ -> Map.of("quick", CompletableFuture.completedFuture(List.of()), "slow", leader),
-                        (node, _) -> {
-                            hedged.add(node);
-                            return standIns;
-                        },
+                        this::standIn,
                         lateNodes,
                         timer)
                 .ask(Map.of("quick", List.of(0), "slow", List.of(1)))

@@ -34,7 +34,10 @@ final class LoadPlanner {
     /** Owners that have been invited are awaited for this long. */
     private static final long GATHER_MILLIS = 1_000;
 
-    private static final long CUT_MILLIS = 5_000;
+    /** A mirror is needed most when the nodes are slow for lack of it, and one that fails is not tried again for a while. */
+    private static final long CUT_MILLIS = 60_000;
+
+    private static final long JOIN_MILLIS = 6_000;
 
     /** A scan starts this much earlier than it must, since other readers' clocks differ, and each would need another. */
     private static final long SLACK_MICROS = TimeUnit.SECONDS.toMicros(10);
@@ -60,7 +63,7 @@ final class LoadPlanner {
         SortedMap<Integer, String> owners = firstOwners(subject);
         return owners.size() <= 1
                 ? plan(subject, wanted.since(), alone)
-                : peers.call(owners.firstEntry().getValue(), LoadProtocol.JOIN, wanted, GATHER_MILLIS + CUT_MILLIS)
+                : peers.call(owners.firstEntry().getValue(), LoadProtocol.JOIN, wanted, JOIN_MILLIS)
                         .exceptionallyComposeAsync(_ -> plan(subject, wanted.since(), alone), loop);
     }
 

@@ -157,6 +157,7 @@ final class BatchExecution<S, P> {
             end(PendingRead::decline);
         } else if (cut == null) {
             batch.lacksLeader = true;
+            unfinished.values().forEach(callers -> callers.forEach(PendingRead::declineWhenExpired));
             whenDone(chooseCut(), this::completeCut);
         } else {
             Runnable next = () -> new RoundTrip(Map.of()).send();
@@ -218,18 +219,12 @@ final class BatchExecution<S, P> {
     /** It asks only for positions, so it also tells a leader that is late from one that has much to read, in {@link LateNodes}. */
     private CompletableFuture<Cuts.Chosen> chooseCut() {
         if (chosen == null || chosen.isCompletedExceptionally()) {
-            long soonestMillis = batch.reads.stream()
-                    .filter(read -> !read.answer.isDone())
-                    .mapToLong(read -> read.untilMillis() - Deadline.nowMillis())
-                    .min()
-                    .orElse(0);
-            Deadline limit = deadline.atMostMillis(Math.max(soonestMillis, PROBE_MILLIS));
             chosen = dependencies
                     .cuts()
                     .get()
-                    .choose(first.open().tableId(), List.of(), List.of(), false, limit)
+                    .choose(first.open().tableId(), List.of(), List.of(), false, deadline)
                     .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                            limit.remainingMillis() <= 1 ? QueryErrors.timedOut() : failure));
+                            deadline.remainingMillis() <= 1 ? QueryErrors.timedOut() : failure));
         }
         return chosen;
     }
