@@ -172,8 +172,13 @@ public final class SocketPeers implements Peers, AutoCloseable {
 
     @Override
     public void reconnect(String nodeId) {
-        // A node that is only busy would be slow to accept a new connection, and the controller would take it for down.
-        hangUp(nodeId, lane -> lane != Method.Lane.CONTROLLER);
+        hangUp(nodeId, lane -> lane == Method.Lane.LOG || lane == Method.Lane.PING);
+        // The node may be only busy. Its calls would then be lost, and the controller would take it for down.
+        lines.forEach((line, dialled) -> {
+            if (line.nodeId().equals(nodeId) && line.lane() != Method.Lane.CONTROLLER) {
+                dialled.connection().checkAlive();
+            }
+        });
     }
 
     @Override

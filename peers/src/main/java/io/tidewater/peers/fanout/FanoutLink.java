@@ -38,6 +38,8 @@ final class FanoutLink {
 
     private record Probe(CompletableFuture<Reply> reply, long sentNanos) {}
 
+    private record Delay(long millis, Deadline remembered) {}
+
     private record Sameness(int methodId, String target, ByteBuffer common, ByteBuffer part) {}
 
     private final Calls peers;
@@ -51,6 +53,7 @@ final class FanoutLink {
     private volatile @Nullable Probe probe;
     private volatile Deadline slowUntil = Deadline.afterMillis(0);
     private volatile Deadline brokenUntil = slowUntil;
+    private volatile Delay delay = new Delay(0, slowUntil);
 
     // Guarded by this.
     private List<Outgoing> waiting = new ArrayList<>();
@@ -75,6 +78,12 @@ final class FanoutLink {
     /** Whether its connection has lately failed. */
     boolean isBroken() {
         return !brokenUntil.hasPassed();
+    }
+
+    /** The longest that the neighbour has lately taken to answer a probe, or 0. */
+    long recentDelayMillis() {
+        Delay last = delay;
+        return last.remembered().hasPassed() ? 0 : last.millis();
     }
 
     /** Sends the calls now, as one message. */
@@ -109,20 +118,27 @@ final class FanoutLink {
      * Gives up the calls that have waited as long as they may for a frozen neighbour. A busy one answers probes on its
      * network thread.
      *
+     * @param excusedMillis how long a probe may take before it counts as unanswered
      * @return whether it still owes any answer
      */
-    boolean checkSilence() {
+    boolean checkSilence(long excusedMillis) {
         long now = System.nanoTime();
         long quietMillis = TimeUnit.NANOSECONDS.toMillis(now - quietSinceNanos);
         Probe last = probe;
         if (last != null && !last.reply().isDone()) {
             long unansweredMillis = Math.min(quietMillis, TimeUnit.NANOSECONDS.toMillis(now - last.sentNanos()));
-            open.forEach(bundle -> bundle.giveUp(2 * unansweredMillis));
+            open.forEach(bundle -> bundle.giveUp(2 * (unansweredMillis - excusedMillis)));
         } else if (open.stream().anyMatch(bundle -> 2 * quietMillis >= bundle.leastSilenceMillis)) {
             // Probing only after half of a call's patience keeps a slow cluster from being flooded.
             CompletableFuture<Reply> reply = peers.call(neighbour, bundleMethod, List.of(), PROBE_MILLIS);
             probe = new Probe(reply, now);
-            reply.thenRun(() -> quietSinceNanos = System.nanoTime());
+            reply.thenRun(() -> {
+                quietSinceNanos = System.nanoTime();
+                long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - now);
+                if (millis >= recentDelayMillis()) {
+                    delay = new Delay(millis, Deadline.afterMillis(PROBE_MILLIS));
+                }
+            });
         }
         synchronized (this) {
             return !open.isEmpty() || !waiting.isEmpty();

@@ -2,6 +2,8 @@ package io.tidewater.peers.fanout;
 
 import io.tidewater.core.wire.Method;
 import io.tidewater.spi.node.Calls;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
@@ -14,6 +16,12 @@ final class FanoutLinks {
     private static final long MAX_SILENCE_MILLIS = 1_000;
 
     private static final long CHECK_MILLIS = 50;
+
+    /** If so many neighbours have lately been slow to answer a probe, the cluster is busy, and silence is no sign of a fault. */
+    private static final int BUSY_NEIGHBOURS = 3;
+
+    private static final int BUSY_MARGIN = 3;
+    private static final long MAX_EXCUSED_MILLIS = 4_000;
 
     private record Line(String neighbour, Method.Lane lane) {}
 
@@ -56,11 +64,28 @@ final class FanoutLinks {
         }
     }
 
+    private long excusedMillis() {
+        Map<String, Long> delays = new HashMap<>();
+        links.forEach((line, link) -> {
+            long millis = link.recentDelayMillis();
+            if (millis > CHECK_MILLIS) {
+                delays.merge(line.neighbour(), millis, Math::max);
+            }
+        });
+        long commonMillis = delays.values().stream()
+                .sorted(Comparator.reverseOrder())
+                .skip(BUSY_NEIGHBOURS - 1)
+                .findFirst()
+                .orElse(0L);
+        return Math.min(BUSY_MARGIN * commonMillis, MAX_EXCUSED_MILLIS);
+    }
+
     private void check() {
         watching.set(false);
         boolean owed = false;
+        long excusedMillis = excusedMillis();
         for (FanoutLink link : links.values()) {
-            owed |= link.checkSilence();
+            owed |= link.checkSilence(excusedMillis);
         }
         if (owed) {
             watch();

@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +36,7 @@ class SilenceTest {
 
     private final List<Runnable> due = new ArrayList<>();
     private final List<String> asked = new ArrayList<>();
+    private final List<CompletableFuture<?>> probes = new ArrayList<>();
     private boolean answersProbes;
 
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(0) {
@@ -53,6 +55,8 @@ class SilenceTest {
                 asked.add(nodeId);
             } else if (answersProbes) {
                 reply.complete(null);
+            } else {
+                probes.add(reply);
             }
             return reply;
         }
@@ -83,6 +87,17 @@ class SilenceTest {
         CompletableFuture<String> answer = ask("n1");
         checkTwiceAfter(501);
 
+        assertThat(answer).isNotDone();
+    }
+
+    @Test
+    void silenceIsExcusedWhileSeveralNodesAreLate() throws InterruptedException {
+        assertThat(Stream.of("n1", "n2", "n3").map(this::ask)).hasSize(3);
+        checkTwiceAfter(1_400);
+        probes.forEach(probe -> probe.complete(null));
+
+        CompletableFuture<String> answer = ask("n4");
+        checkTwiceAfter(501);
         assertThat(answer).isNotDone();
     }
 

@@ -37,6 +37,6 @@ public interface Peers extends Calls {
     /** How long the node has left a probe unanswered. Asking sends one, so ask again and again while waiting for the node. */
     long silentMillis(String nodeId);
 
-    /** Drops the connections to a node that has gone silent, so that the next message opens a fresh one. */
+    /** Drops the log's connections to a node that has gone silent, and the others if they stay so. The next message opens a fresh one. */
     void reconnect(String nodeId);
 }
