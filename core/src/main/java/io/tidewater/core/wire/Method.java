@@ -16,7 +16,8 @@ public record Method<Q, R>(
 
     /** Two nodes have a connection for each lane in use, so that big messages do not delay urgent ones. */
     public enum Lane {
-        CONTROL(null),
+        /** Probes and small questions, which must not wait behind a flood on the threads of clients' sockets. */
+        CONTROL("control"),
         BULK(null),
         /** The log's streams. The log works on this thread too, so records cross no queue on their way. */
         LOG("log"),

@@ -25,6 +25,8 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ConnectionTest {
     record Text(String value) {}
@@ -114,12 +116,11 @@ class ConnectionTest {
         }
     }
 
-    @Test
-    void heartbeatsPassWhileEveryOtherThreadIsBusy() {
+    @ParameterizedTest
+    @EnumSource(names = {"CONTROLLER", "CONTROL"})
+    void heartbeatsAndProbesPassWhileEveryOtherThreadIsBusy(Method.Lane lane) {
         Connection connection = new Connection(
-                network.forLane(Method.Lane.CONTROLLER),
-                address,
-                Hello.ofNode("n1", "key").to("n2", Method.Lane.CONTROLLER));
+                network.forLane(lane), address, Hello.ofNode("n1", "key").to("n2", lane));
         connection.call(FOR_NODES, new Text("first"), 60_000).join();
         CompletableFuture<Void> released = new CompletableFuture<>();
         network.loops().forEach(loop -> loop.execute(released::join));
