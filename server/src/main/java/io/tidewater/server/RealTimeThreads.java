@@ -15,8 +15,11 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
@@ -27,7 +30,8 @@ import org.slf4j.LoggerFactory;
  * Gives the threads that writes, short reads and heartbeats pass through real-time priority, for as long as they mostly sleep.
  *
  * <p>A write wakes a dozen threads in turn, and Linux may leave any of them waiting a whole tick behind a seal or the
- * compiler. A thread that is busy gains nothing from priority and would starve the rest, so it loses it.
+ * compiler. A thread that is busy gains nothing from priority and would starve the rest, so it loses it. Fewer
+ * threads have it than there are cores. See {@code journal/priority-inversion.md}.
  *
  * <p>On a small machine they and the compiler also get larger shares of ordinary time. A cold node that is saturated would
  * otherwise compile so little that it stays cold. See {@code journal/small-machines.md}.
@@ -37,7 +41,12 @@ public final class RealTimeThreads {
 
     private static final Path THREADS = Path.of("/proc/self/task");
     private static final Pattern PROMPT = Pattern.compile(
-            "(log-sync|controller|raft-[a-z]+|(log|native|reads|trips|peers|heartbeats)-\\d[-\\d]*)\\s*");
+            "(log-sync|controller|raft-[a-z]+|(log|native|reads|trips|peers|control|heartbeats)-\\d[-\\d]*)\\s*");
+
+    /** The later a thread's name is listed, the sooner it gets a free place. */
+    private static final List<String> PREFERRED =
+            List.of("control", "reads", "native", "log-sync", "log", "heartbeats");
+
     private static final Pattern COMPILER = Pattern.compile("C[12] CompilerThre\\w*\\s*");
 
     /** Writes and refusals wait for these too: the thread of HTTP, carriers of virtual threads, timers and the collector. */
@@ -53,17 +62,18 @@ public final class RealTimeThreads {
     /** With more cores the compiler finds one. */
     private static final int MAX_CROWDED_CORES = 4;
 
-    private static final int COMPILER_NICENESS = -10;
-    private static final int PROMPT_NICENESS = -5;
+    private static final int NICENESS = -10;
     private static final int PRIO_PROCESS = 0;
     private static final int SCHED_OTHER = 0;
     private static final int SCHED_RR = 2;
     private static final int SCHED_RESET_ON_FORK = 0x4000_0000;
     private static final int CALLING_THREAD = 0;
     private static final int WRITE_PRIORITY = 1;
-    private static final int REVIEWER_PRIORITY = 2;
 
-    private final Map<Path, ThreadPriorityPolicy> watched = new HashMap<>();
+    private record Watched(Path thread, int rank, ThreadPriorityPolicy policy) {}
+
+    private final Semaphore places;
+    private final Map<Path, Watched> watched = new HashMap<>();
     private final MethodHandle setScheduler = Linker.nativeLinker()
             .downcallHandle(
                     Linker.nativeLinker().defaultLookup().findOrThrow("sched_setscheduler"),
@@ -74,20 +84,22 @@ public final class RealTimeThreads {
                     Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"),
                     FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
 
-    private RealTimeThreads() {}
+    private RealTimeThreads(int cores) {
+        places = ThreadPriorityPolicy.placesFor(cores);
+    }
 
-    /** For a process that runs one node. On one core, a real-time thread could spin waiting for one that it keeps from running. */
+    /** For a process that runs one node. */
     public static void start(Map<String, String> given) {
         Settings settings = new Settings(given);
-        if (settings.get(NodeSettings.REAL_TIME)
-                && new NodeSettings(settings).cores() > 1
-                && Files.isDirectory(THREADS)) {
-            Thread.ofPlatform().name("priorities").daemon().start(() -> new RealTimeThreads().run());
+        int cores = Math.min(
+                new NodeSettings(settings).cores(), Runtime.getRuntime().availableProcessors());
+        if (settings.get(NodeSettings.REAL_TIME) && cores > 1 && Files.isDirectory(THREADS)) {
+            Thread.ofPlatform().name("priorities").daemon().start(() -> new RealTimeThreads(cores).run());
         }
     }
 
     private void run() {
-        if (!setPriority(CALLING_THREAD, REVIEWER_PRIORITY)) {
+        if (!setPriority(CALLING_THREAD, WRITE_PRIORITY) || !setPriority(CALLING_THREAD, 0)) {
             LOG.info(
                     "This process may not use real-time priority, so the slowest writes take a few milliseconds longer");
             return;
@@ -101,7 +113,10 @@ public final class RealTimeThreads {
             long cpuNanos = system.getProcessCpuTime();
             LockSupport.parkNanos(REVIEW_NANOS);
             if (searching || system.getProcessCpuTime() - cpuNanos > QUIET_NANOS) {
-                Map.copyOf(watched).forEach(this::review);
+                watched.values().stream()
+                        .sorted(Comparator.comparingInt(Watched::rank).reversed())
+                        .toList()
+                        .forEach(each -> review(each.thread(), each.policy()));
             }
         }
     }
@@ -118,11 +133,12 @@ public final class RealTimeThreads {
         try {
             String name = watched.containsKey(thread) ? "" : Files.readString(thread.resolve("comm"));
             if (PROMPT.matcher(name).matches()) {
-                watched.put(thread, new ThreadPriorityPolicy(sample(thread)));
-                favour(idOf(thread), PROMPT_NICENESS);
+                int rank = PREFERRED.indexOf(name.replaceFirst("[-\\d\\s]*$", ""));
+                watched.put(thread, new Watched(thread, rank, new ThreadPriorityPolicy(sample(thread), places)));
+                favour(idOf(thread));
             } else if (COMPILER.matcher(name).matches()
                     || WAITED_FOR.matcher(name).matches()) {
-                favour(idOf(thread), COMPILER_NICENESS);
+                favour(idOf(thread));
             }
         } catch (IOException _) {
             // The thread has ended since it was listed.
@@ -138,6 +154,7 @@ public final class RealTimeThreads {
                 case KEEP -> {}
             }
         } catch (IOException ended) {
+            standing.threadEnded();
             watched.remove(thread);
         }
     }
@@ -147,10 +164,10 @@ public final class RealTimeThreads {
     }
 
     /** A process without the right goes on as it is. */
-    private void favour(int threadId, int niceness) {
+    private void favour(int threadId) {
         if (Runtime.getRuntime().availableProcessors() <= MAX_CROWDED_CORES && setPriority(threadId, 0)) {
             try {
-                int _ = (int) setNiceness.invokeExact(PRIO_PROCESS, threadId, niceness);
+                int _ = (int) setNiceness.invokeExact(PRIO_PROCESS, threadId, NICENESS);
             } catch (Throwable e) {
                 throw new IllegalStateException("Cannot call setpriority", e);
             }
