@@ -62,6 +62,7 @@ final class DerivedPart implements AutoCloseable {
 
     /** It does not wait for other nodes. */
     static DerivedPart start(StageDependencies parts, ViewCompiler compiler, Supplier<Cuts> cuts) {
+        IndexKind.loadLucene();
         DerivedPart part = new DerivedPart(parts, compiler, cuts);
         part.stages.start();
         part.resolvers.start();

@@ -30,6 +30,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
+import org.apache.lucene.codecs.Codec;
+import org.apache.lucene.util.VectorUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +66,15 @@ public final class IndexKind implements PieceKind {
 
     public static Binding bind(IndexDefinition index, Engine engine, MemoryPool memory) {
         return new Binding(index.id(), storageId(index), index.stageName(), new IndexKind(engine, memory, index));
+    }
+
+    /**
+     * To be called before any request is served. Lucene logs while it initializes its classes, and each virtual thread that waits for
+     * those keeps its carrier. With none left, the thread that holds the log's lock cannot go on.
+     */
+    public static void loadLucene() {
+        Codec.getDefault();
+        VectorUtil.dotProduct(new float[1], new float[1]);
     }
 
     public static long storageId(IndexDefinition index) {
