@@ -56,6 +56,16 @@ public interface Access {
         return "";
     }
 
+    /** Equal for the calls that share one turn in the queues of reads. */
+    default Object caller() {
+        return this;
+    }
+
+    /** The same rights, for a {@link #caller} that is told by its key and this origin. */
+    default Access from(Origin origin) {
+        return this;
+    }
+
     default QueryQuota quota() {
         return QueryQuota.UNLIMITED;
     }

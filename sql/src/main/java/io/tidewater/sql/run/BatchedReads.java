@@ -81,6 +81,7 @@ public final class BatchedReads implements ShortReadPath {
         private final Read read;
         private final List<ColumnType> inputTypes;
         private final AtomicInteger declinedInARow = new AtomicInteger();
+        private final AtomicInteger open = new AtomicInteger();
         private final AtomicInteger toSkip = new AtomicInteger();
         private volatile long answeredMillis = Deadline.nowMillis();
 
@@ -105,11 +106,16 @@ public final class BatchedReads implements ShortReadPath {
             if (steps == null || request == null) {
                 return null;
             }
-            return scheduler.submit(request.read(), caller, timeoutMillis).thenApply(result -> {
-                Optional<Answer> answer = result.map(rows -> finish(steps, rows, request.lookup()));
-                adjustSkipping(answer.isPresent());
-                return answer;
-            });
+            long beganMillis = Deadline.nowMillis();
+            open.incrementAndGet();
+            return scheduler
+                    .submit(request.read(), caller, timeoutMillis)
+                    .whenComplete((_, _) -> open.decrementAndGet())
+                    .thenApply(result -> {
+                        Optional<Answer> answer = result.map(rows -> finish(steps, rows, request.lookup()));
+                        adjustSkipping(answer.isPresent(), beganMillis);
+                        return answer;
+                    });
         }
 
         private @Nullable Batched requestOf(Pruning pruning, ReadRequests requests) {
@@ -152,15 +158,17 @@ public final class BatchedReads implements ShortReadPath {
 
         /**
          * A statement whose results are always too large would waste a batch each time, so twice as many of its runs skip batches
-         * after each that is declined. While others are answered, that would turn each miss into many.
+         * after each that is declined. While others are answered, that would turn each miss into many. So it would if
+         * many are only late.
          */
-        private void adjustSkipping(boolean isAnswered) {
+        private void adjustSkipping(boolean isAnswered, long beganMillis) {
             long nowMillis = Deadline.nowMillis();
             if (isAnswered) {
                 answeredMillis = nowMillis;
                 declinedInARow.set(0);
                 toSkip.set(0);
-            } else if (nowMillis - answeredMillis >= TRUST_MILLIS) {
+            } else if (nowMillis - answeredMillis >= TRUST_MILLIS
+                    && (nowMillis - beganMillis < BatchScheduler.LEAST_TIMEOUT_MILLIS / 2 || open.get() == 0)) {
                 toSkip.set((1 << declinedInARow.getAndUpdate(count -> Math.min(count + 1, MAX_DOUBLINGS))) - 1);
             }
         }

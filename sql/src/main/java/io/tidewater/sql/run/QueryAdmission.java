@@ -226,7 +226,7 @@ final class QueryAdmission {
     }
 
     private synchronized boolean offerShort(Ticket ticket, List<Long> tableIds, Access access) {
-        return lanes.offerShort(ticket, List.of(tableIds, access.principal()), access, Deadline.nowMillis());
+        return lanes.offerShort(ticket, List.of(tableIds, access.principal()), access.caller(), Deadline.nowMillis());
     }
 
     private synchronized boolean offerLong(Ticket ticket, Access access) {

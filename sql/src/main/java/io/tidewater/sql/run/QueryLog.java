@@ -250,6 +250,10 @@ final class QueryLog implements AutoCloseable {
         }
     }
 
+    NodeContext node() {
+        return node;
+    }
+
     /** A caller that stops reading without closing must not keep its place for ever. */
     private void endAbandoned() {
         for (RunningQuery query : running.values()) {

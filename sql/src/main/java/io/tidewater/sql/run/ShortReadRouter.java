@@ -9,7 +9,9 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.KeyOwners;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.core.wire.Method;
 import io.tidewater.scan.ReadQueue;
+import io.tidewater.scan.batch.BatchScheduler;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.ShortReads;
@@ -41,19 +43,27 @@ public final class ShortReadRouter implements ShortReads {
     /** A statement in parentheses has none. */
     private static final Set<String> FIRST_KEYWORDS = Set.of("SELECT", "WITH", "FROM", "");
 
+    /** A failover is over sooner. */
+    private static final long LATE_MILLIS = 3_000;
+
     record Route(ShortReadPath.Prepared statement, ShortReadPath.Counters counters) {}
 
     private final PlanCache plans;
     private final QueryLog log;
     private final TokenChecks tokenChecks;
+    private final Supplier<Cuts> cuts;
+    private final StarvationGate starvation;
     private final List<ShortReadPath> paths;
 
     /** @param paths the cheapest first */
     public ShortReadRouter(Coordinator coordinator, Supplier<Cuts> cuts, List<ShortReadPath> paths) {
+        this.starvation =
+                new StarvationGate(coordinator.log().node().peers().loopOf(Method.Lane.CONTROL), Deadline::nowMillis);
         this.plans = coordinator.planCache();
         this.log = coordinator.log();
         this.tokenChecks = new TokenChecks(
                 (tableId, tokens, deadline) -> cuts.get().choose(tableId, tokens, List.of(), false, deadline));
+        this.cuts = cuts;
         this.paths = paths;
     }
 
@@ -88,7 +98,13 @@ public final class ShortReadRouter implements ShortReads {
         private final Literals written;
         private final long beganNanos = System.nanoTime();
 
+        /** What was left of its timeout when it last began with the first path. */
+        private int offeredMillis;
+
+        private boolean isLate;
+
         Attempt(QueryRequest request, Access access) {
+            this.offeredMillis = request.timeoutMillis();
             this.request = request;
             this.access = access;
             this.written = new Literals(request.sql(), request.params());
@@ -130,16 +146,36 @@ public final class ShortReadRouter implements ShortReads {
                 plan.floodGate = null;
                 return route(plan, statement);
             }
-            if (!gate.admits(access, leftMillis(), nowNanos)) {
+            if (!gate.admits(access.caller(), leftMillis(), nowNanos)) {
                 routesOf(plan, statement.sql()).getLast().counters().refused().increment();
                 return CompletableFuture.failedFuture(QueryErrors.overloaded(
                         "This statement comes far more often than it can be answered", gate.backoffMillis(nowNanos)));
             }
             return DECLINED.thenCompose(_ -> route(plan, statement))
-                    .whenComplete((page, _) -> gate.ended(access, page != null && page.isPresent(), System.nanoTime()));
+                    .whenComplete((page, _) ->
+                            gate.ended(access.caller(), page != null && page.isPresent(), System.nanoTime()));
         }
 
         private CompletableFuture<Optional<QueryPage>> route(CachedPlan plan, Literals statement) {
+            List<Route> routes = routesOf(plan, statement.sql());
+            if (routes.isEmpty()) {
+                return offerToAll(plan, statement);
+            }
+            StarvationGate.Pass pass = starvation.admit(access.caller());
+            if (pass == null) {
+                return CompletableFuture.failedFuture(tooBusy(routes.getFirst()));
+            }
+            return DECLINED.thenCompose(_ -> offerToAll(plan, statement))
+                    .whenComplete((_, failure) -> pass.end(failure == null))
+                    .thenApply(page -> {
+                        if (page.isEmpty() && starvation.isFlooding(access.caller())) {
+                            throw tooBusy(routes.getLast());
+                        }
+                        return page;
+                    });
+        }
+
+        private CompletableFuture<Optional<QueryPage>> offerToAll(CachedPlan plan, Literals statement) {
             CompletableFuture<Optional<QueryPage>> answer =
                     offer(plan, statement, routesOf(plan, statement.sql()).iterator());
             if (answer == null && !statement.sql().equals(written.sql())) {
@@ -161,19 +197,48 @@ public final class ShortReadRouter implements ShortReads {
                                 if (answer.isPresent() && mayHaveTokens(cutOf(answer.get()), request.after())) {
                                     return finish(route, plan.table, answer.get());
                                 }
+                                if (offeredMillis - leftMillis() >= offeredMillis / 4 && starvation.isOverloaded()) {
+                                    throw tooBusy(route);
+                                }
                                 route.counters().declined().increment();
-                                return Objects.requireNonNullElse(offer(plan, statement, routes), DECLINED);
+                                return Objects.requireNonNullElseGet(
+                                        offer(plan, statement, routes), () -> leave(plan, statement, route));
                             });
                 }
             }
             return null;
         }
 
+        /**
+         * For a read that every path has declined. If it is one of many that have waited in vain, it would cost more by itself, and
+         * still fail. So it waits for a cut, which all such reads share and whose error names a missing leader, and then starts again.
+         */
+        private CompletableFuture<Optional<QueryPage>> leave(CachedPlan plan, Literals statement, Route last) {
+            int waitedMillis = offeredMillis - leftMillis();
+            isLate = isLate || (waitedMillis >= LATE_MILLIS && starvation.isCrowded());
+            if (!isLate || waitedMillis < offeredMillis / 4) {
+                return DECLINED;
+            }
+            return cuts.get()
+                    .choose(plan.table.id(), List.of(), List.of(), false, Deadline.afterMillis(leftMillis() * 3L / 4))
+                    .thenCompose(_ -> {
+                        if (leftMillis() >= BatchScheduler.LEAST_TIMEOUT_MILLIS + ReadQueue.TARGET_MILLIS) {
+                            offeredMillis = leftMillis();
+                            return run(plans.find(statement.sql()), statement);
+                        }
+                        throw tooBusy(last);
+                    });
+        }
+
         private @Nullable CompletableFuture<Optional<Answer>> begin(
                 Route route, CachedPlan plan, List<@Nullable Object> params) {
             try {
                 return route.statement()
-                        .run(params, new Arguments(params, plan.parameterCount, Instant.now()), access, leftMillis());
+                        .run(
+                                params,
+                                new Arguments(params, plan.parameterCount, Instant.now()),
+                                access.caller(),
+                                leftMillis());
             } catch (TidewaterException _) {
                 return null;
             }
@@ -233,6 +298,12 @@ public final class ShortReadRouter implements ShortReads {
         } catch (TidewaterException _) {
             return false;
         }
+    }
+
+    private static TidewaterException tooBusy(Route route) {
+        route.counters().refused().increment();
+        return QueryErrors.overloaded(
+                "The nodes are too busy to answer this read in time", ReadQueue.LEAST_BACKOFF_MILLIS);
     }
 
     private static void noteRefusal(CachedPlan plan, Route route, @Nullable Throwable failure) {
