@@ -43,6 +43,6 @@ final class NodeCommand extends Subcommand {
             // A planned stop would use the parts that have failed. A crash is safe, and others fail over at once.
             Runtime.getRuntime().halt(1);
         });
-        return Foreground.serveUntilSignalled(node::close);
+        return Foreground.serveUntilSignalled(node::closeAfterClients);
     }
 }

@@ -186,6 +186,7 @@ final class ReadLoop {
         private int copies;
         private int failures;
         private @Nullable FloodThrottle throttle;
+        private @Nullable TidewaterException lastRefusal;
 
         /** Where the latest copy is waiting. */
         private @Nullable String address;
@@ -276,9 +277,10 @@ final class ReadLoop {
                     || !failure.code().isTransient()
                     || NANOSECONDS.toMillis(delayNanos) >= deadline.remainingMillis()) {
                 end(false);
-                result.completeExceptionally(failure);
+                result.completeExceptionally(reasonAfter(failure));
                 return;
             }
+            lastRefusal = failure.problem().retryAfterMillis() == null ? lastRefusal : failure;
             // A node that refuses at once would otherwise look idle, and be given more.
             waitingAt.merge(node, 1, Integer::sum);
             loop.schedule(
@@ -288,6 +290,12 @@ final class ReadLoop {
                     },
                     delayNanos,
                     NANOSECONDS);
+        }
+
+        /** If refusals have used up much of its time, they are why the last attempt had too little. */
+        private TidewaterException reasonAfter(TidewaterException failure) {
+            boolean hadLittleTime = NANOSECONDS.toMillis(deadline.nanos() - sentNanos) < timeout.toMillis() / 4 * 3;
+            return lastRefusal != null && failure.code() == ErrorCode.TIMEOUT && hadLittleTime ? lastRefusal : failure;
         }
 
         private long delayNanos(Problem problem) {

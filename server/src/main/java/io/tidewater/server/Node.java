@@ -41,6 +41,7 @@ import io.tidewater.server.observe.NodeReports;
 import io.tidewater.server.observe.PeerLatencies;
 import io.tidewater.server.observe.UtilizationReporter;
 import io.tidewater.server.postgres.PostgresServer;
+import io.tidewater.server.service.OpenCalls;
 import io.tidewater.server.service.RequestWorkers;
 import io.tidewater.server.service.Services;
 import io.tidewater.server.service.StallTimeouts;
@@ -91,10 +92,12 @@ public final class Node implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final long HANDOVER_MILLIS = 10_000;
+    private static final long OPEN_CALLS_MILLIS = 10_000;
 
     /** What to close, last started first. */
     private final ArrayDeque<AutoCloseable> started;
 
+    private final OpenCalls calls = new OpenCalls();
     private final ControlPart control;
     private final LogPart log;
     private final OperatorEndpoints operators;
@@ -119,7 +122,7 @@ public final class Node implements AutoCloseable {
         SocketPeers peers = own(new SocketPeers(self.id(), security.clusterSecret(), outbound, dispatcher));
         NodeContext context = new NodeContext(
                 self.id(), self.runId(), directory, own.cores(), own.memoryBytes(), settings, new Metrics(), peers);
-        HttpRoutes routes = new HttpRoutes(authenticator);
+        HttpRoutes routes = new HttpRoutes(authenticator, calls);
         ClientBuffers buffers =
                 new ClientBuffers(context.bytesFor(MemoryShare.HTTP_BODIES), settings.get(StallTimeouts.TIMEOUT));
         context.metrics()
@@ -252,7 +255,8 @@ public final class Node implements AutoCloseable {
                 stages.forClients(query.shortReads()),
                 own(new RequestWorkers(own.cores())),
                 own(new ErasureService(new NodeParts(context, cluster, log, objects, lake, query))),
-                lake);
+                lake,
+                calls);
         new NativeEndpoints(services, keys, context.memory(), reports, dispatcher);
         new WriteEndpoints(services, routes);
         new SqlEndpoint(services, new StatementTickets(context, routes), routes);
@@ -307,6 +311,17 @@ public final class Node implements AutoCloseable {
     /** Stops without a handover, since nobody will go on with its logs. */
     void abandon() {
         closeAll(started);
+    }
+
+    /** Hands its partitions over, and lets clients finish and move to other nodes, if any stay. {@link #close} follows. */
+    void seeClientsOff() {
+        control.leave(Deadline.afterMillis(HANDOVER_MILLIS));
+        if (control.cluster().state().members().values().stream()
+                        .filter(Member::isOnDuty)
+                        .count()
+                > 1) {
+            calls.finish(Deadline.afterMillis(OPEN_CALLS_MILLIS));
+        }
     }
 
     /** A planned stop: it hands its partitions over and replicates what it has accepted. */

@@ -51,6 +51,14 @@ public final class NodeRuns implements AutoCloseable {
         return failure.copy();
     }
 
+    /** A planned stop that fails no client's call, unless that takes long. */
+    public synchronized void closeAfterClients() {
+        if (current != null) {
+            current.seeClientsOff();
+        }
+        close();
+    }
+
     /** A planned stop. */
     @Override
     public synchronized void close() {

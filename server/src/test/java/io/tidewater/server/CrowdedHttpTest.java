@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.core.wire.ClientBuffers;
 import io.tidewater.core.wire.Network;
 import io.tidewater.server.http.HttpRoutes;
+import io.tidewater.server.service.OpenCalls;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.task.Threads;
@@ -40,7 +41,7 @@ class CrowdedHttpTest {
     @Test
     void aCrowdOfStatementsIsRefusedBeforeItHoldsUpWritesForLong() throws IOException {
         InetSocketAddress address = listen();
-        for (int each = 0; each <= READERS; each++) {
+        for (int each = 0; each < READERS + 2; each++) {
             sockets.add(new Socket(address.getAddress(), address.getPort()));
             send(sockets.getLast(), "GET");
             assertThat(answer(sockets.getLast())).startsWith("HTTP/1.1 200");
@@ -56,10 +57,13 @@ class CrowdedHttpTest {
         for (Socket reader : readers) {
             send(reader, "POST");
         }
+        Socket quiet = sockets.get(READERS);
+        send(quiet, "POST", "dashboard");
         send(sockets.getLast(), "GET");
         allSent.complete(null);
 
         assertThat(answer(sockets.getLast())).startsWith("HTTP/1.1 200");
+        assertThat(answer(quiet)).startsWith("HTTP/1.1 200");
         List<String> answers = new ArrayList<>();
         for (Socket reader : readers) {
             answers.add(answer(reader));
@@ -78,7 +82,7 @@ class CrowdedHttpTest {
     /** A POST is a statement that takes 10 ms of the connections' thread, and a GET stands for a write. Neither needs a lease. */
     private InetSocketAddress listen() {
         SecuritySettings security = new SecuritySettings(new Settings(Map.of()), true);
-        HttpRoutes routes = new HttpRoutes(security.newAuthenticator(true));
+        HttpRoutes routes = new HttpRoutes(security.newAuthenticator(true), new OpenCalls());
         routes.addForOperators("GET", "/work", (exchange, _) -> exchange.send(200, "text/plain", new byte[0]));
         routes.addPrompt("POST", "/work", exchange -> {
             Threads.backOff(10);
@@ -95,9 +99,13 @@ class CrowdedHttpTest {
     }
 
     private static void send(Socket socket, String method) throws IOException {
+        send(socket, method, "crowd");
+    }
+
+    private static void send(Socket socket, String method, String program) throws IOException {
         socket.getOutputStream()
-                .write("%s /work HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 0\r\n\r\n"
-                        .formatted(method)
+                .write("%s /work HTTP/1.1\r\nHost: 127.0.0.1\r\nUser-Agent: %s\r\nContent-Length: 0\r\n\r\n"
+                        .formatted(method, program)
                         .getBytes(US_ASCII));
     }
 

@@ -136,6 +136,12 @@ final class InProcessCluster implements AutoCloseable {
         nodes[node] = NodeRuns.start(values, interposer);
     }
 
+    /** As on SIGTERM. */
+    void stopAfterClients(int node) {
+        nodes[node].closeAfterClients();
+        stop(node);
+    }
+
     void stop(int node) {
         if (nodes[node] != null) {
             nodes[node].close();

@@ -8,6 +8,7 @@ import io.tidewater.core.wire.Hello;
 import io.tidewater.peers.SocketPeers;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.Access.Right;
+import io.tidewater.spi.sql.Origin;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,7 +22,7 @@ public final class Authenticator implements ScramKeys {
     private final String clusterSecret;
     private final @Nullable KeyHashes adminKey;
     private final boolean isAudited;
-    private final Access everything = new Everything();
+    private final Access everything = new Everything(new Object());
     private volatile @Nullable KeyRing ring;
 
     /** An empty secret or key lets everyone in, which a node allows only on loopback. */
@@ -99,9 +100,9 @@ public final class Authenticator implements ScramKeys {
 
     public SocketPeers.Caller admit(Hello hello) {
         if (hello.nodeId() == null) {
-            // Queues of reads tell callers apart by their Access, so each connection has its own.
+            // Each connection is a caller of its own in the queues of reads.
             Access access = admitClient(hello.secret());
-            return new SocketPeers.Caller("", isFromSettings(access) ? new Everything() : access);
+            return new SocketPeers.Caller("", isFromSettings(access) ? new Everything(new Object()) : access);
         }
         if (!isClusterSecret(hello.secret())) {
             throw new TidewaterException(
@@ -124,6 +125,22 @@ public final class Authenticator implements ScramKeys {
     }
 
     private final class Everything implements Access {
+        private final Object caller;
+
+        Everything(Object caller) {
+            this.caller = caller;
+        }
+
+        @Override
+        public Object caller() {
+            return caller;
+        }
+
+        @Override
+        public Access from(Origin origin) {
+            return new Everything(origin);
+        }
+
         @Override
         public boolean allows(Right right, String table) {
             return true;

@@ -4,8 +4,10 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.Access.Right;
+import io.tidewater.spi.sql.Origin;
 import io.tidewater.spi.sql.QueryQuota;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
 
 /** The rights of one key. It looks the key up at every check, so a revocation reaches connections that are open. */
 final class KeyAccess implements Access {
@@ -16,8 +18,14 @@ final class KeyAccess implements Access {
     private final ApiKey key;
     private final String principal;
     private final QueryQuota quota;
+    private final Object caller;
 
     KeyAccess(KeyRing ring, ApiKey key) {
+        this(ring, key, new Object());
+    }
+
+    private KeyAccess(KeyRing ring, ApiKey key, Object caller) {
+        this.caller = caller;
         this.ring = ring;
         this.key = key;
         this.quota = ring.quotaOf(key);
@@ -59,6 +67,16 @@ final class KeyAccess implements Access {
     @Override
     public void requireUnrevoked() {
         requireValid();
+    }
+
+    @Override
+    public Object caller() {
+        return caller;
+    }
+
+    @Override
+    public Access from(Origin origin) {
+        return new KeyAccess(ring, key, List.of(key.id(), origin));
     }
 
     @Override

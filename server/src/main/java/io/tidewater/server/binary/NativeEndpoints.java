@@ -24,6 +24,7 @@ import io.tidewater.server.observe.NodeReports;
 import io.tidewater.server.parameters.ClientParameters;
 import io.tidewater.server.service.KafkaOwners;
 import io.tidewater.server.service.KafkaTokens;
+import io.tidewater.server.service.OpenCalls;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.MemoryPool;
@@ -40,6 +41,7 @@ public final class NativeEndpoints {
     private final Services services;
     private final KafkaOwners kafkaOwners;
     private final MemoryPool pool;
+    private final OpenCalls calls;
     private final Dispatcher<SocketPeers.Caller> dispatcher;
     private final Cursors cursors = new Cursors();
     private final Routes routes = new Routes();
@@ -52,6 +54,7 @@ public final class NativeEndpoints {
             Dispatcher<SocketPeers.Caller> dispatcher) {
         this.kafkaOwners = new KafkaOwners(services.writes(), keys::principals);
         this.pool = pool;
+        this.calls = services.calls();
         this.services = services;
         this.dispatcher = dispatcher;
         serve(ClientProtocol.WRITE, this::write);
@@ -184,10 +187,14 @@ public final class NativeEndpoints {
 
     private CompletableFuture<QueryPage> execute(
             QueryRequest request, SocketPeers.Caller caller, CompletableFuture<Void> abandoned) {
+        if (calls.isClosed()) {
+            throw OpenCalls.refusal();
+        }
         RequestMemory memory = pool.forGrowingRequest();
         try {
             memory.growTo(Services.heapBytes(request));
-            return services.submit(request, caller.access(), abandoned, result -> cursors.first(result, abandoned))
+            return counted(services.submit(
+                            request, caller.access(), abandoned, result -> cursors.first(result, abandoned)))
                     .whenComplete((_, _) -> memory.close());
         } catch (RuntimeException e) {
             memory.close();
@@ -198,13 +205,26 @@ public final class NativeEndpoints {
     /** A client asks for a page only once, so a refusal ends its result. */
     private CompletableFuture<QueryPage> nextPage(
             QueryPage.Next request, SocketPeers.Caller caller, CompletableFuture<Void> abandoned) {
+        calls.begin();
         try {
             valid(caller);
-            return services.workers().query(() -> cursors.next(request, abandoned));
+            return counted(services.workers().query(() -> cursors.next(request, abandoned)));
         } catch (RuntimeException e) {
             Thread.startVirtualThread(() -> cursors.drop(request.cursor()));
             throw e;
+        } finally {
+            calls.end();
         }
+    }
+
+    /** Keeps a call open until the next page is asked for. Short reads need no such care, since a client sends those again. */
+    private CompletableFuture<QueryPage> counted(CompletableFuture<QueryPage> coming) {
+        calls.begin();
+        coming.whenComplete((page, _) -> {
+            CompletableFuture<?> taken = page == null ? null : cursors.whenTaken(page);
+            (taken == null ? coming : taken).whenComplete((_, _) -> calls.end());
+        });
+        return coming;
     }
 
     private CompletableFuture<WriteAck> write(WriteRequest request, SocketPeers.Caller caller) {

@@ -1,5 +1,7 @@
 package io.tidewater.server.http;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
@@ -11,17 +13,22 @@ final class EventLoopCongestion {
     /** A turn that is long for fewer requests was slowed by something else, such as a pause. */
     private static final int CROWD = 64;
 
+    private static final int FEW = 8;
     private static final long LONG_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    private final Map<Object, Integer> requestsByCaller = new HashMap<>();
     private int requests;
     private long beganNanos;
 
-    /** Counts a request whose work would begin on this thread, and says whether the turn has room for it. */
-    boolean admit(Executor thread, long nowNanos) {
+    /** Counts a request whose work would begin on this thread, and says whether the turn has room for it. It always has for a quiet caller. */
+    boolean admit(Executor thread, Object caller, long nowNanos) {
         if (requests++ == 0) {
             beganNanos = nowNanos;
+            requestsByCaller.clear();
             thread.execute(() -> requests = 0);
         }
-        return requests <= CROWD || nowNanos - beganNanos < LONG_TURN_NANOS;
+        int own = requestsByCaller.merge(caller, 1, Integer::sum);
+        boolean isQuiet = own <= Math.min(FEW, requests / (2 * requestsByCaller.size()));
+        return requests <= CROWD || isQuiet || nowNanos - beganNanos < LONG_TURN_NANOS;
     }
 }

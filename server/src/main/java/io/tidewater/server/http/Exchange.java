@@ -26,10 +26,12 @@ import io.tidewater.core.wire.ClientBuffers;
 import io.tidewater.core.wire.ConnectionLimiter;
 import io.tidewater.spi.node.RequestMemory;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.Origin;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -183,6 +185,11 @@ public final class Exchange {
 
     Channel channel() {
         return channel;
+    }
+
+    Origin origin() {
+        return new Origin(
+                ((InetSocketAddress) channel.remoteAddress()).getAddress(), header(HttpHeaderNames.USER_AGENT));
     }
 
     boolean hasSmallBody() {

@@ -13,6 +13,7 @@ import io.tidewater.core.wire.ClientBuffers;
 import io.tidewater.core.wire.ConnectionLimiter;
 import io.tidewater.core.wire.Network;
 import io.tidewater.server.auth.Authenticator;
+import io.tidewater.server.service.OpenCalls;
 import io.tidewater.spi.node.MemoryPool;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -83,10 +84,12 @@ public final class HttpRoutes {
     }
 
     private final Authenticator authenticator;
+    private final OpenCalls calls;
     private final List<Route> routes = new CopyOnWriteArrayList<>();
     private volatile boolean complete;
 
-    public HttpRoutes(Authenticator authenticator) {
+    public HttpRoutes(Authenticator authenticator, OpenCalls calls) {
+        this.calls = calls;
         this.authenticator = authenticator;
     }
 
@@ -96,7 +99,9 @@ public final class HttpRoutes {
 
     public void addPrompt(String method, String pattern, PromptHandler handler) {
         routes.add(new Route(method, segments(pattern), Audience.CLIENTS, (exchange, _, done) -> {
-            if (!CONGESTION.get().admit(exchange.channel().eventLoop(), System.nanoTime())) {
+            if (!CONGESTION
+                    .get()
+                    .admit(exchange.channel().eventLoop(), exchange.access().caller(), System.nanoTime())) {
                 finish(exchange, failing(crowded()), done);
             } else if (exchange.hasSmallBody()) {
                 begin(handler, exchange, done);
@@ -143,10 +148,12 @@ public final class HttpRoutes {
             refuseOtherOrigins(exchange, open);
             if (!open) {
                 String header = Objects.requireNonNullElse(exchange.header(HttpHeaderNames.AUTHORIZATION), "");
-                exchange.grant(authenticator.admitClient(
-                        header.regionMatches(true, 0, "Bearer ", 0, 7)
-                                ? header.substring(7).strip()
-                                : null));
+                exchange.grant(authenticator
+                        .admitClient(
+                                header.regionMatches(true, 0, "Bearer ", 0, 7)
+                                        ? header.substring(7).strip()
+                                        : null)
+                        .from(exchange.origin()));
                 ConnectionLimiter.welcome(exchange.channel());
             }
             exchange.queryParameters();
@@ -159,6 +166,9 @@ public final class HttpRoutes {
 
     /** Called on the connection's thread. {@code done} runs on any. */
     void answer(Exchange exchange, Runnable done) {
+        if (calls.isStopping()) {
+            exchange.closeAfterAnswer();
+        }
         Route route;
         try {
             route = find(exchange);
@@ -166,7 +176,20 @@ public final class HttpRoutes {
             finish(exchange, failing(e), done);
             return;
         }
-        route.starter().start(exchange, route.namesIn(exchange.path()), done);
+        if (route.audience() != Audience.CLIENTS) {
+            route.starter().start(exchange, route.namesIn(exchange.path()), done);
+            return;
+        }
+        calls.begin();
+        Runnable ended = () -> {
+            calls.end();
+            done.run();
+        };
+        if (calls.isClosed()) {
+            finish(exchange, failing(OpenCalls.refusal()), ended);
+        } else {
+            route.starter().start(exchange, route.namesIn(exchange.path()), ended);
+        }
     }
 
     private static Starter blocking(Handler handler) {

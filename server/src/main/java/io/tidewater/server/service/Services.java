@@ -30,7 +30,8 @@ public record Services(
         ShortReads shortReads,
         RequestWorkers workers,
         ErasureService erasing,
-        LakePart lake) {
+        LakePart lake,
+        OpenCalls calls) {
     private static final int VALUE_BYTES = 48;
 
     /** A wait has a place at each leader until its time is up, so a long one is made of turns, while its caller stays. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.server.auth.ScramKeys;
+import io.tidewater.server.service.OpenCalls;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.sql.Access;
 import java.io.File;
@@ -47,7 +48,7 @@ class PostgresLoginTest {
         server = new PostgresServer(
                 node.context(),
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                new Services(null, null, null, null, null, null, null, null, null),
+                new Services(null, null, null, null, null, null, null, null, null, new OpenCalls()),
                 new TwoKeys(true, SALT, verifiers),
                 () -> tls);
     }
