@@ -8,6 +8,6 @@
 
 **Fix.** The rewrite stops at a user's TRY. The [proof](delete-changed-its-subquerys-values.md) compares both sets of rows, and refuses any difference. An IN inside such a TRY now lacks its guard, so reads [test it apart](stored-conditions-failed-every-read.md).
 
-**Cost.** That of the proof. A condition that is already stored cannot be told from one whose user wrote those TRYs, so it keeps its rows, and reads that start after its last counted row still show the extra ones.
+**Cost.** That of the proof. A condition that is already stored keeps its extra rows until feature level 6 [converts it](../positions.md).
 
 **Test.** `DeleteConditionsTest.aDeleteTakesTheRowThatItsSelectGives`.

@@ -10,4 +10,4 @@
 
 **Cost.** More scans by a statement that keeps losing.
 
-**Test.** `ErasureTest.manyErasesAndDeletesAtOnceAllTakeEffect`, which shows it only by chance.
+**Test.** `StoredPositionsTest.anEraseTriesAgainHoweverManyRacesItLoses`.

@@ -8,6 +8,6 @@
 
 **Fix.** If a condition or a view calls `timezone`, DuckDB's binder is asked which overload it is, and this one is refused. The zone `'UTC'` passes. Freezing the day's offset was the other way, but the zone can be a column, and a view would still differ from its SELECT.
 
-**Cost.** An existing view of this kind must be dropped and made again. A stored DELETE of this kind does not say on which day it ran, so it cannot be mended.
+**Cost.** An existing view of this kind must be dropped and made again. A stored DELETE of this kind does not say on which day it ran. Feature level 6 [guesses that](../positions.md), and takes the conversion in DELETE and ERASE again.
 
 **Test.** `DeleteConditionsTest.nothingIsStoredThatSummerTimeWouldChange`.

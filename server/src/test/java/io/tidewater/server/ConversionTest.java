@@ -54,14 +54,14 @@ class ConversionTest {
 
     private static final Instant DAY = Instant.parse("2027-01-05T00:00:00Z");
 
-    private enum Kind {
+    enum Kind {
         DELETE,
         KEYED_DELETE,
         ERASE
     }
 
     /** @param taken the ID that the statement counted */
-    private record Old(String name, String condition, int taken, Kind kind) {
+    record Old(String name, String condition, int taken, Kind kind) {
         String table() {
             return (name + "_" + kind).toLowerCase(Locale.ROOT);
         }
