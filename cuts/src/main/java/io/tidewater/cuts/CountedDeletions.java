@@ -62,7 +62,7 @@ final class CountedDeletions {
      */
     private static Cut withoutUnnamed(Cut cut, TableDefinition table, List<Token> at) {
         int named = versionIn(at, table.id());
-        for (Deletion deletion : table.deletionsAt(cut)) {
+        for (Deletion deletion : table.deletions()) {
             if (deletion.schemaVersion() <= named) {
                 continue;
             }
@@ -74,7 +74,9 @@ final class CountedDeletions {
                         ErrorCode.INVALID_REQUEST,
                         "A write's token does not say whether an earlier DELETE counts. Give 'at' the DELETE's token too, or a result's cut, or use 'after'");
             }
-            return new Cut(cut.tableId(), cut.positions(), deletion.schemaVersion() - 1, cut.floors());
+            return deletion.countsAt(cut)
+                    ? new Cut(cut.tableId(), cut.positions(), deletion.schemaVersion() - 1, cut.floors())
+                    : cut;
         }
         return cut;
     }

@@ -11,7 +11,9 @@ import io.tidewater.server.sql.Answer;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -75,6 +77,23 @@ class StoredDeletionsTest {
             assertThat(rows(Query.of("SELECT id FROM ordered").at(after, deleted)))
                     .isEqualTo("[[2]]");
         }
+    }
+
+    @Test
+    void anOldCutBesideAWriteFromAfterADeleteDoesNotShowTheDeletedRows() {
+        run("CREATE TABLE spread (id INTEGER) WITH (partitions = 2)");
+        Token old = Token.parse(cluster.sql(0, "FROM spread").get("cut").asText());
+        Set<Integer> partitions = new HashSet<>();
+        for (int producer = 0; partitions.size() < 2; producer++) {
+            partitions.add(cluster.write(0, "spread", "sequence=0&producer=p" + producer, "{\"id\": 1}")
+                    .ok()
+                    .get("partition")
+                    .asInt());
+        }
+        Token deleted = tokenOf("DELETE FROM spread");
+        Token later = insert("spread", 3);
+        assertThatThrownBy(() -> rows(Query.of("FROM spread").at(old, later))).hasMessageContaining("DELETE's token");
+        assertThat(rows(Query.of("FROM spread").at(old, later, deleted))).isEqualTo("[[3]]");
     }
 
     @Test
