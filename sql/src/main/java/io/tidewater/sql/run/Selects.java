@@ -530,7 +530,7 @@ final class Selects {
                 : found.computeIfAbsent(Identifiers.fold(CommandParser.tableName(path)), names::findKnown)
                         .filter(entry -> entry.kind() == ObjectKind.PLAIN_VIEW)
                         .map(entry -> names.admit(entry, access, Access.Right.READ))
-                        .map(entry -> parse(entry.plainView().sql(), 0, deadline)));
+                        .map(entry -> planner.parseView(entry.plainView().sql(), deadline)));
     }
 
     private Map<String, Entry> lookUp(ParsedSelect statement, Access access, Deadline deadline) {
