@@ -17,6 +17,7 @@ import io.tidewater.server.postgres.wire.MessageReader;
 import io.tidewater.server.postgres.wire.MessageWriter;
 import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.server.postgres.wire.SqlState;
+import io.tidewater.server.service.OpenCalls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ProtocolException;
@@ -37,11 +38,17 @@ final class MessageLoop {
     private final MessageWriter out;
     private final MemoryReservation memory;
     private final SessionExecutor executor;
+    private final OpenCalls calls;
+
+    /** From a request's first message until the session is ready outside a block. */
+    private boolean inCall;
 
     /** After an error in an extended query, all is ignored up to the next Sync. */
     private boolean skipping;
 
-    MessageLoop(PostgresSession session, MessageReader in, MessageWriter out, MemoryReservation memory) {
+    MessageLoop(
+            PostgresSession session, MessageReader in, MessageWriter out, MemoryReservation memory, OpenCalls calls) {
+        this.calls = calls;
         this.session = session;
         this.in = in;
         this.out = out;
@@ -51,6 +58,31 @@ final class MessageLoop {
 
     /** A {@link PostgresException} from here ends the connection. */
     void run() throws IOException {
+        try {
+            answerAll();
+        } finally {
+            endCall();
+        }
+    }
+
+    private void beginCall() {
+        if (!inCall) {
+            inCall = true;
+            calls.begin();
+            if (calls.isClosed()) {
+                throw SqlState.ADMIN_SHUTDOWN.error("This node is stopping; connect to another");
+            }
+        }
+    }
+
+    private void endCall() {
+        if (inCall) {
+            inCall = false;
+            calls.end();
+        }
+    }
+
+    private void answerAll() throws IOException {
         ready();
         while (true) {
             try {
@@ -58,6 +90,7 @@ final class MessageLoop {
                 if (message.type() == 'X') {
                     return;
                 }
+                beginCall();
                 if (!skipping || message.type() == 'S') {
                     answer(message);
                     executor.deletes().noteMessage(message.sizeBytes());
@@ -101,7 +134,7 @@ final class MessageLoop {
             LOG.error("A PostgreSQL statement failed unexpectedly", failure);
         }
         PostgresException error = session.fail(failure);
-        if (error.state() == SqlState.INVALID_AUTHORIZATION) {
+        if (error.state() == SqlState.INVALID_AUTHORIZATION || error.state() == SqlState.ADMIN_SHUTDOWN) {
             throw error;
         }
         if (skipping) {
@@ -129,6 +162,9 @@ final class MessageLoop {
                 out.send('S', body -> MessageWriter.writeString(MessageWriter.writeString(body, name), value)));
         out.send('Z', body -> body.writeByte(status));
         out.flush();
+        if (status == 'I') {
+            endCall();
+        }
     }
 
     /** As in PostgreSQL, it leaves no unnamed statement or portal behind, whether it fails or not. */

@@ -13,6 +13,8 @@ import io.tidewater.server.service.StallTimeouts;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.Origin;
 import io.tidewater.spi.task.Threads;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
@@ -238,11 +240,13 @@ public final class PostgresServer implements AutoCloseable {
         }
         // Its first half is shown as a process ID, which is positive.
         long cancelKey = random.nextLong() >>> 1;
+        Origin origin = new Origin(plain.getInetAddress(), login.settings().get("application_name"));
+        Supplier<Access> access = () -> login.access().get().from(origin);
         try (PostgresSession session =
-                new PostgresSession(services, login.access(), login.settings(), statementMillis, memory, in::turn)) {
+                new PostgresSession(services, access, login.settings(), statementMillis, memory, in::turn)) {
             byCancelKey.put(cancelKey, new Client(plain, session, in, out, memory));
             out.send('K', body -> body.writeLong(cancelKey));
-            new MessageLoop(session, in, out, memory).run();
+            new MessageLoop(session, in, out, memory, services.calls()).run();
         } finally {
             byCancelKey.remove(cancelKey);
             places.release();

@@ -91,6 +91,11 @@ final class PinnedNames {
         }
 
         @Override
+        public Object caller() {
+            return access.caller();
+        }
+
+        @Override
         public QueryQuota quota() {
             return access.quota();
         }
