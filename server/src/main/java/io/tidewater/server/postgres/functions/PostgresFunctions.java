@@ -9,7 +9,6 @@ import static io.tidewater.core.schema.ColumnType.TIMESTAMP;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidewater.core.ErrorCode;
@@ -35,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The functions that {@code io.tidewater.sql.postgres} translates into. Each gives NULL if an argument is NULL. */
 public final class PostgresFunctions implements ScalarFunction.Library {
-    private static final JsonFactory JSON = new JsonFactory();
     private static final int REMEMBERED_PATTERNS = 256;
     private static final int MAX_REMEMBERED_CHARS = 2_000;
     private static final Pattern ISO_TIME = Pattern.compile("\\d{4}-\\d\\d-\\d\\d(?:[T ]\\d\\d:\\d\\d:[\\d.]{2,9})?");
