@@ -176,6 +176,11 @@ public final class QueryPart implements AutoCloseable {
         return coordinator.statementsOn(test);
     }
 
+    /** See {@link Engine#retireSpillFiles}. */
+    public void retireSpillFiles() {
+        engine.retireSpillFiles();
+    }
+
     /** See {@link Coordinator#forgetStatements}. */
     public void forgetStatements(long tableId) {
         coordinator.forgetStatements(tableId);

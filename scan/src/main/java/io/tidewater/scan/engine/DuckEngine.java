@@ -107,6 +107,11 @@ public final class DuckEngine implements Engine, AutoCloseable {
     }
 
     @Override
+    public void retireSpillFiles() {
+        supervisor.retireSpillFiles();
+    }
+
+    @Override
     public OutputBuffer newOutputBuffer(Deadline deadline) {
         return new OutputBuffer(room, deadline);
     }

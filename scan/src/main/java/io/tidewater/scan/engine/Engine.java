@@ -56,6 +56,9 @@ public interface Engine {
     /** An empty spool that takes no heap, for one thread to fill. */
     Spool newSpool(List<ResultColumn> columns);
 
+    /** Works toward deleting the spill files that there are now, even if statements spill without a pause. Call it until they are gone. */
+    void retireSpillFiles();
+
     /** An empty one, which shares its room with all others on this node. */
     OutputBuffer newOutputBuffer(Deadline deadline);
 }

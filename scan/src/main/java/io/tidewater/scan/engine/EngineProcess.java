@@ -131,6 +131,15 @@ final class EngineProcess {
         return spillRefusedAtNanos.get() == now;
     }
 
+    synchronized void retireSpillFiles() {
+        try {
+            process.getOutputStream().write('\n');
+            process.getOutputStream().flush();
+        } catch (IOException _) {
+            // It has ended, and its files go before the next starts.
+        }
+    }
+
     /** DuckDB deletes a file with its last block, and a statement's blocks go before it reports its failure. */
     private boolean holdsSpill() {
         try (Stream<Path> files = Files.list(spill)) {

@@ -89,6 +89,14 @@ final class EngineSupervisor implements AutoCloseable {
         }
     }
 
+    /** A new process begins without any. */
+    void retireSpillFiles() {
+        EngineProcess process = newest;
+        if (process != null) {
+            process.retireSpillFiles();
+        }
+    }
+
     /** The process is gone once this returns. */
     @Override
     public void close() {

@@ -8,6 +8,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.peers.testing.LoopbackNode;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -93,6 +95,40 @@ class EngineLimitsTest {
     }
 
     @Test
+    void aStatementLeavesNoSpillFileBehind() {
+        row("SELECT md5(range::TEXT), count(*) FROM range(1000000) GROUP BY 1 LIMIT 1");
+
+        assertThat(directory.resolve("engine/spill")).isNotEmptyDirectory();
+        assertThat(spillFiles(directory)).isEmpty();
+    }
+
+    /** Each sort begins before the last has ended, so the files that they share are never empty. */
+    @Test
+    void spillFilesGoWhileStatementsSpillWithoutAPause(@TempDir Path ownDirectory) {
+        EngineStatement sort = EngineStatement.of("SELECT range FROM range(5000000) ORDER BY hash(range)");
+        try (LoopbackNode ownNode = new LoopbackNode("n2", ownDirectory, Map.of("query.memory_bytes", "96MiB"));
+                DuckEngine own = new DuckEngine(ownNode.context())) {
+            long process = own.pid(soon());
+            BatchStream last = own.run(sort, soon());
+            assertThat(last.next()).isNotNull();
+            List<Path> earlier = spillFiles(ownDirectory);
+            assertThat(earlier).isNotEmpty();
+
+            own.retireSpillFiles();
+
+            for (int round = 0; round < 6 && earlier.stream().anyMatch(Files::exists); round++) {
+                BatchStream next = own.run(sort, soon());
+                assertThat(next.next()).isNotNull();
+                last.drain();
+                last = next;
+            }
+            assertThat(earlier).noneMatch(Files::exists);
+            assertThat(last.drain()).isNotEmpty();
+            assertThat(own.pid(soon())).isEqualTo(process);
+        }
+    }
+
+    @Test
     void aSpoolIsBlamedOnlyIfItAloneHasFilledTheSpace() {
         try (Engine.Spool _ = spool(7_000_000)) {
             assertIsToBeRetried(catchThrowableOfType(TidewaterException.class, () -> spool(7_000_000)));
@@ -164,6 +200,13 @@ class EngineLimitsTest {
         row("SELECT max(range) FROM '%s'".formatted(file));
 
         assertThat(row("SELECT count(*) FROM duckdb_external_file_cache()")).containsExactly(0L);
+    }
+
+    private static List<Path> spillFiles(Path nodeFolder) {
+        return FileUtils.listFiles(nodeFolder.resolve("engine/spill").toFile(), new String[] {"tmp", "block"}, false)
+                .stream()
+                .map(File::toPath)
+                .toList();
     }
 
     private static Engine.Spool spool(int rows) {

@@ -34,6 +34,9 @@ public enum NodePlace {
             "engine/libduckdb",
             "warm-up/");
 
+    /** DuckDB marks its spill folder with an empty file that ends so, for as long as its process lives. */
+    private static final String SPILL_OWNER = "_owner";
+
     @SuppressWarnings("ImmutableEnumChecker")
     private final String[] prefixes;
 
@@ -55,7 +58,7 @@ public enum NodePlace {
         List<Path> entries = new ArrayList<>();
         for (Path folder : pathsIn(nodeFolder)) {
             try (Stream<Path> listing = Files.list(folder)) {
-                listing.forEach(entries::add);
+                listing.filter(entry -> !entry.toString().endsWith(SPILL_OWNER)).forEach(entries::add);
             } catch (NoSuchFileException _) {
                 // It is made when it is first needed.
             }

@@ -113,6 +113,9 @@ final class NodeScrub {
             }
             case TEMPORARY -> {
                 earlierFiles.removeIf(Files::notExists);
+                if (earlierFiles.stream().anyMatch(file -> file.startsWith(folder.resolve("engine/spill")))) {
+                    parts.query().retireSpillFiles();
+                }
                 yield earlierFiles.isEmpty() ? "" : "finish with " + folder.relativize(earlierFiles.getFirst());
             }
             case MANIFESTS -> {

@@ -2,10 +2,14 @@ package io.tidewater.scan.engine.duck;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.spi.sql.ScalarFunction;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.concurrent.BlockingDeque;
@@ -13,13 +17,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.function.Consumer;
 
-/** One in-memory DuckDB database that holds no tables, and lasts as long as the process. */
+/** One in-memory DuckDB database that holds no tables. */
 final class Database {
     private static final int MAX_IDLE_SESSIONS = 16;
 
     /** The last one used comes first, since it most likely has the statement prepared. */
     private final BlockingDeque<DuckSession> idle = new LinkedBlockingDeque<>(MAX_IDLE_SESSIONS);
 
+    private final Arena callbacks = Arena.ofShared();
     private final long database;
     private final ExtraThreads extraThreads;
 
@@ -31,12 +36,12 @@ final class Database {
             session.command("SET GLOBAL max_temp_directory_size = '" + spillBytes + "B'");
             session.command("SET GLOBAL TimeZone = 'UTC'");
             session.command("SET GLOBAL Calendar = 'gregorian'");
-            InputFunction.register(database, session.connection(), Arena.global());
-            RangeFunction.register(session.connection(), Arena.global());
-            PositionSetFunction.register(session.connection(), Arena.global());
+            InputFunction.register(database, session.connection(), callbacks);
+            RangeFunction.register(session.connection(), callbacks);
+            PositionSetFunction.register(session.connection(), callbacks);
             for (ScalarFunction.Library library : ServiceLoader.load(ScalarFunction.Library.class)) {
                 library.functions()
-                        .forEach(function -> JavaFunctions.register(session.connection(), function, Arena.global()));
+                        .forEach(function -> JavaFunctions.register(session.connection(), function, callbacks));
             }
         });
     }
@@ -53,6 +58,29 @@ final class Database {
                 session.close();
             }
         }
+    }
+
+    long usedBytes() {
+        List<ColumnBatch> sum = new ArrayList<>();
+        withSession(
+                session -> sum.addAll(session.command("SELECT sum(memory_usage_bytes)::BIGINT FROM duckdb_memory()")));
+        return sum.getFirst().column(0).longAt(0);
+    }
+
+    void limitMemory(long bytes) {
+        try {
+            withSession(session -> session.command("SET GLOBAL memory_limit = '" + bytes + "B'"));
+        } catch (TidewaterException _) {
+            // Its statements cannot do with so little just now, and the limit stays as it was.
+        }
+    }
+
+    /** No statement may be running. DuckDB deletes its spill files. */
+    void close() {
+        idle.forEach(DuckSession::close);
+        extraThreads.awaitReturned();
+        Duck.CLOSE.destroy(database);
+        callbacks.close();
     }
 
     /**

@@ -68,9 +68,11 @@ final class DuckSession implements AutoCloseable {
         }
     }
 
-    void command(String sql) {
+    List<ColumnBatch> command(String sql) {
         try (DuckStatement prepared = new DuckStatement(connection, sql, extraThreads)) {
-            prepared.execute(ParameterRow.toRow(List.of()), null, _ -> {}, _ -> {});
+            List<ColumnBatch> rows = new ArrayList<>();
+            prepared.execute(ParameterRow.toRow(List.of()), null, _ -> {}, rows::add);
+            return rows;
         }
     }
 

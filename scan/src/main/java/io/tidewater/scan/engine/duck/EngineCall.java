@@ -41,7 +41,7 @@ final class EngineCall {
         this.request = request;
     }
 
-    static void serve(EngineSocket socket, Database database, Executor threads, Executor yielding) throws IOException {
+    static void serve(EngineSocket socket, Databases database, Executor threads, Executor yielding) throws IOException {
         EngineCall call;
         try {
             call = new EngineCall(socket, socket.readRequest());
@@ -69,7 +69,7 @@ final class EngineCall {
         return inputChunk;
     }
 
-    private void answer(Database database) {
+    private void answer(Databases database) {
         EngineReply last = new EngineReply.Done();
         request.ranges().forEach(RangeFunction::hold);
         try {

@@ -4,7 +4,6 @@ import io.tidewater.scan.engine.EngineLauncher;
 import io.tidewater.scan.engine.LowPriority;
 import io.tidewater.scan.engine.wire.EngineSocket;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
@@ -12,12 +11,14 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
 /**
  * The engine process, with the arguments that {@link EngineLauncher} gives it. It ends with its standard input, which the
  * system closes however the node ends. Anything unforeseen ends it too, since the node starts another.
+ * A byte on that input asks it to get rid of its spill files.
  */
 public final class EngineMain {
     /** DuckDB recurses over expressions, and on a usual stack a deep one would crash the process. */
@@ -33,6 +34,8 @@ public final class EngineMain {
     private final Executor yielding = Executors.newCachedThreadPool(LowPriority.threadsOf(
             Thread.ofPlatform().name("long-", 0).stackSize(STACK_BYTES).factory()));
 
+    private final CompletableFuture<Databases> opened = new CompletableFuture<>();
+
     private EngineMain() {}
 
     public static void main(String[] arguments) throws IOException {
@@ -43,8 +46,11 @@ public final class EngineMain {
         });
         volunteerForOomKiller();
         Path socket = Path.of(arguments[0]);
-        new EngineMain().start(socket, arguments);
-        System.in.transferTo(OutputStream.nullOutputStream());
+        EngineMain main = new EngineMain();
+        main.start(socket, arguments);
+        while (System.in.read() >= 0) {
+            main.opened.join().renewOn(main.threads);
+        }
         EngineLauncher.removeSocket(socket);
         Runtime.getRuntime().halt(0);
     }
@@ -52,12 +58,16 @@ public final class EngineMain {
     private void start(Path socket, String[] arguments) {
         threads.execute(() -> {
             Duck.Library.load(Path.of(arguments[1]));
-            Database database = new Database(
-                    Path.of(arguments[2]),
-                    Long.parseLong(arguments[3]),
-                    Integer.parseInt(arguments[4]),
-                    Long.parseLong(arguments[5]),
-                    yielding);
+            long memoryBytes = Long.parseLong(arguments[3]);
+            Databases database = new Databases(
+                    () -> new Database(
+                            Path.of(arguments[2]),
+                            memoryBytes,
+                            Integer.parseInt(arguments[4]),
+                            Long.parseLong(arguments[5]),
+                            yielding),
+                    memoryBytes);
+            opened.complete(database);
             try {
                 ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)
                         .bind(UnixDomainSocketAddress.of(socket), BACKLOG);
@@ -70,7 +80,7 @@ public final class EngineMain {
     }
 
     /** The thread that accepts a statement runs it, which spares it one wait for another thread. */
-    private void serveOne(ServerSocketChannel server, Database database) {
+    private void serveOne(ServerSocketChannel server, Databases database) {
         try {
             EngineSocket socket = new EngineSocket(server.accept());
             threads.execute(() -> serveOne(server, database));

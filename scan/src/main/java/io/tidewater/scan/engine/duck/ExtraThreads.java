@@ -2,9 +2,11 @@ package io.tidewater.scan.engine.duck;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Lends threads to DuckDB while a statement needs them.
@@ -14,14 +16,18 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class ExtraThreads {
     private static final long SOLO_CPU_NANOS = 30_000_000;
+    private static final long WAKE_AGAIN_NANOS = 1_000_000;
     private static final ThreadMXBean CLOCK = ManagementFactory.getThreadMXBean();
 
     private final long database;
     private final int count;
     private final Executor threads;
+
+    /** By DuckDB's task state, how many threads are in it, and one more while it is the current one. */
+    private final Map<Long, Integer> holders = new HashMap<>();
+
     private int users;
     private long state;
-    private AtomicInteger stateHolders = new AtomicInteger();
 
     ExtraThreads(long database, int count, Executor threads) {
         this.database = database;
@@ -59,32 +65,43 @@ final class ExtraThreads {
             return;
         }
         long started = Duck.CREATE_TASK_STATE.call(database);
-        AtomicInteger holders = new AtomicInteger(1);
         state = started;
-        stateHolders = holders;
+        holders.put(started, 1 + count);
         for (int thread = 0; thread < count; thread++) {
-            holders.incrementAndGet();
             try {
                 threads.execute(() -> {
                     Duck.EXECUTE_TASKS_STATE.call(started);
-                    release(started, holders);
+                    release(started);
                 });
             } catch (RejectedExecutionException e) {
-                release(started, holders);
+                release(started);
             }
         }
+    }
+
+    /** For when no statement is left. A thread sleeps on if one of a later state has taken its signal. */
+    void awaitReturned() {
+        while (wakeAll()) {
+            LockSupport.parkNanos(WAKE_AGAIN_NANOS);
+        }
+    }
+
+    private synchronized boolean wakeAll() {
+        holders.keySet().forEach(Duck.FINISH_EXECUTION::call);
+        return !holders.isEmpty();
     }
 
     private synchronized void leave() {
         if (--users == 0) {
             Duck.FINISH_EXECUTION.call(state);
-            release(state, stateHolders);
+            release(state);
         }
     }
 
-    private static void release(long state, AtomicInteger holders) {
-        if (holders.decrementAndGet() == 0) {
-            Duck.DESTROY_TASK_STATE.call(state);
+    private synchronized void release(long held) {
+        if (holders.merge(held, -1, Integer::sum) == 0) {
+            holders.remove(held);
+            Duck.DESTROY_TASK_STATE.call(held);
         }
     }
 }

@@ -34,10 +34,13 @@ record Relations(EngineRequest request, EngineCall call) {
                 .toList();
     }
 
-    /** Equal wherever one prepared statement can serve, or null if it names files, which will not come again. */
+    /**
+     * Equal wherever one prepared statement can serve. It is null for one that names files, which will not come again, and for one
+     * without sources, whose plan DuckDB would keep with all the memory and spill files that it has filled.
+     */
     @Nullable
     Object keyOf(String sql) {
-        return request.readsFiles()
+        return request.readsFiles() || request.sources().isEmpty()
                 ? null
                 : List.of(
                         sql,
