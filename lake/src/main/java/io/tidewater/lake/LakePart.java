@@ -48,6 +48,7 @@ import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Background;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
@@ -202,6 +203,11 @@ public final class LakePart implements AutoCloseable {
 
     public Scrubbing scrubbing() {
         return new LakeScrubbing(node.directory(), versions, roles, mergeWorker);
+    }
+
+    /** See {@link StoredTables#requireRewritesOf}. It blocks. */
+    public void requireRewritesOf(TableDefinition table) {
+        durableTables.requireRewritesOf(table);
     }
 
     /** See {@link DefinitionObjects#prune}. */

@@ -14,8 +14,10 @@ import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.table.DeletedPositions;
 import io.tidewater.spi.table.Deletion;
+import io.tidewater.spi.table.StoredObject;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -139,6 +141,22 @@ class DeletedPositionsTest {
         cluster.drop();
 
         await("they have gone", () -> stored().isEmpty() && Files.notExists(copy));
+    }
+
+    @Test
+    void aRestoreGivesUpOnlyADeleteThatAnOldCopyKnowsNothingOf() {
+        DurableTables tables = cluster.node(1).lake().durableTables();
+        TableDefinition ahead = table().withDeletion(nextDeletion().withPositions(upload(2), 0));
+        StoredObject absent = new StoredObject(ObjectKeys.deletion(Tables.ID, 3, 1), 600, 0);
+        TableDefinition beyond = ahead.withDeletion(new Deletion(3, List.of(Position.NONE), "", List.of(), 0)
+                .withPositions(new DeletedPositions(null, absent), 0));
+
+        assertThat(tables.fallbackFor(ahead, deadline())).isEmpty();
+        assertThat(tables.fallbackFor(beyond, deadline()).orElseThrow().table().deletions())
+                .isEqualTo(ahead.deletions());
+
+        cluster.alter(beyond);
+        assertThat(tables.fallbackFor(beyond.skipping(0), deadline())).isEmpty();
     }
 
     private DeletedPositions delete() {

@@ -12,8 +12,10 @@ import io.tidewater.spi.objects.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,26 +23,18 @@ class OldStoreTest {
     @Test
     void writesAreRefusedWhileTheStoreHasGoneBack(@TempDir Path directory) throws IOException {
         try (InProcessCluster cluster = new InProcessCluster(directory, Map.of());
-                StoreClient client = new StoreClient(
-                        new Settings(Map.of(
-                                "store.url",
-                                cluster.storeUrl(),
-                                "store.access_key",
-                                "access",
-                                "store.secret_key",
-                                "secret")),
-                        new Metrics())) {
+                StoreClient client = storeOf(cluster)) {
             ObjectStore store = client.store();
             cluster.sql(0, "CREATE TABLE t (id BIGINT) WITH (partitions = 1)");
             write(cluster, "durable");
-            Map<String, byte[]> old = pointersIn(store);
+            Map<String, byte[]> old = objectsIn(store, "/pointer");
             write(cluster, "durable");
             // Their folders must have the newest version.
             IntStream.range(0, 3)
                     .forEach(node -> cluster.send(cluster.request(node, "/iceberg/v1/namespaces/default/tables/t"))
                             .ok());
             IntStream.range(0, 3).forEach(cluster::stop);
-            Map<String, byte[]> current = pointersIn(store);
+            Map<String, byte[]> current = objectsIn(store, "/pointer");
             old.forEach((key, bytes) -> store.put(key, bytes, soon()));
             IntStream.range(0, 3).forEach(cluster::start);
             IntStream.range(0, 3).forEach(cluster::awaitServing);
@@ -72,6 +66,65 @@ class OldStoreTest {
         }
     }
 
+    @Test
+    void aRestoreGoesOnFromFilesThatLackAnEraseAndCallsItsTokenLost(@TempDir Path directory) throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, Map.of("gc.grace", "300ms"));
+                StoreClient client = storeOf(cluster)) {
+            ObjectStore store = client.store();
+            cluster.sql(0, "CREATE TABLE t (id BIGINT) WITH (partitions = 1)");
+            cluster.write(0, "t", "timeout_ms=120000&level=durable", "{\"id\": 1}\n{\"id\": 2}\n{\"id\": 3}")
+                    .ok();
+            Map<String, byte[]> copy = new HashMap<>();
+            whileStopped(cluster, () -> copy.putAll(objectsIn(store, "")));
+            String erased =
+                    cluster.sql(0, "ERASE FROM t WHERE id = 1").get("token").asText();
+            cluster.sql(0, "DELETE FROM t WHERE id = 2");
+            awaitErased(cluster, erased).ok();
+
+            whileStopped(cluster, () -> copy.forEach((key, bytes) -> store.put(key, bytes, soon())));
+            whileStopped(
+                    cluster,
+                    () -> Stream.of("n1", "n2", "n3")
+                            .forEach(node -> assertThat(directory
+                                            .resolve(node)
+                                            .toFile()
+                                            .renameTo(directory
+                                                    .resolve("lost-" + node)
+                                                    .toFile()))
+                                    .isTrue()));
+
+            assertThat(cluster.sql(0, "SELECT id FROM t ORDER BY id").get("rows"))
+                    .hasToString("[[1],[3]]");
+            assertThat(awaitErased(cluster, erased).text()).contains("POSITION_LOST");
+            assertThat(write(cluster, "durable")).isEqualTo("durable");
+            awaitErased(
+                            cluster,
+                            cluster.sql(0, "ERASE FROM t WHERE id = 1")
+                                    .get("token")
+                                    .asText())
+                    .ok();
+            assertThat(cluster.sql(0, "SELECT id FROM t").get("rows")).hasToString("[[3]]");
+        }
+    }
+
+    private static InProcessCluster.Answer awaitErased(InProcessCluster cluster, String token) {
+        return cluster.post(0, "/v1/wait", Map.of("tokens", List.of(token), "stage", "erased", "timeout_ms", 120_000));
+    }
+
+    private static void whileStopped(InProcessCluster cluster, Runnable change) {
+        IntStream.range(0, 3).forEach(cluster::stop);
+        change.run();
+        IntStream.range(0, 3).forEach(cluster::start);
+        IntStream.range(0, 3).forEach(cluster::awaitServing);
+    }
+
+    private static StoreClient storeOf(InProcessCluster cluster) {
+        return new StoreClient(
+                new Settings(Map.of(
+                        "store.url", cluster.storeUrl(), "store.access_key", "access", "store.secret_key", "secret")),
+                new Metrics());
+    }
+
     private static JsonNode durableOn(InProcessCluster cluster, int node) {
         return cluster.send(cluster.request(node, "/v1/tables/t/watermarks"))
                 .ok()
@@ -84,16 +137,16 @@ class OldStoreTest {
         assertThat(refusal.get("outcome").asText()).isEqualTo("not_written");
     }
 
-    private static Map<String, byte[]> pointersIn(ObjectStore store) {
-        Map<String, byte[]> pointers = new HashMap<>();
-        for (ObjectStore.Entry entry : store.list("", "", soon())) {
-            if (entry.key().endsWith("/pointer")) {
-                pointers.put(
+    private static Map<String, byte[]> objectsIn(ObjectStore store, String suffix) {
+        Map<String, byte[]> objects = new HashMap<>();
+        for (ObjectStore.Entry entry : store.list("tables/", "", soon())) {
+            if (entry.key().endsWith(suffix)) {
+                objects.put(
                         entry.key(),
                         store.get(entry.key(), soon()).orElseThrow().bytes());
             }
         }
-        return pointers;
+        return objects;
     }
 
     private static String write(InProcessCluster cluster, String level) {

@@ -176,7 +176,10 @@ public final class Backups implements AutoCloseable {
             boolean isLost = image != null
                     ? images.lacksRecordsOf(image, earlier)
                     : !selection.record().droppedTables().contains(tableId) && !images.isPurged(tableId);
+            // A controller that runs on an old copy writes its own definitions to the record, so the files must show
+            // them too.
             if (isLost
+                    || (image != null && lacksRemovalsOf(earlier.table(), images.definitionIn(image)))
                     || selection.record().tables().stream()
                             .anyMatch(table -> table.id() == tableId && lacksRemovalsOf(earlier.table(), table))) {
                 throw new TidewaterException(
@@ -205,9 +208,10 @@ public final class Backups implements AutoCloseable {
         Map<String, Long> checksums = new TreeMap<>(Map.of(BackupFolder.GUARD_KEY, folder.writeGuard()));
         for (TableImages.Image table : tables) {
             Stream.concat(
-                            selection.record().tables().stream()
-                                    .filter(defined -> defined.id() == table.tableId())
-                                    .flatMap(TableImages::partsOf),
+                            TableImages.partsOf(Stream.concat(
+                                    selection.record().tables().stream()
+                                            .filter(defined -> defined.id() == table.tableId()),
+                                    Stream.of(images.definitionIn(table)))),
                             images.partsOf(table, Footer::verifyWhole))
                     .gather(Gatherers.mapConcurrent(PARALLEL_FILES, part -> {
                         String key = part.key();

@@ -318,6 +318,36 @@ class BackupsTest {
     }
 
     @Test
+    void aStoreWhoseRecordAloneHasAnEraseOfTheEarlierBackupDoesNotReplaceIt() throws IOException {
+        PathUtils.deleteDirectory(folder);
+        unpack("level-5");
+        restore("first");
+        byte[] before = Files.readAllBytes(index);
+        try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
+            Deadline deadline = Deadline.afterMillis(60_000);
+            TableStore tables = new TableStore(client.store());
+            long tableId = new RecordStore(client.store())
+                    .find()
+                    .orElseThrow()
+                    .tables()
+                    .getFirst()
+                    .id();
+            CommitId commit = tables.requireHead(tableId, deadline).pointer().commit();
+            ObjectMapper json = Records.configure(new ObjectMapper());
+            ObjectNode root = json.valueToTree(tables.root(tableId, commit, deadline));
+            root.withObject("/table").remove("erasures");
+            client.store()
+                    .put(
+                            ObjectKeys.root(tableId, commit),
+                            json.treeToValue(root, Root.class).toBytes(),
+                            deadline);
+        }
+
+        assertThatThrownBy(() -> take("first")).hasMessageContaining("lacks a DELETE or ERASE");
+        assertThat(index).hasBinaryContent(before);
+    }
+
+    @Test
     void aTableLeavesTheBackupOnlyIfItHasBeenPurged() throws IOException {
         restore("first");
         take("first");

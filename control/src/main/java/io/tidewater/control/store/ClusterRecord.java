@@ -6,6 +6,7 @@ import io.tidewater.control.state.ControllerMetadata;
 import io.tidewater.core.Build;
 import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.table.TableDefinition;
 import java.time.Instant;
 import java.util.List;
@@ -278,6 +279,14 @@ public record ClusterRecord(
                 displacedRuns,
                 downNodes,
                 newHistory);
+    }
+
+    ClusterRecord with(DurableTables.Fallback fallback) {
+        long tableId = fallback.table().id();
+        return withTables(tables.stream()
+                        .map(table -> table.id() == tableId ? fallback.table() : table)
+                        .toList())
+                .withHistory(history.sharingUpTo(tableId, fallback.sharedVersion()));
     }
 
     /** For a backup, whose tables were each chosen at a moment of their own. */

@@ -11,13 +11,17 @@ import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Does the leader's work in the object store, one blocking step at a time, so that the leader itself never waits for the
@@ -32,6 +36,7 @@ public final class RecordKeeper {
             "the voters' disks to come back, or an operator, since nothing proves that the store's cluster has stopped."
                     + " Check store.bucket and store.prefix. If all its nodes have stopped, go on with discard-logs";
 
+    private static final Logger LOG = LoggerFactory.getLogger(RecordKeeper.class);
     private static final long DEFINE_MILLIS = 60_000;
     private static final long LOOK_MILLIS = 30_000;
     private static final int PARALLEL_TABLES = 16;
@@ -267,10 +272,33 @@ public final class RecordKeeper {
         }
         contested |= status == ClusterBootstrap.Status.CONTESTED;
         if (status == ClusterBootstrap.Status.READY) {
-            takeUp(attempt.held(), attempt.foundCeiling(), attempt.epochFloor(), true);
+            fitToFiles(attempt.held())
+                    .ifPresent(fitted -> takeUp(fitted, attempt.foundCeiling(), attempt.epochFloor(), true));
         }
         bootstrap = null;
         return 0;
+    }
+
+    /** The new incarnation's record, with definitions that the tables' files can serve. Empty if another has replaced it meanwhile. */
+    private Optional<RecordStore.Stored> fitToFiles(RecordStore.Stored written) {
+        List<DurableTables.Fallback> fallbacks = written.record().tables().stream()
+                .gather(Gatherers.mapConcurrent(
+                        PARALLEL_TABLES, table -> tables.get().fallbackFor(table, Deadline.afterMillis(DEFINE_MILLIS))))
+                .flatMap(Optional::stream)
+                .toList();
+        if (fallbacks.isEmpty()) {
+            return Optional.of(written);
+        }
+        ClusterRecord next = written.record();
+        for (DurableTables.Fallback fallback : fallbacks) {
+            LOG.warn(
+                    "The store is an old copy, so table {} goes on without a later ERASE or DELETE. Run those since its version {} again",
+                    fallback.table().name(),
+                    fallback.sharedVersion());
+            next = next.with(fallback);
+        }
+        RecordStore.Stored after = records.replace(written, next);
+        return after.record().equals(next) ? Optional.of(after) : Optional.empty();
     }
 
     private void leap(RecordStore.Stored read, ClusterRecord from, ControlState state, boolean newerThanState) {

@@ -18,6 +18,7 @@ import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.lake.StateReader;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.table.StoredObject;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.FailureTracker;
 import io.tidewater.spi.task.Threads;
@@ -26,11 +27,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /** Creates, alters and drops tables in the store, from any node and whether or not they have a committer. */
 public final class StoredTables implements DurableTables {
     private static final long COMMITTER_TIMEOUT_MILLIS = 3_000;
+    private static final long LOOK_MILLIS = 2_000;
 
     private final Cluster cluster;
     private final NodeContext node;
@@ -75,6 +79,66 @@ public final class StoredTables implements DurableTables {
             // The controller must go on for the other tables. This one's committer enters the definition once it can.
             FailureTracker.report("Defining table " + table.name(), e);
             return 0;
+        }
+    }
+
+    @Override
+    public Optional<Fallback> fallbackFor(TableDefinition table, Deadline deadline) {
+        if (table.erasures().generation() == 0 && table.objects().findAny().isEmpty()) {
+            return Optional.empty();
+        }
+        return storedDefinition(table.id(), deadline)
+                .filter(stored -> stored.revision() < table.revision())
+                .flatMap(stored -> {
+                    Set<StoredObject> known = stored.objects().collect(Collectors.toSet());
+                    // One that both name has gone missing by itself, and is for the operator to put back.
+                    List<String> absent = store.objects()
+                            .absent(
+                                    table.objects()
+                                            .filter(object -> !known.contains(object))
+                                            .map(StoredObject::key)
+                                            .toList(),
+                                    deadline.remainingMillis());
+                    return absent.isEmpty() && !table.erasures().hasRewriteBeyond(stored.erasures())
+                            ? Optional.empty()
+                            : Optional.of(new Fallback(
+                                    table.backTo(stored, absent),
+                                    stored.schema().version()));
+                });
+    }
+
+    private Optional<TableDefinition> storedDefinition(long tableId, Deadline deadline) {
+        try {
+            return store.readablePointer(tableId, deadline)
+                    .filter(pointer -> !pointer.dropped())
+                    .map(pointer ->
+                            store.root(tableId, pointer.commit(), deadline).table());
+        } catch (TidewaterException e) {
+            if (!TableStore.isMissingOrDamaged(e)) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    /** Fails if the store shows in time that it still has rows which this definition calls removed. */
+    public void requireRewritesOf(TableDefinition table) {
+        if (table.erasures().generation() == 0 || store.objects().isKnownDown()) {
+            return;
+        }
+        Optional<TableDefinition> stored;
+        try {
+            stored = storedDefinition(table.id(), Deadline.afterMillis(LOOK_MILLIS));
+        } catch (TidewaterException _) {
+            // An outage takes back no stage that has been reached.
+            return;
+        }
+        if (stored.filter(old -> table.erasures().hasRewriteBeyond(old.erasures()))
+                .isPresent()) {
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE,
+                    "%s has rows that were erased from table %s. Is it an old copy?"
+                            .formatted(store.objects().address(), table.name()));
         }
     }
 

@@ -127,9 +127,12 @@ public final class TableImages {
                         })));
     }
 
-    /** The objects that a definition needs besides. */
-    public static Stream<Part> partsOf(TableDefinition table) {
-        return table.objects().map(object -> new Part(object.key(), copy -> DefinitionCopies.mapChecked(object, copy)));
+    /** The objects that a table's definitions need besides. A restore may have to fall back on that of the version. */
+    public static Stream<Part> partsOf(Stream<TableDefinition> definitions) {
+        return definitions
+                .flatMap(TableDefinition::objects)
+                .distinct()
+                .map(object -> new Part(object.key(), copy -> DefinitionCopies.mapChecked(object, copy)));
     }
 
     public TableDefinition definitionIn(Image image) {

@@ -17,7 +17,6 @@ import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.objects.ObjectStore;
-import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
 import java.util.HashSet;
@@ -190,7 +189,7 @@ public final class TableWriter {
             Threads.backOff(RETRY_MILLIS);
             return null;
         }
-        if (lacksRewrite(base.root().table().erasures(), table.erasures())) {
+        if (table.erasures().hasRewriteBeyond(base.root().table().erasures())) {
             announce(true);
             throw oldCopy();
         }
@@ -229,15 +228,6 @@ public final class TableWriter {
                 && !pointer.dropped()
                 && known.version() >= pointer.commit().version()
                 && !known.root().snapshot().commit().equals(pointer.commit());
-    }
-
-    /**
-     * Whether a definition calls rows removed that the stored version must still have. The catalog has the start of a rewrite before
-     * that can end, and its end before scrubbing can.
-     */
-    private static boolean lacksRewrite(Erasures stored, Erasures defined) {
-        return stored.generation() < defined.generation()
-                && (stored.rewriting() < defined.removed() || stored.removed() < defined.scrubbed());
     }
 
     private TidewaterException oldCopy() {

@@ -24,17 +24,25 @@ record DefinitionSweep(CommitterTerm duty) {
         List<String> orphans = listed.stream()
                 .filter(key -> isOrphan(key, stored) && isOrphan(key, published))
                 .toList();
-        List<StoredObject> missing = stored.objects()
-                .filter(object ->
-                        !listed.contains(object.key()) && published.objects().anyMatch(object::equals))
-                .toList();
+        // The listing may be older than the object.
+        List<String> absent = duty.backgroundStore()
+                .absent(
+                        published
+                                .objects()
+                                .map(StoredObject::key)
+                                .filter(key -> !listed.contains(key))
+                                .toList(),
+                        CommitterTerm.STORE_TIMEOUT_MILLIS);
+        published
+                .objects()
+                .filter(object -> absent.contains(object.key()))
+                .forEach(duty.catalog().definitionObjects()::putBack);
         if (!orphans.isEmpty()) {
             duty.committer().confirmNotFenced();
             duty.backgroundStore()
                     .delete(orphans, Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS))
                     .requireNone();
         }
-        missing.forEach(duty.catalog().definitionObjects()::putBack);
     }
 
     /**

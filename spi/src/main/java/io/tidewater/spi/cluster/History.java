@@ -48,6 +48,19 @@ public record History(long id, List<Ancestor> ancestors) {
         return new History(id, ancestorsAnd(new Ancestor(Token.NO_HISTORY, lastEpoch, Map.of())));
     }
 
+    /** This history, which has a table's statements only up to this schema version from any ancestor. */
+    public History sharingUpTo(long tableId, int schemaVersion) {
+        return new History(
+                id,
+                ancestors.stream()
+                        .map(ancestor -> {
+                            Map<Long, Integer> versions = new TreeMap<>(ancestor.schemaVersions());
+                            versions.computeIfPresent(tableId, (_, last) -> Math.min(last, schemaVersion));
+                            return new Ancestor(ancestor.id(), ancestor.lastEpoch(), versions);
+                        })
+                        .toList());
+    }
+
     /** The ID of the history that wrote a position of this one. A retry after a restore so gets the original's token. */
     public long idAt(long tableId, long position) {
         for (Ancestor ancestor : ancestors) {

@@ -6,6 +6,7 @@ import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** What the controller and the log need from the store. Calls block, and fail with UNAVAILABLE at the deadline. */
 public interface DurableTables {
@@ -20,6 +21,17 @@ public interface DurableTables {
      * @return the highest epoch that the catalog has seen in any partition
      */
     int define(TableDefinition table, long incarnation, Deadline deadline);
+
+    /** @param sharedVersion the last schema version up to which no statement is undone */
+    record Fallback(TableDefinition table, int sharedVersion) {}
+
+    /**
+     * For a restore: what the table must go on with, if the store is an old copy whose files cannot serve this definition. A
+     * controller that ran on the copy has then written its own definitions beside those files.
+     */
+    default Optional<Fallback> fallbackFor(TableDefinition table, Deadline deadline) {
+        return Optional.empty();
+    }
 
     /** Closes a dropped table to commits, and deletes its objects once no query uses them. It is safe to repeat. */
     void drop(long tableId, Deadline deadline);

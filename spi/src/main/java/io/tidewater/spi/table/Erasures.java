@@ -84,6 +84,14 @@ public record Erasures(
         return new Erasures(pending, rewriting, removed, scrubbed, boundary, generation, footprints, runs, next);
     }
 
+    /**
+     * Whether these call rows removed that a stored version with those must still have. The catalog has the start of a rewrite before
+     * that can end, and its end before scrubbing can.
+     */
+    public boolean hasRewriteBeyond(Erasures stored) {
+        return stored.generation < generation && (stored.rewriting < removed || stored.removed < scrubbed);
+    }
+
     /** Whether a cut of this version can have an ERASE. */
     public boolean anyThrough(int version) {
         return removed == 0
@@ -123,6 +131,20 @@ public record Erasures(
                 .map(erasure -> erasure.schemaVersion() == converted.schemaVersion() ? converted : erasure)
                 .toList();
         return new Erasures(next, rewriting, removed, scrubbed, boundary, generation, footprints, runs, fence);
+    }
+
+    /** The earlier ones, in a table that has had the versions of these. */
+    Erasures backTo(Erasures earlier) {
+        return new Erasures(
+                earlier.pending,
+                earlier.rewriting,
+                earlier.removed,
+                earlier.scrubbed,
+                earlier.boundary,
+                generation,
+                earlier.footprints,
+                runs,
+                earlier.fence);
     }
 
     Erasures inGeneration(int version) {

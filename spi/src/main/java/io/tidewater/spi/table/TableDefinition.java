@@ -7,6 +7,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -196,6 +197,23 @@ public record TableDefinition(
     /** The next revision, in which this stands for the pending ERASE of its version. */
     public TableDefinition withConverted(Erasure converted) {
         return withErasures(erasures.withConverted(converted));
+    }
+
+    /**
+     * The next revision, for an old copy of the store that has the earlier definition. Its ERASEs are as they were then, and so is each
+     * DELETE whose object is among the absent ones. All else stays.
+     */
+    public TableDefinition backTo(TableDefinition earlier, Collection<String> absentKeys) {
+        List<Deletion> kept = deletions.stream()
+                .flatMap(deletion -> deletion.object()
+                                .map(StoredObject::key)
+                                .filter(absentKeys::contains)
+                                .isEmpty()
+                        ? Stream.of(deletion)
+                        : earlier.deletions.stream().filter(old -> old.schemaVersion() == deletion.schemaVersion()))
+                .toList();
+        return inNewGeneration(erasures.backTo(earlier.erasures).inGeneration(schema().version() + 1))
+                .withDeletions(revision + 1, kept);
     }
 
     private List<Deletion> deletionsWith(Deletion converted) {
