@@ -1,10 +1,12 @@
 package io.tidewater.spi.table;
 
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a table's ERASEs have got. Each goes by the schema version that it made, and they pass each step in order. The record
@@ -40,8 +42,25 @@ public record Erasures(
     /** The versions from {@code first} to {@code last}, inclusive, which have the columns of the one before them. */
     public record Run(int first, int last) {}
 
-    /** A row beyond these positions, by partition, was written after the ERASEs up to this version had come in force. */
-    public record Fence(int schemaVersion, List<Long> positions) {}
+    /**
+     * A row beyond these positions, by partition, was written after the ERASEs up to this version that took a row had come in force.
+     *
+     * @param earlier the first fence of each footprint that has another than this one, oldest first
+     */
+    public record Fence(
+            int schemaVersion,
+            List<Long> positions,
+            @Since(6) @Nullable List<Fence> earlier) {
+        public Fence(int schemaVersion, List<Long> positions) {
+            this(schemaVersion, positions, null);
+        }
+
+        /** The earlier ones and then this one. */
+        public Stream<Fence> all() {
+            return Stream.concat(
+                    Stream.ofNullable(earlier).flatMap(List::stream), Stream.of(new Fence(schemaVersion, positions)));
+        }
+    }
 
     /** The latest ERASE, or 0. */
     public int latest() {
@@ -90,6 +109,26 @@ public record Erasures(
      */
     public boolean hasRewriteBeyond(Erasures stored) {
         return stored.generation < generation && (stored.rewriting < removed || stored.removed < scrubbed);
+    }
+
+    /** With a new fence, unless it has one as late. Below feature level 6, that replaces the last. */
+    public Erasures fencedBy(Fence next, int featureLevel) {
+        if (next.schemaVersion <= fence.schemaVersion) {
+            return this;
+        }
+        List<Integer> withRows = allFootprints()
+                .filter(footprint -> !footprint.rows().isEmpty())
+                .map(Erasure.Footprint::schemaVersion)
+                .toList();
+        if (fence.schemaVersion > 0 && withRows.stream().allMatch(version -> version <= fence.schemaVersion)) {
+            return with(new Fence(next.schemaVersion, fence.positions, fence.earlier));
+        }
+        List<Fence> earlier = withRows.stream()
+                .flatMap(version ->
+                        fence.all().filter(old -> old.schemaVersion >= version).limit(1))
+                .distinct()
+                .toList();
+        return with(featureLevel < 6 ? next : new Fence(next.schemaVersion, next.positions, earlier));
     }
 
     /** Whether a cut of this version can have an ERASE. */
