@@ -82,6 +82,7 @@ class OldStoreTest {
             awaitErased(cluster, erased).ok();
 
             whileStopped(cluster, () -> copy.forEach((key, bytes) -> store.put(key, bytes, soon())));
+            assertThat(awaitErased(cluster, erased).text()).contains("has rows that were erased");
             whileStopped(
                     cluster,
                     () -> Stream.of("n1", "n2", "n3")

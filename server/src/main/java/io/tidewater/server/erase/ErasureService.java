@@ -144,6 +144,7 @@ public final class ErasureService implements AutoCloseable {
                 deadline.remainingMillis() - Math.min(EXPLAIN_MILLIS, deadline.remainingMillis() / 4));
         for (; table.isPresent(); table = parts.definitionOf(tableId)) {
             if (table.get().erasures().scrubbed() >= erasure) {
+                parts.lake().requireRewritesOf(table.get());
                 return;
             }
             if (end.hasPassed()) {
