@@ -1,6 +1,6 @@
 package io.tidewater.scan.engine.duck;
 
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -21,7 +21,7 @@ final class Databases {
     private final long memoryBytes;
 
     private final AtomicBoolean isRenewing = new AtomicBoolean();
-    private final Set<CompletableFuture<Boolean>> running = ConcurrentHashMap.newKeySet();
+    private final Map<Thread, CompletableFuture<Boolean>> running = new ConcurrentHashMap<>();
     private volatile Database current;
 
     Databases(Supplier<Database> opener, long memoryBytes) {
@@ -33,11 +33,11 @@ final class Databases {
     void withSession(Consumer<DuckSession> work) {
         CompletableFuture<Boolean> ended = new CompletableFuture<>();
         // It counts as running before it takes a database, so a renewal cannot miss it.
-        running.add(ended);
+        running.put(Thread.currentThread(), ended);
         try {
             current.withSession(work);
         } finally {
-            running.remove(ended);
+            running.remove(Thread.currentThread());
             ended.complete(true);
         }
     }
@@ -76,6 +76,6 @@ final class Databases {
     }
 
     private CompletableFuture<?> whenRunningEnd() {
-        return CompletableFuture.allOf(running.toArray(CompletableFuture<?>[]::new));
+        return CompletableFuture.allOf(running.values().toArray(CompletableFuture<?>[]::new));
     }
 }
