@@ -696,6 +696,8 @@ def test_arrays_that_json_would_misspell(real: psycopg.Connection, port: psycopg
     sql = r"SELECT ARRAY['\x5c61ff'::bytea, NULL, ''], ARRAY[0.1::real], ARRAY[interval '1 month'], ARRAY[]::bytea[]"
     for binary in False, True:
         assert port.execute(sql, binary=binary).fetchall() == real.execute(sql, binary=binary).fetchall()
+    with port.cursor().copy(f"COPY ({sql}) TO STDOUT") as got, real.cursor().copy(f"COPY ({sql}) TO STDOUT") as want:
+        assert list(got.rows()) == list(want.rows())
 
 
 def test_an_isolation_level_without_begin_gives_its_request_one_cut(port: psycopg.Connection) -> None:

@@ -6,8 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
-import io.tidewater.server.postgres.types.PostgresType;
-import io.tidewater.server.postgres.types.TextFormat;
+import io.tidewater.server.postgres.types.RowEncoder;
 import java.util.Arrays;
 import java.util.List;
 
@@ -40,13 +39,13 @@ public final class CopyEncoder {
         }
     }
 
-    public void write(List<PostgresType> types, ColumnVector[] vectors, int row, ByteBuf out) {
+    public void write(RowEncoder texts, ColumnVector[] vectors, int row, ByteBuf out) {
         for (int index = 0; index < vectors.length; index++) {
             if (vectors[index].isNull(row)) {
                 out.writeBytes(nullBytes);
             } else {
                 int start = out.writerIndex();
-                TextFormat.write(types.get(index), vectors[index], row, out);
+                texts.writeValue(index, vectors[index], row, out);
                 protect(start, out);
             }
             out.writeByte(index == vectors.length - 1 ? '\n' : format.delimiter());

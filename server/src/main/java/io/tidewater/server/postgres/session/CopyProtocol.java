@@ -9,7 +9,6 @@ import io.tidewater.server.postgres.copy.CopyEncoder;
 import io.tidewater.server.postgres.copy.CopyFormat;
 import io.tidewater.server.postgres.copy.CopyRows;
 import io.tidewater.server.postgres.statement.Statement;
-import io.tidewater.server.postgres.types.PostgresType;
 import io.tidewater.server.postgres.types.RowEncoder;
 import io.tidewater.server.postgres.wire.FrontendMessage;
 import io.tidewater.server.postgres.wire.MemoryReservation;
@@ -71,10 +70,10 @@ final class CopyProtocol {
         if (encoder.hasHeader()) {
             out.send('d', body -> encoder.writeHeader(rows.columns(), body));
         }
-        List<PostgresType> types = rows.columns().stream().map(PostgresType::of).toList();
+        RowEncoder texts = new RowEncoder(rows.columns(), List.of(), true);
         long count = 0;
         for (; rows.advance(); count++) {
-            rows.send(out, 'd', body -> encoder.write(types, rows.vectors(), rows.row(), body));
+            rows.send(out, 'd', body -> encoder.write(texts, rows.vectors(), rows.row(), body));
         }
         return count;
     }

@@ -84,17 +84,22 @@ public final class RowEncoder {
             if (vectors[index].isNull(row)) {
                 continue;
             }
-            ArrayResults array = arrays[index];
-            if (array != null && binary[index]) {
-                array.writeBinary(vectors[index].textAt(row), out);
-            } else if (array != null) {
-                array.writeText(vectors[index].textAt(row), out);
-            } else if (binary[index]) {
-                BinaryFormat.write(types[index], vectors[index], row, out);
-            } else {
-                TextFormat.write(types[index], vectors[index], row, out);
-            }
+            writeValue(index, vectors[index], row, out);
             out.setInt(lengthAt, out.writerIndex() - lengthAt - 4);
+        }
+    }
+
+    /** Writes a value, which is not null, of the column at this index. */
+    public void writeValue(int index, ColumnVector column, int row, ByteBuf out) {
+        ArrayResults array = arrays[index];
+        if (array != null && binary[index]) {
+            array.writeBinary(column.textAt(row), out);
+        } else if (array != null) {
+            array.writeText(column.textAt(row), out);
+        } else if (binary[index]) {
+            BinaryFormat.write(types[index], column, row, out);
+        } else {
+            TextFormat.write(types[index], column, row, out);
         }
     }
 }

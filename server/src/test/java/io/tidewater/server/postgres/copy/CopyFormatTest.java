@@ -13,7 +13,6 @@ import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
-import io.tidewater.server.postgres.types.PostgresType;
 import io.tidewater.server.postgres.types.RowEncoder;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -47,15 +46,17 @@ class CopyFormatTest {
             Random random = new Random(seed);
             ColumnBatch batch = randomRows(random);
             CopyFormat format = CopyFormat.of(options.get(seed % options.size()));
-            List<PostgresType> types = COLUMNS.stream()
-                    .map(column -> PostgresType.of(
-                            new ResultColumn(column.name(), column.type().toString(), column.type(), false)))
-                    .toList();
+            RowEncoder texts = new RowEncoder(
+                    COLUMNS.stream()
+                            .map(column -> ResultColumn.of(column.name(), column.type()))
+                            .toList(),
+                    List.of(),
+                    true);
             ByteBuf text = Unpooled.buffer();
             ColumnVector[] vectors =
                     IntStream.range(0, COLUMNS.size()).mapToObj(batch::column).toArray(ColumnVector[]::new);
             IntStream.range(0, batch.rowCount())
-                    .forEach(row -> new CopyEncoder(format).write(types, vectors, row, text));
+                    .forEach(row -> new CopyEncoder(format).write(texts, vectors, row, text));
             CopyDecoder decoder = new CopyDecoder(new Schema(1, COLUMNS, 6), List.of(), format, _ -> {});
             while (text.isReadable()) {
                 decoder.add(text.readSlice(Math.min(text.readableBytes(), random.nextInt(9)))
