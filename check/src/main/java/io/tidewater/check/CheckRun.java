@@ -88,7 +88,11 @@ record CheckRun(
             }
             if (whole) {
                 progress.awaitSeen(options.until);
-                progress.awaitEnd();
+            }
+            // Also after a stall, or the writes that were in doubt just then would count as never settled.
+            progress.awaitSettling();
+            if (whole) {
+                progress.awaitLastReads();
             }
         } finally {
             workload.stop();

@@ -117,13 +117,17 @@ public final class Progress {
         }));
     }
 
-    /** Ends the writing, and then reads everything in every way on every node. */
-    public void awaitEnd() {
+    /** Ends the writing, and lets each producer learn what became of its last batches. */
+    public void awaitSettling() {
         workload.stopWriting();
         await(RECOVERY_MILLIS, () -> {
             long busy = workload.busyProducers();
             return unless(busy == 0, busy + " producers to settle their writes");
         });
+    }
+
+    /** Reads everything in every way on every node. */
+    public void awaitLastReads() {
         awaitReads(Source.TABLE, Source.VIEW, Source.SEARCH, Source.TIME);
     }
 
