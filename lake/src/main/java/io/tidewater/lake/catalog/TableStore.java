@@ -149,6 +149,8 @@ public final class TableStore {
             if (!absent.isEmpty()) {
                 throw new AbsentObjects(store.address(), absent);
             }
+            // A PUT that is given up costs two more round trips, so it gets longer than the look has just taken.
+            patienceMillis = Math.max(patienceMillis, 2 * (leftMillis - deadline.remainingMillis()));
             approval.run();
             deadline = Deadline.afterMillis(leftMillis);
             Optional<String> etag = store.putIf(

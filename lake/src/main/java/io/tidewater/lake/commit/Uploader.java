@@ -39,6 +39,11 @@ public final class Uploader {
         return BASE_TIMEOUT_MILLIS + sizeBytes / MIN_BYTES_PER_MILLI;
     }
 
+    /** See {@link ObjectStore#fittingFileBytes}. */
+    public long fittingFileBytes() {
+        return store.fittingFileBytes();
+    }
+
     /** Deletes a local file, unless the cache has taken it. */
     public static void discard(ParquetFiles.Written written) {
         delete(written.path());
@@ -79,22 +84,31 @@ public final class Uploader {
     /** Gives each attempt a new name, so an object that a failed one leaves behind is an ordinary orphan. */
     public DataFile upload(
             long tableId, long basis, int level, ParquetFiles.Written written, ObjectStore.Priority priority) {
-        return upload(tableId, basis, level, written, priority, _ -> {});
+        return upload(tableId, basis, level, written, priority, false, _ -> {});
     }
 
-    /** @param onStart is told beforehand what this returns if it succeeds */
+    /**
+     * @param isOffer whether it is only {@linkplain ObjectStore#offerFile offered}
+     * @param onStart is told beforehand what this returns if it succeeds
+     */
     public DataFile upload(
             long tableId,
             long basis,
             int level,
             ParquetFiles.Written written,
             ObjectStore.Priority priority,
+            boolean isOffer,
             Consumer<DataFile> onStart) {
         String key = ObjectKeys.dataFile(
                 tableId, basis, ThreadLocalRandom.current().nextLong(), level, written.isFull(), nodeId);
         DataFile file = ObjectKeys.describe(key, written.sizeBytes(), written.rowCount(), written.bounds());
         onStart.accept(file);
-        store.at(priority).putFile(key, written.file(), Deadline.afterMillis(timeoutMillis(written.sizeBytes())));
+        Deadline deadline = Deadline.afterMillis(timeoutMillis(written.sizeBytes()));
+        if (isOffer) {
+            store.at(priority).offerFile(key, written.file(), deadline);
+        } else {
+            store.at(priority).putFile(key, written.file(), deadline);
+        }
         try {
             cache.adopt(key, written.file());
         } catch (RuntimeException e) {

@@ -20,20 +20,22 @@ final class RunningUploads {
     private record OfTable(UploadLimiter turns, AtomicInteger uploads) {}
 
     private final LongSupplier clockMillis;
+    private final LongSupplier fittingBytes;
     private final UploadLimiter large;
 
     /** Of the tables that have uploads. Guarded by this. */
     private final Map<Long, OfTable> tables = new HashMap<>();
 
-    RunningUploads(LongSupplier clockMillis) {
+    RunningUploads(LongSupplier clockMillis, LongSupplier fittingBytes) {
+        this.fittingBytes = fittingBytes;
         this.clockMillis = clockMillis;
-        this.large = new UploadLimiter(clockMillis);
+        this.large = new UploadLimiter(clockMillis, fittingBytes);
     }
 
     <T> T run(long tableId, long sizeBytes, Supplier<T> upload) {
         UploadLimiter turns = enter(tableId);
         try {
-            return sizeBytes <= TINY_BYTES
+            return sizeBytes <= Math.min(TINY_BYTES, fittingBytes.getAsLong() / SealQueue.MAX_IN_FLIGHT)
                     ? upload.get()
                     : turns.run(sizeBytes, sizeBytes <= URGENT_BYTES ? upload : () -> large.run(sizeBytes, upload));
         } finally {
@@ -46,8 +48,8 @@ final class RunningUploads {
     }
 
     private synchronized UploadLimiter enter(long tableId) {
-        OfTable table =
-                tables.computeIfAbsent(tableId, _ -> new OfTable(new UploadLimiter(clockMillis), new AtomicInteger()));
+        OfTable table = tables.computeIfAbsent(
+                tableId, _ -> new OfTable(new UploadLimiter(clockMillis, fittingBytes), new AtomicInteger()));
         table.uploads().incrementAndGet();
         return table.turns();
     }

@@ -104,6 +104,7 @@ public final class SealQueue {
     private long pausedUntilMillis;
     private long dueMillis;
     private long takeBytes;
+    private double logBytesPerFileByte = 1;
 
     public SealQueue(LakeSettings settings, long nowMillis) {
         this.settings = settings;
@@ -118,6 +119,23 @@ public final class SealQueue {
      */
     public long takeBytes() {
         return takeBytes;
+    }
+
+    /** The same if its file should be of about this size at most, since rows become durable only a file at a time. */
+    long takeBytes(long fileBytes) {
+        return Math.min(takeBytes, (long) (fileBytes * logBytesPerFileByte));
+    }
+
+    /** So many bytes of the log have made files of this size. */
+    void encoded(long logBytes, long fileBytes) {
+        if (logBytes >= MIN_TAKE_BYTES && fileBytes > 0) {
+            logBytesPerFileByte = Math.max(1, (double) logBytes / fileBytes);
+        }
+    }
+
+    /** Whether smaller seals would follow if this one failed. A batch is never cut. */
+    static boolean isDivisible(long bytes, long largestBatchBytes) {
+        return bytes > 2 * Math.max(MIN_TAKE_BYTES, largestBatchBytes);
     }
 
     /** Someone waits for the rows that are replicated now. */

@@ -1,5 +1,6 @@
 package io.tidewater.lake.seal;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.commit.Uploader;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 /** Turns taken records into uploaded files. It serves all tables on a node. */
 public final class SealWriter implements AutoCloseable {
     private static final long RETRY_MILLIS = 500;
+
+    /** Longer than the pauses in which all seals wait for their commits, and none is uploaded. */
+    private static final long BEHIND_MILLIS = 60_000;
 
     /** A hurried seal of a busy table can be this large, and must not wait for the pacer. */
     private static final long URGENT_QUICK_BYTES = 12 << 20;
@@ -71,15 +75,17 @@ public final class SealWriter implements AutoCloseable {
     private final ParquetFiles parquet;
     private final FileCache cache;
     private final Uploader uploader;
-    private final RunningUploads uploads = new RunningUploads(Threads::nowMillis);
+    private final RunningUploads uploads;
     private final LongAdder files;
     private final LongAdder rows;
     private final LongAdder bytes;
+    private volatile Deadline behind = Deadline.afterMillis(0);
 
     public SealWriter(NodeContext node, ParquetFiles parquet, FileCache cache, Uploader uploader) {
         this.parquet = parquet;
         this.cache = cache;
         this.uploader = uploader;
+        this.uploads = new RunningUploads(Threads::nowMillis, uploader::fittingFileBytes);
         int encoderCount = Math.clamp(node.cores() / 2, 2, 4);
         this.hurried = new Lane("lake-hurried", encoderCount);
         this.bulk = new Lane("lake-seal", encoderCount);
@@ -147,20 +153,26 @@ public final class SealWriter implements AutoCloseable {
     }
 
     /**
-     * Blocks until the file is in the store, however long an outage lasts, or until it is no longer wanted.
+     * The seal that a file belongs to.
      *
+     * @param isDivisible whether its rows could go in smaller seals instead
      * @param failureTracker hears of each failed upload that is tried again
+     */
+    record Owner(
+            long tableId,
+            LongSupplier basis,
+            boolean isDivisible,
+            BooleanSupplier wanted,
+            FailureTracker failureTracker) {}
+
+    /**
+     * Blocks until the file is in the store, however long an outage lasts. It fails if the file is no longer wanted, or should be smaller.
+     *
      * @param onStart hears of each attempt's file before it is in the store
      */
-    DataFile store(
-            long tableId,
-            ParquetFiles.Written written,
-            LongSupplier basis,
-            BooleanSupplier wanted,
-            FailureTracker failureTracker,
-            Consumer<DataFile> onStart) {
+    DataFile store(Owner owner, ParquetFiles.Written written, Consumer<DataFile> onStart) {
         try {
-            DataFile file = upload(tableId, written, basis, wanted, failureTracker, onStart);
+            DataFile file = upload(owner, written, onStart);
             files.increment();
             rows.add(file.rowCount());
             bytes.add(file.sizeBytes());
@@ -172,27 +184,35 @@ public final class SealWriter implements AutoCloseable {
 
     /** Whether the store takes this node's seals too slowly. */
     public boolean isBehind() {
-        return uploads.isNarrow();
+        return uploads.isNarrow() || !behind.hasPassed();
     }
 
-    private DataFile upload(
-            long tableId,
-            ParquetFiles.Written written,
-            LongSupplier basis,
-            BooleanSupplier wanted,
-            FailureTracker failureTracker,
-            Consumer<DataFile> onStart) {
+    /** A seal has left rows in the log so that its file fits the link. */
+    void noteRowsWaitForLink() {
+        behind = Deadline.afterMillis(BEHIND_MILLIS);
+    }
+
+    private DataFile upload(Owner owner, ParquetFiles.Written written, Consumer<DataFile> onStart) {
         ObjectStore.Priority priority =
                 written.sizeBytes() <= URGENT_QUICK_BYTES ? ObjectStore.Priority.URGENT : ObjectStore.Priority.BACKLOG;
-        Supplier<DataFile> upload = () -> uploader.upload(tableId, basis.getAsLong(), 0, written, priority, onStart);
+        Supplier<DataFile> upload = () -> {
+            if (!owner.wanted().getAsBoolean()) {
+                throw new TidewaterException(ErrorCode.UNAVAILABLE, "The seal was lost while it waited for its turn");
+            }
+            return uploader.upload(
+                    owner.tableId(), owner.basis().getAsLong(), 0, written, priority, owner.isDivisible(), onStart);
+        };
         while (true) {
             try {
-                return uploads.run(tableId, written.sizeBytes(), upload);
+                return uploads.run(owner.tableId(), written.sizeBytes(), upload);
             } catch (TidewaterException e) {
-                if (!e.code().isTransient() || !wanted.getAsBoolean()) {
+                if (e.code() == ErrorCode.TOO_LARGE) {
+                    noteRowsWaitForLink();
+                }
+                if (!e.code().isTransient() || !owner.wanted().getAsBoolean()) {
                     throw e;
                 }
-                failureTracker.failed(e);
+                owner.failureTracker().failed(e);
                 Threads.backOff(RETRY_MILLIS);
             }
         }

@@ -25,12 +25,14 @@ import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.log.SealSource;
 import io.tidewater.spi.log.UnsealedRecords;
 import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Background;
 import io.tidewater.spi.task.FailureTracker;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -59,6 +61,9 @@ public final class TableSealer implements AutoCloseable {
     private static final long MAX_REST_MILLIS = 5_000;
 
     private static final long PROPOSAL_TIMEOUT_MILLIS = 10_000;
+
+    /** A seal is known to be lost only by the committer's answer, which comes after the running commit and its own. */
+    private static final long SLOW_PROPOSAL_TIMEOUT_MILLIS = 240_000;
     /** By then a new leader has taken over its partition, and can seal the rows that it found there. */
     private static final long TAKEOVER_MILLIS = 1_500;
 
@@ -394,7 +399,8 @@ public final class TableSealer implements AutoCloseable {
     /** Returns whether the log had anything. */
     private boolean take(Chain chain, TableDefinition table, Map<Integer, LogMark> marks, boolean isQuick) {
         SealQueue queue = chain.queue;
-        SealSource.Limit limit = services.writer().limitOf(table, queue.takeBytes(), chains.partitionsOf(queue));
+        long takeBytes = queue.takeBytes(services.catalog().store().objects().fittingFileBytes());
+        SealSource.Limit limit = services.writer().limitOf(table, takeBytes, chains.partitionsOf(queue));
         UnsealedRecords unsealed =
                 Deadline.afterMillis(Integer.MAX_VALUE).await(services.source().unsealed(tableId, marks, limit));
         if (chain.permit == null && !unsealed.rows().batches().isEmpty()) {
@@ -411,13 +417,16 @@ public final class TableSealer implements AutoCloseable {
             chains.taken(queue, List.of(), 0, false, Threads.nowMillis());
             return false;
         }
-        long bytes = unsealed.rows().batches().stream()
+        LongSummaryStatistics batchBytes = unsealed.rows().batches().stream()
                 .mapToLong(TableSealer::sizeBytes)
-                .sum();
-        long sealId = chains.taken(queue, spans, bytes, unsealed.isCutShort(), Threads.nowMillis());
+                .summaryStatistics();
+        long sealId = chains.taken(queue, spans, batchBytes.getSum(), unsealed.isCutShort(), Threads.nowMillis());
+        if (unsealed.isCutShort() && takeBytes < queue.takeBytes()) {
+            services.writer().noteRowsWaitForLink();
+        }
         chain.bases.put(sealId, knownVersion());
         revision = latest.definition().revision();
-        write(chain, sealId, latest.definition(), unsealed, isQuick);
+        write(chain, sealId, latest.definition(), unsealed, batchBytes, isQuick);
         return true;
     }
 
@@ -428,8 +437,20 @@ public final class TableSealer implements AutoCloseable {
     }
 
     /** Only the deltas' bytes outlast the encoding, since the upload may wait out an outage. */
-    private void write(Chain chain, long sealId, TableDefinition table, UnsealedRecords unsealed, boolean isQuick) {
+    private void write(
+            Chain chain,
+            long sealId,
+            TableDefinition table,
+            UnsealedRecords unsealed,
+            LongSummaryStatistics batchBytes,
+            boolean isQuick) {
         SealQueue queue = chain.queue;
+        SealWriter.Owner owner = new SealWriter.Owner(
+                tableId,
+                this::knownVersion,
+                SealQueue.isDivisible(batchBytes.getSum(), batchBytes.getMax()),
+                () -> !closed && chain.bases.containsKey(sealId),
+                uploading);
         CompletableFuture<List<ParquetFiles.Written>> encoded =
                 services.writer().encode(table, unsealed.rows(), isQuick, chain.permit);
         chain.permit = null;
@@ -438,11 +459,15 @@ public final class TableSealer implements AutoCloseable {
         encoded.thenCombineAsync(
                         services.threads().supply(() -> StateCodec.encode(deltas)),
                         (written, state) -> {
+                            long fileBytes = written.stream()
+                                    .mapToLong(ParquetFiles.Written::sizeBytes)
+                                    .sum();
+                            inbox.add(() -> queue.encoded(batchBytes.getSum(), fileBytes));
                             Consumer<FileEntry> onStart = chain.isHurried && written.size() == 1
                                     ? file -> post(() -> announce(
                                             queue, sealId, new TableUpdate.Append(spans, state, List.of(file))))
                                     : _ -> {};
-                            return new TableUpdate.Append(spans, state, store(written, onStart));
+                            return new TableUpdate.Append(spans, state, store(owner, written, onStart));
                         },
                         services.threads())
                 .whenComplete((append, failure) -> {
@@ -452,30 +477,27 @@ public final class TableSealer implements AutoCloseable {
                             queue.timeUpload(sealId, Threads.nowMillis());
                             queue.uploaded(sealId, append);
                         });
-                    } else {
+                    } else if (owner.wanted().getAsBoolean()) {
                         uploading.failed(failure);
                         post(() -> queue.failed(sealId, Threads.nowMillis()));
                     }
                 });
     }
 
-    private List<FileEntry> store(List<ParquetFiles.Written> written, Consumer<FileEntry> onStart) {
+    private List<FileEntry> store(
+            SealWriter.Owner owner, List<ParquetFiles.Written> written, Consumer<FileEntry> onStart) {
         try {
-            return Threads.inParallel(written, file -> store(file, onStart));
+            return Threads.inParallel(written, file -> store(owner, file, onStart));
         } catch (RuntimeException e) {
             written.forEach(Uploader::discard);
             throw e;
         }
     }
 
-    private FileEntry store(ParquetFiles.Written written, Consumer<FileEntry> onStart) {
+    private FileEntry store(SealWriter.Owner owner, ParquetFiles.Written written, Consumer<FileEntry> onStart) {
         int day = Objects.requireNonNullElse(written.day(), FileEntry.UNSPLIT);
         Consumer<DataFile> starting = file -> onStart.accept(new FileEntry(file, day, 0, 0));
-        return new FileEntry(
-                services.writer().store(tableId, written, this::knownVersion, () -> !closed, uploading, starting),
-                day,
-                0,
-                0);
+        return new FileEntry(services.writer().store(owner, written, starting), day, 0, 0);
     }
 
     private void announce(SealQueue queue, long sealId, TableUpdate.Append append) {
@@ -493,9 +515,12 @@ public final class TableSealer implements AutoCloseable {
     private void send(SealQueue queue, SealQueue.Attempt attempt, String committer) {
         Committer.Proposal proposal =
                 new Committer.Proposal(tableId, incarnation, revision, attempt.append(), attempt.trickle());
+        ObjectStore store = services.catalog().store().objects();
+        long timeoutMillis =
+                store.isSlow() && !store.isKnownDown() ? SLOW_PROPOSAL_TIMEOUT_MILLIS : PROPOSAL_TIMEOUT_MILLIS;
         services.node()
                 .peers()
-                .call(committer, Committer.APPEND, proposal, PROPOSAL_TIMEOUT_MILLIS)
+                .call(committer, Committer.APPEND, proposal, timeoutMillis)
                 .whenComplete((verdict, failure) -> post(() -> {
                     if (failure == null) {
                         committing.succeeded();

@@ -13,34 +13,38 @@ final class UploadLimiter {
     private static final long BASE_MILLIS = 5_000;
     private static final long EXPECTED_BYTES_PER_MILLI = 2_000;
 
-    private final LongSupplier clockMillis;
+    private record Running(long sizeBytes, long dueMillis) {}
 
-    /** For each running upload, when it becomes late. */
-    private final List<Long> dueMillis = new ArrayList<>();
+    private final LongSupplier clockMillis;
+    private final LongSupplier fittingBytes;
+
+    private final List<Running> running = new ArrayList<>();
 
     private long tickets;
     private long nextTicket;
     private boolean lastWasLate;
 
-    UploadLimiter(LongSupplier clockMillis) {
+    /** @param fittingBytes how much the link carries in good time */
+    UploadLimiter(LongSupplier clockMillis, LongSupplier fittingBytes) {
+        this.fittingBytes = fittingBytes;
         this.clockMillis = clockMillis;
     }
 
     <T> T run(long sizeBytes, Supplier<T> upload) {
-        Long due = awaitTurn(sizeBytes);
+        Running own = awaitTurn(sizeBytes);
         try {
             return upload.get();
         } finally {
             synchronized (this) {
-                dueMillis.remove(due);
-                lastWasLate = clockMillis.getAsLong() > due;
+                running.remove(own);
+                lastWasLate = clockMillis.getAsLong() > own.dueMillis();
                 notifyAll();
             }
         }
     }
 
     /** An interrupted caller keeps its place, since those before it are being interrupted too. */
-    private synchronized long awaitTurn(long sizeBytes) {
+    private synchronized Running awaitTurn(long sizeBytes) {
         long ticket = tickets++;
         boolean interrupted = false;
         while (ticket != nextTicket || isNarrow()) {
@@ -55,12 +59,14 @@ final class UploadLimiter {
         }
         nextTicket++;
         notifyAll();
-        dueMillis.add(clockMillis.getAsLong() + BASE_MILLIS + sizeBytes / EXPECTED_BYTES_PER_MILLI);
-        return dueMillis.getLast();
+        running.add(
+                new Running(sizeBytes, clockMillis.getAsLong() + BASE_MILLIS + sizeBytes / EXPECTED_BYTES_PER_MILLI));
+        return running.getLast();
     }
 
-    /** Whether an upload is running that is late, or follows a late one. */
+    /** Whether an upload is running that is late or follows a late one, or those that run take most of the link. */
     synchronized boolean isNarrow() {
-        return dueMillis.stream().anyMatch(due -> lastWasLate || clockMillis.getAsLong() > due);
+        return running.stream().anyMatch(upload -> lastWasLate || clockMillis.getAsLong() > upload.dueMillis())
+                || running.stream().mapToLong(Running::sizeBytes).sum() > fittingBytes.getAsLong() / 2;
     }
 }

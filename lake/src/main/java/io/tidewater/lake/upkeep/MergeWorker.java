@@ -38,6 +38,7 @@ public final class MergeWorker implements AutoCloseable {
     private static final long LARGE_ROWS = 20_000_000;
     private static final long LARGE_BYTES = 256 << 20;
     private static final long UPLOADED_BYTES_AT_ONCE = 256 << 20;
+    private static final long FIRST_FETCH_MILLIS = 30_000;
 
     /** For each thread: one job at work, one fetching or uploading, and one waiting. */
     private static final int JOBS_PER_THREAD = 3;
@@ -169,11 +170,46 @@ public final class MergeWorker implements AutoCloseable {
     private FileEntry upload(Order order, int level, ParquetFiles.Written file) {
         FileMergePolicy.Job job = order.job();
         int day = job.splitByDay() ? Objects.requireNonNullElse(file.day(), FileEntry.NULL_DAY) : job.day();
-        DataFile uploaded =
-                uploader.upload(order.table().id(), order.basis(), level, file, ObjectStore.Priority.BACKGROUND);
+        DataFile uploaded = upload(order, level, file, true);
         rows.add(file.rowCount());
         bytes.add(file.sizeBytes());
         return new FileEntry(uploaded, day, 0, 0);
+    }
+
+    /** A file that is large for the link is sent only if no seals wait for that. */
+    private DataFile upload(Order order, int level, ParquetFiles.Written file, boolean isOffer) {
+        try {
+            return uploader.upload(
+                    order.table().id(), order.basis(), level, file, ObjectStore.Priority.BACKGROUND, isOffer, _ -> {});
+        } catch (TidewaterException e) {
+            if (!isOffer || e.code() != ErrorCode.TOO_LARGE) {
+                throw e;
+            }
+            giveWayToSeals();
+            return upload(order, level, file, false);
+        }
+    }
+
+    /** The cache keeps what each try has fetched. */
+    private FileCache.Lease fetch(DataFile file, Deadline deadline) {
+        for (long millis = FIRST_FETCH_MILLIS; ; millis *= 2) {
+            Deadline look = deadline.atMostMillis(millis);
+            try {
+                return cache.open(file.key(), file.sizeBytes(), look);
+            } catch (TidewaterException e) {
+                if (!look.hasPassed() || deadline.hasPassed()) {
+                    throw e;
+                }
+                giveWayToSeals();
+            }
+        }
+    }
+
+    private void giveWayToSeals() {
+        if (sealsBehind.getAsBoolean()) {
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE, "The store is slow, and rows that are not durable go first");
+        }
     }
 
     /** A file that cannot be decoded was most likely damaged in the cache, so the inputs are fetched afresh, once. */
@@ -201,7 +237,7 @@ public final class MergeWorker implements AutoCloseable {
                 // Such a file was written when the cache was larger, and must still be rewritten for retention.
                 FileCache.Lease lease = input.file().sizeBytes() > cache.capacityBytes() / 2
                         ? uploader.download(input.file(), deadline)
-                        : cache.open(input.key(), input.file().sizeBytes(), deadline);
+                        : fetch(input.file(), deadline);
                 leases.add(lease);
                 return lease.path();
             });

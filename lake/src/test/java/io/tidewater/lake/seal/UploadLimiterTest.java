@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class UploadLimiterTest {
     private final AtomicLong nowMillis = new AtomicLong();
-    private final UploadLimiter turns = new UploadLimiter(nowMillis::get);
+    private final UploadLimiter turns = new UploadLimiter(nowMillis::get, () -> Long.MAX_VALUE);
     private final List<String> started = new CopyOnWriteArrayList<>();
 
     @Test
@@ -39,7 +39,7 @@ class UploadLimiterTest {
 
     @Test
     void smallUploadsWaitOnlyForLateOnesOfTheirOwnTable() throws InterruptedException {
-        RunningUploads uploads = new RunningUploads(nowMillis::get);
+        RunningUploads uploads = new RunningUploads(nowMillis::get, () -> Long.MAX_VALUE);
         List<CompletableFuture<Void>> ends = new ArrayList<>();
         ends.add(upload("large", work -> uploads.run(3, 20 << 20, work)));
         ends.add(upload("late", work -> uploads.run(1, 1 << 20, work)));
@@ -52,6 +52,19 @@ class UploadLimiterTest {
         ends.get(1).complete(null);
         awaitStarted(5);
         ends.forEach(end -> end.complete(null));
+    }
+
+    @Test
+    void onALinkThatIsKnownToBeNarrowEvenTinyUploadsTakeTurnsFromTheStart() throws InterruptedException {
+        RunningUploads uploads = new RunningUploads(nowMillis::get, () -> 128 << 10);
+        CompletableFuture<Void> first = upload("first", work -> uploads.run(1, 120 << 10, work));
+        CompletableFuture<Void> second = upload("second", work -> uploads.run(1, 120 << 10, work));
+        assertThat(started).containsExactly("first");
+        assertThat(uploads.isNarrow()).isTrue();
+
+        first.complete(null);
+        awaitStarted(2);
+        second.complete(null);
     }
 
     private CompletableFuture<Void> upload(String name) throws InterruptedException {

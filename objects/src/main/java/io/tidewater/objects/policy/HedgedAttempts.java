@@ -2,6 +2,8 @@ package io.tidewater.objects.policy;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -21,7 +23,9 @@ final class HedgedAttempts<T> implements AutoCloseable {
     private final CompletionService<T> finished;
     private final Callable<T> attempt;
     private final IdentityHashMap<Future<T>, Long> sentAtMillis = new IdentityHashMap<>();
-    private int running;
+
+    /** The oldest comes first. */
+    private final Deque<Future<T>> running = new ArrayDeque<>();
 
     HedgedAttempts(Executor executor, Callable<T> attempt) {
         this.finished = new ExecutorCompletionService<>(executor);
@@ -29,8 +33,14 @@ final class HedgedAttempts<T> implements AutoCloseable {
     }
 
     void send() {
-        sentAtMillis.put(finished.submit(attempt), Deadline.nowMillis());
-        running++;
+        running.addLast(finished.submit(attempt));
+        sentAtMillis.put(running.getLast(), Deadline.nowMillis());
+    }
+
+    void keepOnlyOldest() {
+        while (running.size() > 1) {
+            running.removeLast().cancel(true);
+        }
     }
 
     /** The time since this copy was sent. */
@@ -39,10 +49,11 @@ final class HedgedAttempts<T> implements AutoCloseable {
     }
 
     int count() {
-        return running;
+        return running.size();
     }
 
     /** The copy that has answered, or null if none has by then. It fails when the last one does. */
+    @SuppressWarnings("ReferenceEquality") // A future stands for its own copy only.
     @Nullable
     Future<T> await(Deadline deadline) throws InterruptedException {
         while (true) {
@@ -50,12 +61,15 @@ final class HedgedAttempts<T> implements AutoCloseable {
             if (next == null) {
                 return null;
             }
-            running--;
+            if (next.isCancelled()) {
+                continue;
+            }
+            running.removeIf(copy -> copy == next);
             try {
                 next.get();
                 return next;
             } catch (ExecutionException e) {
-                if (running == 0) {
+                if (running.isEmpty()) {
                     throw e.getCause() instanceof RuntimeException failure ? failure : TidewaterException.from(e);
                 }
             }

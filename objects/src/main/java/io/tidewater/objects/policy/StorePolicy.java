@@ -9,6 +9,7 @@ import io.tidewater.spi.node.Latency;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.objects.ObjectStore.Priority;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The one policy for every request to a store. A request is a function that makes one attempt, and throws {@link
  * AttemptFailure} unless the store gave a definite answer. Each attempt runs on a virtual thread of its own, where an
- * interrupt closes the socket, so only an {@link Mode#UPLOAD} waits past its deadline.
+ * interrupt closes the socket, so only a file waits past its deadline.
  */
 public final class StorePolicy implements AutoCloseable {
     static final long FIRST_BACKOFF_MILLIS = 40;
@@ -39,6 +40,11 @@ public final class StorePolicy implements AutoCloseable {
     /** Long enough for one more probe, so that a read never fails on news that is already out of date. */
     private static final long RECOVERY_GRACE_MILLIS = 400;
 
+    /** A copy gets at least this share of the time that its upload has had, in case the link is narrow as well. */
+    private static final int TRIAL_DIVISOR = 4;
+
+    private static final int OFFER_TIMEOUTS = 6;
+
     private static final long RESUME_SPREAD_MILLIS = 250;
     private static final long RETRY_HINT_MILLIS = 1_000;
 
@@ -49,11 +55,17 @@ public final class StorePolicy implements AutoCloseable {
         WRITE,
         /** A write of a file, at an {@link UploadPace}. Only in the background does the deadline end an attempt that is under way. */
         UPLOAD,
+        /** The same for a file that could be made smaller. It fails with TOO_LARGE if the link is far too narrow for it. */
+        OFFER,
         /** Sent at most once. */
         ONCE;
 
         private boolean isRetriedWrite() {
-            return this == WRITE || this == UPLOAD;
+            return this == WRITE || isUpload();
+        }
+
+        private boolean isUpload() {
+            return this == UPLOAD || this == OFFER;
         }
     }
 
@@ -99,7 +111,7 @@ public final class StorePolicy implements AutoCloseable {
                     kind,
                     metrics.counter("store_requests_" + name + "_total" + labels, "Requests that failed as: " + name));
         }
-        for (Mode mode : Mode.values()) {
+        for (Mode mode : EnumSet.complementOf(EnumSet.of(Mode.OFFER))) {
             String kind = mode == Mode.ONCE ? "conditional" : mode.name().toLowerCase(Locale.ROOT);
             times.put(
                     mode,
@@ -107,6 +119,7 @@ public final class StorePolicy implements AutoCloseable {
                             "store_%s_seconds%s".formatted(kind, labels),
                             "Calls of this kind to the store, with their waits and retries"));
         }
+        times.put(Mode.OFFER, times.get(Mode.UPLOAD));
         metrics.gauge("store_down" + labels, "1 while the store is known to be down", () -> isKnownDown() ? 1 : 0);
         metrics.gauge("store_window" + labels, "Requests that may be in flight now", gate::windowSize);
         metrics.gauge("store_requests_in_flight" + labels, "Requests in flight", gate::inFlight);
@@ -119,7 +132,11 @@ public final class StorePolicy implements AutoCloseable {
     }
 
     public boolean isSlow() {
-        return health.isSlow();
+        return health.isSlow() || pace.isNarrow();
+    }
+
+    public long fittingFileBytes() {
+        return pace.fittingBytes();
     }
 
     /** Blocks for a definite answer, or fails with UNAVAILABLE. */
@@ -145,19 +162,21 @@ public final class StorePolicy implements AutoCloseable {
     }
 
     private <T> T retry(Request<T> request, Priority priority, Deadline deadline) throws InterruptedException {
-        long timeoutMillis = request.mode() == Mode.ONCE
-                ? deadline.remainingMillis()
-                : attemptTimeoutMillis + health.delayMillis() + request.sizeBytes() / PATIENT_BYTES_PER_MILLI;
+        long timeoutMillis =
+                request.mode() == Mode.ONCE ? deadline.remainingMillis() : firstTimeoutMillis(request.sizeBytes());
         AttemptFailure last = null;
         for (long backoffMillis = FIRST_BACKOFF_MILLIS;
                 !deadline.hasPassed();
                 backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
             awaitStore(request, deadline);
+            if (request.mode() == Mode.OFFER && pace.isFarTooLarge(request.sizeBytes())) {
+                throw tooLarge(request);
+            }
             if (!gate.enter(priority, deadline)) {
                 throw unavailable(request, "too many requests are waiting for it", last);
             }
             try {
-                boolean runsOn = request.mode() == Mode.UPLOAD && priority != Priority.BACKGROUND;
+                boolean runsOn = request.mode().isUpload() && priority != Priority.BACKGROUND;
                 return attempt(
                         request, priority, runsOn ? Deadline.afterMillis(Long.MAX_VALUE) : deadline, timeoutMillis);
             } catch (AttemptFailure failure) {
@@ -197,7 +216,7 @@ public final class StorePolicy implements AutoCloseable {
     private <T> T attempt(Request<T> request, Priority priority, Deadline callers, long timeoutMillis)
             throws InterruptedException {
         long startNanos = System.nanoTime();
-        boolean upload = request.mode() == Mode.UPLOAD;
+        boolean upload = request.mode().isUpload();
         AttemptTimer patience = new AttemptTimer(request.sentBytes(), callers, timeoutMillis);
         boolean read = request.mode() == Mode.READ;
         Hedging hedging = hedgingOf(request, priority);
@@ -222,7 +241,7 @@ public final class StorePolicy implements AutoCloseable {
             long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
             if (upload) {
                 // The wait for an earlier copy that was lost says nothing of the link.
-                pace.record(request.sizeBytes(), hedgedAttempts.millisOf(first));
+                notePace(request, hedgedAttempts.millisOf(first));
             }
             if (hedging != null) {
                 hedging.record(millis);
@@ -280,15 +299,19 @@ public final class StorePolicy implements AutoCloseable {
     }
 
     /**
-     * An upload that is overdue is joined by a copy, and not replaced, unless an outage explains its silence. A copy's connection
-     * may be dead too, so more follow, ever more rarely.
+     * An upload that is overdue is kept, unless an outage explains its silence. In case its connection is dead, a copy is tried beside
+     * it, ever more rarely. A copy that is slow too only takes the link from it, and is cancelled.
      */
     private <T> Future<T> awaitUpload(
             Request<T> request, HedgedAttempts<T> hedgedAttempts, AttemptTimer patience, Deadline callers)
             throws InterruptedException {
+        long sizeBytes = request.sizeBytes();
         long startMillis = Deadline.nowMillis();
         long outages = health.outages();
-        Deadline nextCopy = Deadline.afterMillis(pace.patienceMillis(request.sizeBytes()));
+        Deadline offer =
+                pace.offerDeadline(sizeBytes, OFFER_TIMEOUTS * attemptTimeoutMillis + 2 * health.delayMillis());
+        Deadline nextCopy = Deadline.afterMillis(pace.patienceMillis(sizeBytes));
+        Deadline trial = Deadline.afterMillis(0);
         Deadline grace = null;
         while (true) {
             Future<T> answered = hedgedAttempts.await(callers.atMostMillis(STALL_MILLIS));
@@ -296,27 +319,51 @@ public final class StorePolicy implements AutoCloseable {
                 return answered;
             }
             health.stalled();
+            if (trial.hasPassed()) {
+                hedgedAttempts.keepOnlyOldest();
+            }
+            long spentMillis = Deadline.nowMillis() - startMillis;
+            if (request.mode() == Mode.OFFER && offer.hasPassed()) {
+                pace.gaveUp(sizeBytes, spentMillis);
+                throw tooLarge(request);
+            }
             if (!patience.deadline().hasPassed()) {
                 continue;
             }
             if (callers.hasPassed() || health.isDown() || health.outages() != outages) {
                 throw timedOut();
             }
-            long spentMillis = Deadline.nowMillis() - startMillis;
             if (grace != null && grace.hasPassed()) {
-                pace.record(request.sizeBytes(), spentMillis);
+                notePace(request, spentMillis);
                 throw timedOut();
             }
-            if (nextCopy.hasPassed() || (grace != null && hedgedAttempts.count() == 1)) {
-                if (grace == null) {
-                    grace = Deadline.afterMillis(UploadPace.graceMillis(request.sizeBytes()));
-                }
+            if (trial.hasPassed() && nextCopy.hasPassed()) {
+                grace = Objects.requireNonNullElse(grace, Deadline.afterMillis(UploadPace.graceMillis(sizeBytes)));
+                long neededMillis = Math.max(firstTimeoutMillis(sizeBytes), pace.patienceMillis(sizeBytes));
+                trial = Deadline.afterMillis(Math.max(neededMillis, spentMillis / TRIAL_DIVISOR));
+                nextCopy = Deadline.afterMillis(2 * spentMillis);
+            }
+            if (!trial.hasPassed() && hedgedAttempts.count() == 1) {
                 hedgedWrites.increment();
                 send(hedgedAttempts);
                 patience.restart();
-                nextCopy = Deadline.afterMillis(2 * spentMillis);
             }
         }
+    }
+
+    private long firstTimeoutMillis(long sizeBytes) {
+        return attemptTimeoutMillis + health.delayMillis() + sizeBytes / PATIENT_BYTES_PER_MILLI;
+    }
+
+    private void notePace(Request<?> request, long millis) {
+        pace.record(request.sizeBytes(), millis);
+        pace.fitTo(request.sizeBytes(), millis, firstTimeoutMillis(0));
+    }
+
+    private static TidewaterException tooLarge(Request<?> request) {
+        return new TidewaterException(
+                ErrorCode.TOO_LARGE,
+                "The object store is too slow to %s, so smaller files are sent".formatted(request.description()));
     }
 
     private static AttemptFailure timedOut() {

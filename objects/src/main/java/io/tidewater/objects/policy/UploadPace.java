@@ -1,9 +1,10 @@
 package io.tidewater.objects.policy;
 
+import io.tidewater.core.Deadline;
+
 /**
- * How long an upload may show no progress before it times out. Socket buffers take its last megabytes at once, so on a
- * narrow link a slow upload looks like a stuck one. Giving it up would waste what it has sent, and its buffered bytes
- * would still use the link.
+ * What uploads have shown of the link: how long one may be silent, and how large a file should be. Socket buffers take the last
+ * megabytes at once, so on a narrow link a slow upload looks like a stuck one. Any thread may call.
  */
 final class UploadPace {
     private static final long BUFFERED_BYTES = 8 << 20;
@@ -16,13 +17,72 @@ final class UploadPace {
 
     private static final long LEAST_BYTES_PER_MILLI = 10;
 
-    private volatile double millisPerByte;
+    /** A file fits the link if it takes this many of a request's timeouts, which allow for the store's latency. */
+    private static final int FITTING_TIMEOUTS = 4;
 
-    /** An upload has taken this long, or has been given up after it. */
+    /** Each file costs a commit, whose metadata takes the same link. */
+    private static final long MIN_FITTING_BYTES = 128 << 10;
+
+    /** Most of a smaller file has probably left this machine by the time that it could be given up. */
+    private static final long MIN_GIVEN_UP_BYTES = 1 << 20;
+
+    /** An upload that is given up shows only that the link is narrower than some figure, so the next is far smaller. */
+    private static final int GIVEN_UP_DIVISOR = 32;
+
+    private static final long NARROW_SPELL_MILLIS = 600_000;
+
+    private volatile double millisPerByte;
+    private volatile boolean isNarrow;
+    private volatile long fittingBytes = Long.MAX_VALUE;
+    private volatile Deadline narrowSpell = Deadline.afterMillis(0);
+
+    /** An upload has taken this long, or has timed out after it. */
     void record(long sizeBytes, long millis) {
         if (sizeBytes >= MIN_TELLING_BYTES) {
             millisPerByte = (double) millis / sizeBytes;
         }
+    }
+
+    /** A quick upload's time is mostly latency, so it never lowers the size. */
+    synchronized void fitTo(long sizeBytes, long millis, long timeoutMillis) {
+        long fittingMillis = FITTING_TIMEOUTS * timeoutMillis;
+        long carriedBytes = (long) ((double) sizeBytes * fittingMillis / Math.max(1, millis));
+        if (millis <= fittingMillis) {
+            fittingBytes = Math.max(fittingBytes, carriedBytes);
+            isNarrow &= millis > timeoutMillis || sizeBytes < MIN_TELLING_BYTES;
+        } else if (sizeBytes >= MIN_TELLING_BYTES) {
+            narrowTo(carriedBytes);
+        }
+    }
+
+    /** Whether an upload has lately been too large for the link, and none has been quick since. */
+    boolean isNarrow() {
+        return isNarrow && !narrowSpell.hasPassed();
+    }
+
+    long fittingBytes() {
+        return fittingBytes;
+    }
+
+    boolean isFarTooLarge(long sizeBytes) {
+        return sizeBytes / MARGIN > fittingBytes;
+    }
+
+    /** When a file that could be smaller is given up. That wastes what it has sent, so it happens only as the link turns narrow. */
+    Deadline offerDeadline(long sizeBytes, long millis) {
+        boolean mayGiveUp = narrowSpell.hasPassed() && sizeBytes > MIN_GIVEN_UP_BYTES;
+        return Deadline.afterMillis(mayGiveUp ? millis : Long.MAX_VALUE);
+    }
+
+    synchronized void gaveUp(long sizeBytes, long millis) {
+        narrowTo(sizeBytes / GIVEN_UP_DIVISOR);
+        record(fittingBytes, millis);
+    }
+
+    private void narrowTo(long sizeBytes) {
+        fittingBytes = Math.max(MIN_FITTING_BYTES, sizeBytes);
+        isNarrow = true;
+        narrowSpell = Deadline.afterMillis(NARROW_SPELL_MILLIS);
     }
 
     long expectedMillis(long sizeBytes) {

@@ -25,6 +25,7 @@ record FileUpload(
         S3Calls calls,
         StorePolicy policy,
         LongConsumer pace,
+        Mode mode,
         Priority priority,
         String key,
         CheckedFile file,
@@ -41,6 +42,7 @@ record FileUpload(
             S3Calls calls,
             StorePolicy policy,
             LongConsumer pace,
+            Mode mode,
             Priority priority,
             String key,
             CheckedFile file,
@@ -50,6 +52,7 @@ record FileUpload(
                 calls,
                 policy,
                 priority == Priority.URGENT ? _ -> {} : pace,
+                mode,
                 priority,
                 key,
                 file,
@@ -113,8 +116,6 @@ record FileUpload(
         AtomicLong sentBytes = new AtomicLong();
         Supplier<T> attempt = () -> part.send(sentBytes, request);
         return policy.perform(
-                new Request<>(Mode.UPLOAD, "write " + key, part.length(), attempt, sentBytes::get),
-                priority,
-                deadlines.get());
+                new Request<>(mode, "write " + key, part.length(), attempt, sentBytes::get), priority, deadlines.get());
     }
 }

@@ -82,7 +82,7 @@ final class S3Calls implements AutoCloseable {
                         .defaultProfileFile(ProfileFile.aggregator().build())
                         // A conditional PUT that the SDK repeats gets 412 from its own first attempt.
                         .retryStrategy(AwsRetryStrategy.doNotRetry()))
-                .httpClientBuilder(Apache5HttpClient.builder()
+                .httpClientBuilder(defaults -> new ResettingHttpClient(Apache5HttpClient.builder()
                         // An overdue upload has a second copy.
                         .maxConnections(2 * settings.get(StoreSettings.MAX_REQUESTS) + CONNECTIONS_FOR_PROBES)
                         // The policy says when a request is given up.
@@ -91,7 +91,8 @@ final class S3Calls implements AutoCloseable {
                         .expectContinueEnabled(false)
                         .proxyConfiguration(ProxyConfiguration.builder()
                                 .useEnvironmentVariableValues(false)
-                                .build()))
+                                .build())
+                        .buildWithDefaults(defaults)))
                 .build();
     }
 

@@ -66,7 +66,21 @@ record S3ObjectStore(
 
     @Override
     public void putFile(String key, CheckedFile file, Deadline deadline) {
-        FileUpload.of(calls, policy, pace, priority, key, file, deadline).run();
+        upload(Mode.UPLOAD, key, file, deadline);
+    }
+
+    @Override
+    public void offerFile(String key, CheckedFile file, Deadline deadline) {
+        upload(Mode.OFFER, key, file, deadline);
+    }
+
+    @Override
+    public long fittingFileBytes() {
+        return policy.fittingFileBytes();
+    }
+
+    private void upload(Mode mode, String key, CheckedFile file, Deadline deadline) {
+        FileUpload.of(calls, policy, pace, mode, priority, key, file, deadline).run();
         bytesWritten.add(file.sizeBytes());
     }
 

@@ -46,6 +46,16 @@ record ShardedStore(List<ObjectStore> shards) implements ObjectStore {
     }
 
     @Override
+    public void offerFile(String key, CheckedFile file, Deadline deadline) {
+        shardOf(key).offerFile(key, file, deadline);
+    }
+
+    @Override
+    public long fittingFileBytes() {
+        return shards.stream().mapToLong(ObjectStore::fittingFileBytes).min().orElseThrow();
+    }
+
+    @Override
     public Optional<String> putIf(String key, byte[] bytes, @Nullable String etag, Deadline deadline) {
         return shardOf(key).putIf(key, bytes, etag, deadline);
     }

@@ -225,6 +225,56 @@ class StorePolicyTest {
         }
     }
 
+    @Test
+    void aCopyThatIsAsSlowAsItsUploadIsCancelled() {
+        AtomicInteger attempts = new AtomicInteger();
+        CountDownLatch cancelled = new CountDownLatch(1);
+        Supplier<String> upload = () -> switch (attempts.incrementAndGet()) {
+            case 1 -> {
+                await(cancelled);
+                yield "first";
+            }
+            case 2 -> hang(cancelled);
+            default -> "a third beside them";
+        };
+        try (StorePolicy policy = new StorePolicy(8, 1, () -> {}, new Metrics(), "")) {
+            assertThat(policy.perform(new Request<>(Mode.UPLOAD, "write", 1 << 20, upload), BACKLOG, NEVER))
+                    .isEqualTo("first");
+        }
+    }
+
+    @Test
+    void anOfferedFileIsGivenUpAsTheLinkTurnsNarrowAndItsLikeAreNotSent() {
+        AtomicInteger attempts = new AtomicInteger();
+        Supplier<String> upload = () -> attempts.incrementAndGet() == 1 ? hang(new CountDownLatch(0)) : "stored";
+        try (StorePolicy policy = new StorePolicy(8, 1, () -> {}, new Metrics(), "")) {
+            for (int file = 0; file < 2; file++) {
+                assertThatThrownBy(() ->
+                                policy.perform(new Request<>(Mode.OFFER, "write", 32 << 20, upload), BACKLOG, NEVER))
+                        .hasMessageContaining("too slow");
+            }
+
+            assertThat(attempts).hasValueLessThan(2);
+            assertThat(policy.fittingFileBytes()).isEqualTo(1 << 20);
+            assertThat(policy.isSlow()).isTrue();
+        }
+    }
+
+    @Test
+    void filesShrinkWithTheLinkButNotWithLatencyAndGrowAgain() {
+        UploadPace pace = new UploadPace();
+        pace.fitTo(100_000, 9_000, 5_000);
+        assertThat(pace.fittingBytes()).isEqualTo(Long.MAX_VALUE);
+
+        pace.fitTo(8_000_000, 80_000, 5_000);
+        assertThat(pace.fittingBytes()).isEqualTo(2_000_000);
+        assertThat(pace.offerDeadline(4_000_000, 0).hasPassed()).isFalse();
+
+        pace.fitTo(2_000_000, 100, 5_000);
+        assertThat(pace.fittingBytes()).isEqualTo(400_000_000);
+        assertThat(pace.isNarrow()).isFalse();
+    }
+
     /** Its grace would outlast the test. */
     @Test
     void silentUploadIsGivenUpInAnOutage() throws InterruptedException {

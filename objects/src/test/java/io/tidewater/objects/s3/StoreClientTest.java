@@ -18,8 +18,12 @@ import io.tidewater.spi.testing.Waiting;
 import io.tidewater.standin.Faults;
 import io.tidewater.standin.StoreServer;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -30,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -82,6 +87,24 @@ class StoreClientTest {
         store.delete(List.of("t/a", "t/c"), later());
         store.delete(List.of(), later());
         assertThat(keys(store)).containsExactly("t/b");
+    }
+
+    @Test
+    void aCancelledUploadLeavesNoBytesOnTheirWay() throws IOException, InterruptedException {
+        CheckedFile file = CheckedFile.write(directory.resolve("large"), random(16 << 20));
+        try (ServerSocket narrow = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+            ObjectStore client = connect(Map.of("store.url", "http://127.0.0.1:" + narrow.getLocalPort()));
+            Thread upload =
+                    Thread.startVirtualThread(new FutureTask<>(() -> client.putFile("large", file, later()), ""));
+            try (Socket connection = narrow.accept()) {
+                InputStream body = connection.getInputStream();
+                body.skipNBytes(1 << 20);
+                upload.interrupt();
+                upload.join();
+
+                assertThatThrownBy(body::readAllBytes).isInstanceOf(SocketException.class);
+            }
+        }
     }
 
     @Test

@@ -69,6 +69,16 @@ public interface ObjectStore {
      */
     void putFile(String key, CheckedFile file, Deadline deadline);
 
+    /** The same for a caller that can make smaller files. It fails with TOO_LARGE if this one is far above {@link #fittingFileBytes}. */
+    default void offerFile(String key, CheckedFile file, Deadline deadline) {
+        putFile(key, file, deadline);
+    }
+
+    /** The size of a file that would now arrive in good time. It is unlimited until an upload has been slow. */
+    default long fittingFileBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /**
      * Makes one attempt at a conditional PUT. With a null {@code etag} the key must be absent. If the store answers with an
      * error, it pauses before it returns, longer each time for the same key. If the error is a refusal or has lasted for seconds, it
