@@ -74,9 +74,17 @@ final class HotLog implements HotTier, SealSource {
 
     @Override
     public long[] ledPositions(long tableId) {
+        return node.reader().ledPositions(tableId, partitionCountOf(tableId));
+    }
+
+    @Override
+    public long[] heldPositions(long tableId) {
+        return node.reader().heldPositions(tableId, partitionCountOf(tableId));
+    }
+
+    private int partitionCountOf(long tableId) {
         TablePlacement table = cluster.state().tables().get(tableId);
-        return node.reader()
-                .ledPositions(tableId, table == null ? 0 : table.assignments().size());
+        return table == null ? 0 : table.assignments().size();
     }
 
     @Override

@@ -75,6 +75,10 @@ class LogPartTest {
         }
         assertThat(cluster.log("a").hotTier().ledPositions(TABLE)).containsExactly(at(2 * ROWS));
         assertThat(cluster.log("b").hotTier().ledPositions(TABLE)).containsExactly(-1);
+        Waiting.await(
+                "a follower has heard",
+                Deadline.afterMillis(60_000),
+                () -> cluster.log("b").hotTier().heldPositions(TABLE)[0] == at(2 * ROWS));
         assertThat(problem(write("b", 2)).code()).isEqualTo(ErrorCode.NOT_LEADER);
     }
 

@@ -87,6 +87,17 @@ public final class HotReader {
         return positions;
     }
 
+    /** See {@link io.tidewater.spi.log.HotTier#heldPositions}. */
+    public long[] heldPositions(long tableId, int partitionCount) {
+        AtomicReferenceArray<@Nullable Replica> replicas = tables.getOrDefault(tableId, NO_TABLE);
+        long[] positions = new long[partitionCount];
+        Arrays.setAll(positions, partition -> {
+            Replica replica = partition < replicas.length() ? replicas.get(partition) : null;
+            return replica == null ? -1 : replica.committedPosition();
+        });
+        return positions;
+    }
+
     /** See {@link io.tidewater.spi.log.PartitionLogs#provePositions}, but any may be {@link #IN_DOUBT}. */
     public long[] provePositions(long tableId, LongSupplier clock) {
         AtomicReferenceArray<@Nullable Replica> replicas = tables.getOrDefault(tableId, NO_TABLE);

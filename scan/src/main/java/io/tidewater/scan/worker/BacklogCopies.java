@@ -1,7 +1,10 @@
 package io.tidewater.scan.worker;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.core.PartitionId;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.scan.task.ReplicaSelector;
+import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
@@ -13,7 +16,11 @@ import io.tidewater.spi.log.HotTier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +31,9 @@ import org.slf4j.LoggerFactory;
  * Keeps a long backlog cheap to query. The log has rows in the order of arrival, so a query would read all of it. When a
  * table that is being read has waited too long for the store, its leader therefore copies the backlog to local files that
  * are sorted and bounded like sealed ones. They serve only queries: the log stays the truth. They outlast a restart.
+ *
+ * <p>While the store is slow, followers do the same, or the first lookups after a failover would wait for as long as the backlog is.
+ * Tables that nobody reads here are then copied too, in a part of the time.
  */
 final class BacklogCopies {
     /** Each sweep is {@link HotKeys#SWEEP_MILLIS} after the last, so this is twice the usual time between seals. */
@@ -34,11 +44,17 @@ final class BacklogCopies {
 
     private static final int MAX_IDLE_SWEEPS = 600;
 
+    /** Idle tables get a quarter of a core, which sealing and merging do not need meanwhile. */
+    private static final int REST_FACTOR = 3;
+
     /** Millions of narrow rows beside one wide one would make a footer too large for the heap. They are read from the log. */
     private static final long MAX_CELLS = 2L << 30;
 
     /** Copying stops while the disk has less room than this many stretches, which leaves it to the log. */
     private static final int SPARE_STRETCHES = 16;
+
+    /** Copies that no query needs yet are then deleted, so their making stops well before. */
+    private static final int SPARE_STRETCHES_AHEAD = 4 * SPARE_STRETCHES;
 
     private static final Logger LOG = LoggerFactory.getLogger(BacklogCopies.class);
 
@@ -53,12 +69,15 @@ final class BacklogCopies {
     private final Object loading = new Object();
     private volatile boolean isLoaded;
 
-    /** A table that has been read. But for the volatile fields, sweeps own it. */
+    /** Until then no idle table is copied. Sweeps own it. */
+    private Deadline rest = Deadline.afterMillis(0);
+
+    /** A table that has been read, or has met a slow store. But for the volatile fields, sweeps own it. */
     private static final class Watch {
         final TableCopies copies;
         volatile boolean read;
         volatile boolean hurried;
-        int idleSweeps;
+        int idleSweeps = MAX_IDLE_SWEEPS;
         long @Nullable [] lastBoundary;
 
         /** Rows that were not durable {@link #waitedSweeps} ago, and still are not. */
@@ -106,7 +125,9 @@ final class BacklogCopies {
                 for (CopyFolder.Saved copy : folder.load()) {
                     if (copy.label().historyId() == state.history().id()
                             && copy.label().liesWithin(logEnds)) {
-                        watchOf(copy.label().tableId()).copies.add(copy);
+                        Watch table = watchOf(copy.label().tableId());
+                        table.copies.add(copy);
+                        table.read = true;
                     } else {
                         CopyFolder.delete(copy.path());
                     }
@@ -145,6 +166,9 @@ final class BacklogCopies {
         if (!isLoaded) {
             return;
         }
+        if (parts.catalog().isStoreSlow()) {
+            parts.cluster().state().tables().keySet().forEach(this::watchOf);
+        }
         tables.forEach((tableId, table) -> {
             try {
                 sweep(tableId, table);
@@ -175,27 +199,63 @@ final class BacklogCopies {
         if (boundary == null) {
             return;
         }
-        PositionRanges backlog =
-                PositionRanges.between(boundary, parts.hotTier().ledPositions(tableId));
+        PositionRanges led = PositionRanges.between(boundary, parts.hotTier().ledPositions(tableId));
+        boolean isIdle = table.idleSweeps >= MAX_IDLE_SWEEPS;
+        if (table.copies.sizeBytes() > 0 && !hasRoom(SPARE_STRETCHES)) {
+            table.copies.dropOutside(isIdle ? PositionRanges.EMPTY : led);
+        }
+        // A backlog that is late for want of CPU must not be encoded by its followers too.
+        PositionRanges backlog = parts.catalog().isStoreSlow()
+                ? PositionRanges.between(boundary, parts.hotTier().heldPositions(tableId))
+                : led;
         table.waiting = table.waiting.intersect(backlog);
         boolean hurried = table.hurried || parts.catalog().isStoreDown();
         table.hurried = false;
         if (table.waiting.isEmpty()) {
             table.waiting = backlog;
             table.waitedSweeps = 0;
-        } else if (++table.waitedSweeps >= (hurried ? HURRIED_SWEEPS : LATE_SWEEPS)
-                && table.idleSweeps < MAX_IDLE_SWEEPS) {
-            while (!Thread.currentThread().isInterrupted()
-                    && hasRoom()
-                    && copyStretch(tableId, table.copies, backlog)) {
-                long[] durable = parts.catalog().knownBoundary(tableId);
-                backlog = durable == null ? backlog : backlog.minus(PositionRanges.upTo(durable));
+        } else if (++table.waitedSweeps >= (hurried && !isIdle ? HURRIED_SWEEPS : LATE_SWEEPS)) {
+            if (!isIdle) {
+                for (boolean more = true; more; ) {
+                    more = hasRoom(SPARE_STRETCHES) && copyStretch(tableId, table.copies, led);
+                }
+                copyAhead(tableId, table.copies, backlog.minus(led));
+            } else if (parts.catalog().isStoreSlow() && rest.hasPassed()) {
+                long startMillis = Deadline.nowMillis();
+                if (copyAhead(tableId, table.copies, backlog)) {
+                    rest = Deadline.afterMillis(REST_FACTOR * (Deadline.nowMillis() - startMillis));
+                }
             }
         }
     }
 
+    /**
+     * Makes some copies that no query needs yet, and returns whether it did. No file mixes the rows of two leaders, since queries
+     * want them apart.
+     */
+    private boolean copyAhead(long tableId, TableCopies copies, PositionRanges backlog) throws IOException {
+        List<Assignment> assignments = parts.cluster().state().table(tableId).assignments();
+        Queue<PositionRanges> byLeader = new ArrayDeque<>(
+                ReplicaSelector.assignToLeaders(backlog, assignments, Set.of()).values());
+        boolean hasCopied = false;
+        Deadline turn = Deadline.afterMillis(HotKeys.SWEEP_MILLIS);
+        while (!byLeader.isEmpty() && !turn.hasPassed() && hasRoom(SPARE_STRETCHES_AHEAD)) {
+            PositionRanges ranges = byLeader.remove();
+            if (copyStretch(tableId, copies, ranges)) {
+                byLeader.add(ranges);
+                hasCopied = true;
+            }
+        }
+        return hasCopied;
+    }
+
     /** Returns false if less than a whole stretch is left, since many small files would be slower than the log. */
-    private boolean copyStretch(long tableId, TableCopies copies, PositionRanges backlog) throws IOException {
+    private boolean copyStretch(long tableId, TableCopies copies, PositionRanges ranges) throws IOException {
+        if (Thread.currentThread().isInterrupted()) {
+            return false;
+        }
+        long[] durable = parts.catalog().knownBoundary(tableId);
+        PositionRanges backlog = durable == null ? ranges : ranges.minus(PositionRanges.upTo(durable));
         long historyId = parts.cluster().state().history().id();
         try (HotRows rows = parts.hotTier().pin(tableId, copies.missingOf(backlog), parts.stretchBytes())) {
             long bytes = rows.batches().stream()
@@ -225,7 +285,7 @@ final class BacklogCopies {
         }
     }
 
-    private boolean hasRoom() throws IOException {
-        return Files.getFileStore(parts.disk()).getUsableSpace() > SPARE_STRETCHES * parts.stretchBytes();
+    private boolean hasRoom(int stretches) throws IOException {
+        return Files.getFileStore(parts.disk()).getUsableSpace() > stretches * parts.stretchBytes();
     }
 }

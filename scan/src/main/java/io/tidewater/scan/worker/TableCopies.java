@@ -65,7 +65,7 @@ final class TableCopies {
                                     all || !copy.ranges.intersect(ranges).isEmpty())
                             .toList();
             needed.forEach(copy -> copy.holders++);
-            return new Reading(needed, ranges, all);
+            return new Reading(needed, ranges, all || needed.stream().allMatch(copy -> ranges.encloses(copy.ranges)));
         }
     }
 
@@ -116,6 +116,10 @@ final class TableCopies {
 
     void dropWithin(long[] positions) {
         drop(copy -> copy.ranges.liesWithin(positions));
+    }
+
+    void dropOutside(PositionRanges wanted) {
+        drop(copy -> copy.ranges.intersect(wanted).isEmpty());
     }
 
     void dropAll() {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -52,6 +53,9 @@ final class FakeNode implements HotTier, Catalog, AutoCloseable {
 
     /** Whether a pin that may stop early does so after one partition. */
     volatile boolean pinsInSteps;
+
+    volatile IntPredicate leads = _ -> true;
+    volatile boolean storeIsSlow;
 
     private final FakeTable table;
 
@@ -191,7 +195,20 @@ final class FakeNode implements HotTier, Catalog, AutoCloseable {
 
     @Override
     public long[] ledPositions(long tableId) {
+        long[] held = heldPositions(tableId);
+        return IntStream.range(0, held.length)
+                .mapToLong(partition -> leads.test(partition) ? held[partition] : -1)
+                .toArray();
+    }
+
+    @Override
+    public long[] heldPositions(long tableId) {
         return table.cut().positions();
+    }
+
+    @Override
+    public boolean isStoreSlow() {
+        return storeIsSlow;
     }
 
     @Override

@@ -191,6 +191,42 @@ class LookupScanTest extends ScanFixture {
     }
 
     @Test
+    void onASlowStoreAFollowerHasItsCopiesBeforeItLeads() {
+        FakeNode node = nodes.getFirst();
+        node.leads = partition -> partition % IDS.size() == 0;
+        write(50, 30);
+        assertExact(table.cut());
+        copyBacklog();
+        PositionRanges led = copiedBy(node.worker.copies);
+        assertThat(led.onlyPartitions(node.leads)).isEqualTo(led).isNotEqualTo(PositionRanges.EMPTY);
+
+        node.storeIsSlow = true;
+        copyBacklog();
+        assertThat(copiedBy(node.worker.copies).minus(led)).isNotEqualTo(PositionRanges.EMPTY);
+        assertExact(table.cut());
+
+        cluster.markDown("n1");
+        cluster.markDown("n2");
+        assertExact(table.cut());
+        table.seal("n0");
+        copyBacklog();
+        assertThat(node.metric("scan_backlog_copy_bytes")).isZero();
+    }
+
+    @Test
+    void aTableThatNobodyReadsIsCopiedOnlyOnASlowStore() {
+        FakeNode node = nodes.getFirst();
+        write(50, 30);
+        copyBacklog();
+        assertThat(node.metric("scan_backlog_copy_bytes")).isZero();
+
+        node.storeIsSlow = true;
+        copyBacklog();
+        assertThat(node.metric("scan_backlog_copy_bytes")).isPositive();
+        assertExact(table.cut());
+    }
+
+    @Test
     void copiesOutlastARestartUnlessTheirLabelIsDamagedOrARecoveryLostTheirRows() throws IOException {
         write(50, 30);
         assertExact(table.cut());

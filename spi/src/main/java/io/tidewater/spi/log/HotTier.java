@@ -45,6 +45,11 @@ public interface HotTier {
     /** By partition, the replicated position of those that this node leads, and -1 elsewhere. It needs no lease, so it is not for clients. */
     long[] ledPositions(long tableId);
 
+    /** The same for all that it has a replica of, as far as it has heard. */
+    default long[] heldPositions(long tableId) {
+        return ledPositions(tableId);
+    }
+
     /**
      * Hears a table's ID when a replicated position of a partition that this node leads has risen, or when it starts or
      * stops leading one. It runs on the log's thread, many times a second: just set a flag or wake a thread.
