@@ -91,7 +91,7 @@ class StoreClientTest {
 
     @Test
     void aCancelledUploadLeavesNoBytesOnTheirWay() throws IOException, InterruptedException {
-        CheckedFile file = CheckedFile.write(directory.resolve("large"), random(16 << 20));
+        CheckedFile file = CheckedFile.write(directory.resolve("large"), random(1 << 20));
         try (ServerSocket narrow = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
             ObjectStore client = connect(Map.of("store.url", "http://127.0.0.1:" + narrow.getLocalPort()));
             Thread upload =
