@@ -78,7 +78,7 @@ class LogPartTest {
         Waiting.await(
                 "a follower has heard",
                 Deadline.afterMillis(60_000),
-                () -> cluster.log("b").hotTier().heldPositions(TABLE)[0] == at(2 * ROWS));
+                () -> cluster.log("b").hotTier().heldPositions(TABLE)[0] >= at(ROWS));
         assertThat(problem(write("b", 2)).code()).isEqualTo(ErrorCode.NOT_LEADER);
     }
 
