@@ -12,4 +12,4 @@ With a read after each insert, which has its files copied at once, one run in fi
 **Fix.** Before the scan that must fail, the test deletes all cached data files. Its assertions, and its scene up to there, are unchanged.
 
 **A first version went further, and found something.** It deleted them before the reads of recent rows too. Once, at a load of about 70 on 32 cores, one of those reads then failed for a minute: it fell back on an earlier version's small seals, whose copies were gone.
-So recent rows can depend on cached files, and not on the log alone. That run was not traced, and it is [an open lead](../open-leads.md).
+So recent rows can depend on cached files, and not on the log alone. That is [a bug of its own](a-scan-needed-files-whose-rows-it-had.md).

@@ -203,7 +203,8 @@ final class Scan {
         }
         try (Stream<DataFile> planned =
                 version.files(request.filters(), split.skippedThrough(version.boundary()), deadline)) {
-            Iterator<DataFile> files = planned.iterator();
+            Iterator<DataFile> files = planned.filter(file -> split.fileFilter() == null || file.mayHold(split.cold()))
+                    .iterator();
             long taskGroupNanos = startNanos;
             do {
                 List<DataFile> taskGroup = new ArrayList<>();

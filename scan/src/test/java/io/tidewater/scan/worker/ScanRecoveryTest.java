@@ -36,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -80,6 +81,41 @@ class ScanRecoveryTest {
             node.windowCommits = 1;
         });
         assertEveryRowOnce(scan());
+    }
+
+    @Test
+    void anOlderVersionsFileIsNotNeededIfItsBoundsLieInTheWindow() {
+        loseSealsThatAreAllInTheWindow(0);
+        assertEveryRowOnce(scan());
+    }
+
+    /** The partitions' positions are far apart, so the file's bounds reach back beyond the window. */
+    @Test
+    void expectedFailureALostFileWhoseRowsAreAllInTheWindowFailsTheScan() {
+        loseSealsThatAreAllInTheWindow(0, 1);
+        assertThat(catchThrowableOfType(TidewaterException.class, scan()::drain))
+                .hasMessageContaining("store is down");
+    }
+
+    /** The version at which the window starts is forgotten, and the next has the first of these seals. */
+    private void loseSealsThatAreAllInTheWindow(int... partitions) {
+        IntConsumer addRow = partition -> {
+            BatchBuilder row = new BatchBuilder(SCHEMA.columns());
+            row.addRow(rowCount++, Instant.EPOCH, "");
+            table.append(partition, row.buildForWrite());
+        };
+        IntStream.of(0, 0, 0).forEach(addRow);
+        table.seal("n0");
+        assertEveryRowOnce(scan());
+        for (int seal = 0; seal < 4; seal++) {
+            IntStream.of(partitions).forEach(addRow);
+            table.seal("n1");
+        }
+        nodes.forEach(node -> {
+            node.cache.storeDown = true;
+            node.windowCommits = 4;
+        });
+        nodes.remove(1).close();
     }
 
     @Test
