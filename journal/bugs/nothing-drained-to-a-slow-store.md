@@ -14,7 +14,7 @@ that is under way, and the socket has no timeout. A table's seals of over 256 Ki
 A first version let small and large seals take turns apart. A table's later, large seal then took half of the link from the earlier ones that it had to wait for.
 In the same scene 2.2M of 13.4M rows then became durable in six minutes: at the link's full rate between the second and the fifth, and then none while three files of about 25 MB were on their way.
 
-**Cost.** The first slow uploads are still sent twice, so little drains in the first two minutes, and rows become durable only a file at a time. If both copies hang while the store answers other requests, a retry comes after up to 14 minutes, where it took under one.
+**Cost.** The first slow uploads are still sent twice, so little drains in the first two minutes, and rows become durable only a file at a time. That was [mended later](a-slow-store-carried-copies-and-large-files.md). If both copies hang while the store answers other requests, a retry comes after up to 14 minutes, where it took under one.
 There is one more question between nodes, asked only when a sweep has something to condemn.
 
 **Tests.** `StorePolicyTest.uploadThatSeemsStuckIsKeptPastItsDeadlineBesideOneCopy`, `UploadTurnsTest.smallUploadsWaitOnlyForLateOnesOfTheirOwnTable` and `UpkeepTest.anUploadThatOutlastsSeveralSweepsIsCommitted`.

@@ -21,6 +21,7 @@ import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.testing.Waiting;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -75,11 +76,20 @@ class LogPartTest {
         }
         assertThat(cluster.log("a").hotTier().ledPositions(TABLE)).containsExactly(at(2 * ROWS));
         assertThat(cluster.log("b").hotTier().ledPositions(TABLE)).containsExactly(-1);
-        Waiting.await(
-                "a follower has heard",
-                Deadline.afterMillis(60_000),
-                () -> cluster.log("b").hotTier().heldPositions(TABLE)[0] >= at(ROWS));
         assertThat(problem(write("b", 2)).code()).isEqualTo(ErrorCode.NOT_LEADER);
+    }
+
+    /** It commits several records at a time, so it need not show the last. */
+    @Test
+    void aFollowerSaysHowFarItHoldsReplicatedRows() {
+        IntStream.range(0, 36).forEach(sequence -> write("a", sequence).join());
+        HotTier follower = cluster.log("b").hotTier();
+
+        Waiting.await("it has heard", Deadline.afterMillis(60_000), () -> follower.heldPositions(TABLE)[0] >= at(ROWS));
+        PositionRanges held = PositionRanges.of(0, at(0), follower.heldPositions(TABLE)[0]);
+        try (HotRows rows = follower.pin(TABLE, held)) {
+            assertThat(rows.covered()).isEqualTo(held);
+        }
     }
 
     @Test
