@@ -1,5 +1,8 @@
 package io.tidewater.server;
 
+import org.junit.jupiter.api.Test;
+import io.tidewater.server.sql.Answer;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -66,19 +69,52 @@ class OuterAsOfJoinTest {
         }
     }
 
-    /** A known issue: these steps stand between the join and its sort, and DuckDB stalls again. */
+    /** Each left row has one earlier right row, so a plain join gives the same. */
     @ParameterizedTest
-    @ValueSource(strings = {"POSITIONAL JOIN range(2) z", "USING SAMPLE reservoir(2 ROWS) REPEATABLE (1)"})
-    void expectedFailureBeforeAStepOfOneTask(String step) {
-        String join =
-                "SELECT r.k FROM (FROM readings WHERE t % 2 = 0) l ASOF FULL JOIN tariffs r ON l.k = r.k AND l.t >= r.t ";
-        Query stalled = Query.of(join + step).timeout(Duration.ofSeconds(2));
+    @ValueSource(
+            strings = {
+                "SELECT r.k FROM (FROM readings WHERE t % 2 = 0) l @ tariffs r ON l.k = r.k AND l.t >= r.t POSITIONAL JOIN range(2) z",
+                "SELECT r.k FROM (FROM readings WHERE t % 2 = 0) l @ tariffs r ON l.k = r.k AND l.t >= r.t USING SAMPLE reservoir(3 ROWS) REPEATABLE (1)",
+                "FROM readings l @ tariffs r ON l.k = r.k AND l.t >= r.t @ tariffs s ON l.k = s.k AND l.t >= s.t",
+                "SELECT l, r, #3, COLUMNS('k') FROM readings l @ tariffs r ON l.k = r.k AND l.t > r.t",
+                "FROM readings l JOIN range(2) z ON true @ (tariffs r JOIN tariffs s ON r.k = s.k) ON l.k = r.k AND l.t >= s.t",
+                "SELECT *, m.k FROM readings l JOIN readings m USING (k) @ tariffs r ON l.k = r.k AND l.t >= r.t",
+                "FROM (VALUES (2, 5), (NULL, 5), (9, NULL)) @ (FROM tariffs UNION ALL SELECT NULL, NULL) ON col0 = k AND col1 >= t",
+                "WITH c AS (FROM tariffs) SELECT (SELECT count(l.t) FROM readings l @ c ON l.k = c.k AND l.t >= c.t WHERE c.k = o.k) FROM c o",
+                "WITH RECURSIVE c(k, t) AS (SELECT 1, 1 UNION SELECT r.k, 1 FROM c @ tariffs r ON c.k + 1 = r.k AND c.t >= r.t) FROM c",
+                "SELECT sum(hash(a, b)), count(*) FROM range(0, 900000, 3) l(a) @ range(0, 600000, 2) r(b) ON a = b AND a + 1 >= b"
+            })
+    void itGivesTheRowsOfAPlainJoin(String statement) {
+        for (String join : List.of("FULL JOIN", "RIGHT JOIN")) {
+            assertThat(Answer.of(client.query(statement.replace("@", "ASOF " + join)))
+                            .differenceFrom(Answer.of(client.query(statement.replace("@", join))), false))
+                    .as(join)
+                    .isEmpty();
+        }
+    }
 
-        assertThat(client.query(join).toList()).hasSize(3);
-        assertThat(catchThrowableOfType(
-                                TidewaterException.class,
-                                () -> client.query(stalled).toList())
-                        .code())
-                .isEqualTo(ErrorCode.TIMEOUT);
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "*                                 | FULL  | [(1, 1), (2, 5), (3, 1)]",
+                "*                                 | RIGHT | [(1, 1), (2, 1), (3, 1)]",
+                "*, l.t, t.t                       | FULL  | [(1, 1, NULL, 1), (2, 5, 5, 1), (3, 1, NULL, 1)]",
+                "k, l.*                            | RIGHT | [(1, NULL, NULL), (2, 2, 5), (3, NULL, NULL)]",
+                "COLUMNS('k'), l['t'], (SELECT l.k) | FULL  | [(1, NULL, NULL), (2, 5, 2), (3, NULL, NULL)]"
+            })
+    void usingMergesColumnsAndEachSideKeepsItsOwn(String items, String type, String rows) {
+        String join = "SELECT %s FROM readings l ASOF %s JOIN tariffs t USING (k, t)".formatted(items, type);
+
+        assertThat(client.query("SELECT list_sort(list(row(*COLUMNS(*))))::TEXT FROM (" + join + ")").toList().getFirst().get(0))
+                .isEqualTo(rows);
+    }
+
+    @Test
+    void ofEqualRightRowsOnlyOneIsTaken() {
+        assertThat(client.query("SELECT l.k FROM readings l ASOF FULL JOIN (VALUES (1), (1)) r(t) ON l.t >= r.t").toList())
+                .map(row -> row.get(0))
+                .containsExactlyInAnyOrder(2L, null);
     }
 }

@@ -265,3 +265,8 @@ SELECT count(*) FROM facts f WHERE EXISTS (SELECT 1 FROM events e WHERE e.k = f.
 SELECT count(*) FROM facts f WHERE EXISTS (SELECT DISTINCT ON ((SELECT max(e.n))) 1 FROM events e WHERE e.k = f.k AND e.k = 7)
 SELECT count(*) FROM facts f WHERE EXISTS (SELECT 1 FROM events e WHERE e.k = f.k AND e.k = 7 QUALIFY row_number() OVER (ORDER BY (SELECT max(e.n))) = 1)
 SELECT count(*) FROM facts f WHERE EXISTS (SELECT 1 FROM events e WHERE e.k = f.k AND e.k = 7 GROUP BY ())
+
+-- A pivot takes only the relation before it.
+WITH c AS (SELECT 1 AS a, 2 AS b, 3 AS d) FROM c, c PIVOT (sum(b) FOR a IN (1)) p
+FROM (VALUES (7), (7)) v(x), (SELECT 1 AS a, 2 AS b) c PIVOT (sum(b) FOR a IN (1))
+FROM (VALUES (7), (7)) v(x) POSITIONAL JOIN ((SELECT 1 AS a, 2 AS b) c UNPIVOT (n FOR m IN (a, b)))

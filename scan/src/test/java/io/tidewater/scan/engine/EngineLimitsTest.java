@@ -176,7 +176,7 @@ class EngineLimitsTest {
         try (BatchStream _ = engine.run(EngineStatement.of("SELECT count(*) FROM range(1000000000000)"), soon())) {
             assertThat(row("""
                             SELECT TIMESTAMPTZ '2027-01-05 10:00+02'::TEXT, current_setting('Calendar'), current_setting('threads')::TEXT,
-                              current_setting('autoinstall_known_extensions') OR current_setting('allow_community_extensions')""")).containsExactly("2027-01-05 08:00:00+00", "gregorian", "3", false);
+                              current_setting('autoinstall_known_extensions') OR current_setting('allow_community_extensions')""")).containsExactly("2027-01-05 08:00:00+00", "gregorian", "2", false);
             assertThat(
                             row(
                                     "SELECT current_setting('disable_database_invalidation'), current_setting('disabled_optimizers')"))

@@ -44,17 +44,12 @@ final class HiddenColumns {
     /** Replaces the entries in {@code sources}, and declares them to the binder. */
     static Query expose(Query query, Map<String, Source> sources, Binder binder) {
         sources.forEach((name, source) -> binder.declare(name, source.columns()));
-        return exposeAll(query, List.of(), sources, binder);
+        return query.rewriteWithCtes(List.of(), (block, ctes) -> exposeOwn(block, ctes, sources, binder));
     }
 
-    private static Query exposeAll(Query block, List<Query.Cte> outerCtes, Map<String, Source> sources, Binder binder) {
-        List<Query.Cte> ctes = new ArrayList<>(outerCtes);
-        for (Query.Cte cte : block.ctes()) {
-            ctes.add(cte.with(cte.name(), exposeAll(cte.query(), ctes, sources, binder)));
-        }
-        Query rest = block.withCtes(List.of()).mapQueries(inner -> exposeAll(inner, ctes, sources, binder));
-        return exposeOwn(
-                rest.withCtes(List.copyOf(ctes.subList(outerCtes.size(), ctes.size()))), outerCtes, sources, binder);
+    /** Makes a block's stars leave out these columns of one of its relations. */
+    static Query hide(Query block, String alias, List<String> columns, Binder binder) {
+        return new HiddenColumns(Map.of(), binder).hide(block, List.of(new Exposed(alias, List.of(), columns)), true);
     }
 
     private static Query exposeOwn(Query block, List<Query.Cte> ctes, Map<String, Source> sources, Binder binder) {

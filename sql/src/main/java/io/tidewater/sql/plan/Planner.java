@@ -252,11 +252,16 @@ public final class Planner {
             List<Split> splits) {
         Query planned = BlockPlanner.plan(query, context);
         List<Read> reads = List.copyOf(context.reads());
-        String sql = context.binder().print(UnsignedZeros.apply(planned, reads, columns, context.binder()));
+        String sql = context.binder().print(forEngine(planned, reads, columns, context.binder()));
         Set<String> inPlace =
                 context.inPlace().stream().map(BlockPlanner::input).collect(Collectors.toUnmodifiableSet());
         List<Step> steps = inPlace.isEmpty() ? StepPlanner.plan(planned, reads, columns) : null;
         return new Plan(sql, reads, columns, steps, alternatives, splits, inPlace);
+    }
+
+    /** The last changes to a statement that is to run, which keep it clear of DuckDB's faults. */
+    static Query forEngine(Query planned, List<Read> reads, List<ResultColumn> columns, Binder binder) {
+        return OuterAsOfJoins.apply(UnsignedZeros.apply(planned, reads, columns, binder), binder);
     }
 
     private static Query declare(Query query, Map<String, Source> sources, Binder binder) {

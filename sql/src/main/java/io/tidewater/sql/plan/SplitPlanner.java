@@ -161,7 +161,7 @@ final class SplitPlanner {
                 new BlockPlanner.Context(
                         sources, Set.of(), false, binder, reads, context.inferred(), sources.keySet()));
         NotPushable.unless(reads.stream().allMatch(Read.Scan.class::isInstance));
-        String sql = binder.print(UnsignedZeros.apply(planned, reads, columns, binder));
+        String sql = binder.print(Planner.forEngine(planned, reads, columns, binder));
         List<Read.Scan> scans = reads.stream().map(Read.Scan.class::cast).toList();
         NotPushable.unless(scans.stream()
                 .anyMatch(scan -> scan.input().equals(by.getFirst().input())));

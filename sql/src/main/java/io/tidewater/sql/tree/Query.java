@@ -2,6 +2,7 @@ package io.tidewater.sql.tree;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,19 @@ public record Query(List<Cte> ctes, Body body, List<Order> orderBy, Limit limit)
     /** Replaces this query and every one inside it, the innermost first. */
     public Query rewrite(UnaryOperator<Query> change) {
         return change.apply(mapQueries(inner -> inner.rewrite(change)));
+    }
+
+    /** Like {@link #rewrite}, but each is given with the CTEs that it can name besides its own. */
+    public Query rewriteWithCtes(List<Cte> outer, BiFunction<Query, List<Cte>, Query> change) {
+        List<Cte> visible = new ArrayList<>(outer);
+        for (Cte cte : ctes) {
+            List<Cte> within = cte.recursive()
+                    ? Stream.concat(visible.stream(), Stream.of(cte)).toList()
+                    : visible;
+            visible.add(cte.with(cte.name(), cte.query().rewriteWithCtes(within, change)));
+        }
+        Query rest = withCtes(List.of()).mapQueries(inner -> inner.rewriteWithCtes(visible, change));
+        return change.apply(rest.withCtes(List.copyOf(visible.subList(outer.size(), visible.size()))), outer);
     }
 
     /** Replaces every expression node at every depth. */

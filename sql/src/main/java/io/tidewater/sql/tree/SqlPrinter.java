@@ -20,9 +20,6 @@ public final class SqlPrinter {
     private final StringBuilder out = new StringBuilder();
     private final boolean forDisplay;
 
-    /** Whether the block that is being printed {@linkplain #needsSort needs a sort}. */
-    private boolean sorts;
-
     private SqlPrinter(boolean forDisplay) {
         this.forDisplay = forDisplay;
     }
@@ -40,21 +37,7 @@ public final class SqlPrinter {
         return new SqlPrinter(true).expr(expr).out.toString();
     }
 
-    /**
-     * DuckDB's RIGHT and FULL ASOF joins stall if they run as one task. They do so when their rows flow straight into the result, or
-     * into a window over all rows, but not into a sort.
-     */
-    private static boolean needsSort(Query query) {
-        return query.body() instanceof Select select
-                && select.from()
-                        .nodes(Relation.Join.class)
-                        .anyMatch(join -> join.match() == Relation.Join.Match.ASOF
-                                && (join.type() == Relation.Join.Type.RIGHT || join.type() == Relation.Join.Type.FULL));
-    }
-
     private SqlPrinter query(Query query) {
-        boolean outerSorts = sorts;
-        sorts = !forDisplay && needsSort(query);
         if (!query.ctes().isEmpty()) {
             text(query.ctes().stream().anyMatch(Query.Cte::recursive) ? "WITH RECURSIVE " : "WITH ");
             list(query.ctes(), this::cte).text(" ");
@@ -64,8 +47,7 @@ public final class SqlPrinter {
             case Query.SetOperation(String operator, List<Query> parts) ->
                 separated(parts, " " + operator + " ", this::nested);
         }
-        orderBy(query.orderBy()).text(sorts && query.orderBy().isEmpty() ? " ORDER BY 1" : "");
-        sorts = outerSorts;
+        orderBy(query.orderBy());
         Query.Limit limit = query.limit();
         if (limit.count() != null) {
             text(" LIMIT (").expr(limit.count()).text(limit.percent() ? ")%" : ")");
@@ -147,7 +129,10 @@ public final class SqlPrinter {
             case CROSS, POSITIONAL -> join.match().name();
             case NATURAL, ASOF -> join.match() + " " + join.type();
         };
-        text("(").relation(join.left()).text(" " + words + " JOIN ").relation(join.right());
+        text("(").relation(join.left()).text(" " + words + " JOIN ");
+        // After a join without a condition, a pivot would take the whole join.
+        boolean isPivot = join.right() instanceof Relation.Pivot;
+        text(isPivot ? "(" : "").relation(join.right()).text(isPivot ? ")" : "");
         clause(" ON ", join.on()).text(join.using().isEmpty() ? "" : " USING ");
         return columnList(join.using()).text(")");
     }
@@ -307,8 +292,6 @@ public final class SqlPrinter {
     private SqlPrinter window(Expr.Window window) {
         call(window.call(), window.nulls()).text(" OVER (");
         text(window.partitionBy().isEmpty() ? "" : "PARTITION BY ").list(window.partitionBy(), this::expr);
-        // The optimizer would take a constant away.
-        text(sorts && window.partitionBy().isEmpty() ? "PARTITION BY (SELECT 1)" : "");
         orderBy(window.orderBy());
         Expr.Frame frame = window.frame();
         if (!frame.equals(Expr.Frame.DEFAULT)) {

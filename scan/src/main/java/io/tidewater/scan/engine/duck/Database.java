@@ -29,7 +29,7 @@ final class Database {
     private final ExtraThreads extraThreads;
 
     Database(Path spill, long memoryBytes, int width, long spillBytes, Executor threads) {
-        database = open(options(memoryBytes, tasksFor(width), spill));
+        database = open(options(memoryBytes, width, spill));
         extraThreads = new ExtraThreads(database, width - 1, threads);
         withSession(session -> {
             // As an option at opening, DuckDB would take this limit and ignore it.
@@ -81,14 +81,6 @@ final class Database {
         extraThreads.awaitReturned();
         Duck.CLOSE.destroy(database);
         callbacks.close();
-    }
-
-    /**
-     * Into how many tasks DuckDB divides a step, which need not all have a thread. A RIGHT or FULL ASOF join's task goes to sleep
-     * at a key that the left side lacks, until another task comes by. With as few tasks as threads, all can do so at once.
-     */
-    private static int tasksFor(int width) {
-        return width < 3 ? width + 1 : width;
     }
 
     private static Map<String, String> options(long memoryBytes, int threads, Path spill) {
