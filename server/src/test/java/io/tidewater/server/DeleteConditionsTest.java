@@ -377,6 +377,24 @@ class DeleteConditionsTest {
     }
 
     @Test
+    void aWriteBetweenTwoErasesCountsAsLaterThanTheFirst() {
+        run("CREATE TABLE @ (id INTEGER) WITH (partitions = 1)", "INSERT INTO @ VALUES (1), (2)");
+        remove(1, "ERASE FROM @ WHERE id = 1");
+        Token written = Token.parse(
+                cluster.sql(0, named("INSERT INTO @ VALUES (3)")).get("token").asText());
+        Query atWrite = Query.of(named("FROM @ ORDER BY id")).at(written);
+        remove(0, "ERASE FROM @ WHERE id = 4");
+        assertThat(rows(atWrite)).isEqualTo("[[2], [3]]");
+        if (level > 5) {
+            run("INSERT INTO @ VALUES (4)");
+            remove(1, "ERASE FROM @ WHERE id = 4");
+            assertThat(rows(atWrite)).isEqualTo("[[2], [3]]");
+        }
+        remove(1, "ERASE FROM @ WHERE id = 2");
+        assertThatThrownBy(() -> rows(atWrite)).hasMessageContaining("without_erased");
+    }
+
+    @Test
     void theAuditLogHasNoValueOfACondition() {
         run("CREATE TABLE @ (name TEXT) WITH (partitions = 1)", "INSERT INTO @ VALUES ('zqaudited')");
         ByteArrayOutputStream log = new ByteArrayOutputStream();

@@ -151,10 +151,8 @@ final class Eraser implements AutoCloseable {
         Deadline deadline = NodeParts.soon();
         deadline.await(parts.cluster().whenSettled(parts.cluster().state().version(), deadline));
         Erasures.Fence fence = deadline.await(parts.query().fenceAfter(tableId, draining, deadline));
-        alter(latest -> {
-            Erasures erasures = latest.erasures();
-            return latest.withErasures(erasures.fence().schemaVersion() < draining ? erasures.with(fence) : erasures);
-        });
+        alter(latest -> latest.withErasures(
+                latest.erasures().fencedBy(fence, parts.cluster().featureLevel())));
     }
 
     private String scrub(TableDefinition table) {

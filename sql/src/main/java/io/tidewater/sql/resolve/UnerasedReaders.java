@@ -274,17 +274,21 @@ public final class UnerasedReaders implements Scans, Views, Searches {
 
     /** A write's token names no schema, so its position tells which ERASEs came before it. */
     private static int latestKnownBy(List<Token> tokens, TableDefinition table) {
-        Erasures.Fence fence = table.erasures().fence();
-        boolean isBeyondFence = fence.schemaVersion() > 0
-                && tokens.stream()
-                        .flatMap(token -> token.marks().stream())
-                        .anyMatch(mark -> mark.tableId() == table.id()
-                                && mark.position() > fence.positions().get(mark.partition()));
+        int passed = table.erasures()
+                .fence()
+                .all()
+                .filter(fence -> fence.schemaVersion() > 0
+                        && tokens.stream()
+                                .flatMap(token -> token.marks().stream())
+                                .anyMatch(mark -> mark.tableId() == table.id()
+                                        && mark.position() > fence.positions().get(mark.partition())))
+                .mapToInt(Erasures.Fence::schemaVersion)
+                .reduce(0, Math::max);
         return tokens.stream()
                 .flatMap(token -> token.cuts().stream())
                 .filter(cut -> cut.tableId() == table.id())
                 .mapToInt(Cut::schemaVersion)
-                .reduce(isBeyondFence ? fence.schemaVersion() : 0, Math::max);
+                .reduce(passed, Math::max);
     }
 
     /** Those that a wanted row may meet. A reader may give rows that fail its filters, but the statement then leaves them out. */

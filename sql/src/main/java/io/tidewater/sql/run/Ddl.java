@@ -173,7 +173,9 @@ final class Ddl {
                         TableDefinition table =
                                 cluster.state().table(erased.tableId()).definition();
                         if (table.erasures().fence().schemaVersion() < fence.schemaVersion()) {
-                            replace(table.withErasures(table.erasures().with(fence)), query);
+                            replace(
+                                    table.withErasures(table.erasures().fencedBy(fence, cluster.featureLevel())),
+                                    query);
                         }
                     },
                     query);
