@@ -186,6 +186,40 @@ class StoredPositionsTest {
     }
 
     @Test
+    void aRowThatWasReadAsReplacedDuringAnEraseGoesWithItsKey() {
+        run(
+                "CREATE TABLE @ (id INTEGER PRIMARY KEY, v INTEGER) WITH (partitions = 2, key = id, version = v)",
+                "CREATE MATERIALIZED VIEW @_all AS SELECT id, sum(v) AS v FROM @ GROUP BY 1",
+                "INSERT INTO @ VALUES (1, 5), (2, 5)");
+        AtomicInteger calls = new AtomicInteger();
+        List<String> seen = new CopyOnWriteArrayList<>();
+        OVERRIDES.put("prepareErasure", (_, real) -> {
+            if (calls.incrementAndGet() == 1) {
+                run("INSERT INTO @ VALUES (1, 4), (3, 4)");
+                seen.add(rows(query("FROM @ ORDER BY 1")));
+            } else if (calls.get() == 2) {
+                // The ERASE is defined, and still lacks the late row.
+                seen.add(rows(query("FROM @ WHERE id = 2")));
+                for (String sql : List.of("FROM @ WHERE id = 1", "FROM @_all")) {
+                    seen.add(
+                            cluster.post(1, "/v1/sql", Map.of("sql", query(sql).sql(), "timeout_ms", 300))
+                                                    .status()
+                                            == 200
+                                    ? "read"
+                                    : "waits");
+                }
+            }
+            return real.get();
+        });
+        Token erased = change(2, "ERASE FROM @ WHERE id = 1");
+        assertThat(seen).containsExactly("[[1, 5], [2, 5], [3, 4]]", "[[2, 5]]", "waits", "waits");
+        assertThat(rows(query("FROM @ ORDER BY 1").at(erased))).isEqualTo("[[2, 5], [3, 4]]");
+        run("INSERT INTO @ VALUES (1, 3)");
+        client.whenReached("erased", List.of(erased)).join();
+        assertThat(rows(query("FROM @_all ORDER BY 1"))).isEqualTo("[[1, 3], [2, 5], [3, 4]]");
+    }
+
+    @Test
     void anEraseTriesAgainHoweverManyRacesItLoses() {
         run("CREATE TABLE @ (id INTEGER) WITH (partitions = 1)", "INSERT INTO @ VALUES (1), (2)");
         AtomicInteger attempts = new AtomicInteger();

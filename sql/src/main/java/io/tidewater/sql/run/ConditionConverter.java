@@ -41,7 +41,7 @@ public final class ConditionConverter implements Conversions {
     public Converted convert(TableDefinition table, Deletion old, Deadline deadline) {
         ErasureCondition stored = ErasureCondition.upTo(old.boundary(), old.predicate(), old.fieldIds(), List.of());
         List<ErasureCondition> meanings = meaningsOf(stored, table, deadline);
-        UnerasedReaders unerased = unerased(table);
+        UnerasedReaders unerased = readers.unerased(engine, List.of(table));
         Cut before = cutAt(table, old.boundary(), old.schemaVersion() - 1);
         Optional<PositionSet> same = meanings.isEmpty()
                 ? amongStoredRows(matches(unerased.withExpiredRows(), before, deadline), stored, table, old)
@@ -106,7 +106,7 @@ public final class ConditionConverter implements Conversions {
     public Erasure convert(TableDefinition table, Erasure old, Deadline deadline) {
         ErasureCondition stored = readers.catalog().conditionOf(old, deadline);
         ConditionMatches all = matches(
-                unerased(table).before(old).withExpiredRows(),
+                readers.unerased(engine, List.of(table)).before(old).withExpiredRows(),
                 cutAt(table, stored.boundary(), old.schemaVersion()),
                 deadline);
         List<ErasureCondition> meanings = meaningsOf(stored, table, deadline);
@@ -140,11 +140,6 @@ public final class ConditionConverter implements Conversions {
         }
         List<Integer> scores = meanings.stream().map(evidence::applyAsInt).toList();
         return Optional.of(meanings.get(scores.indexOf(Collections.max(scores))));
-    }
-
-    private UnerasedReaders unerased(TableDefinition table) {
-        return new UnerasedReaders(
-                readers.scans(), readers.views(), readers.searches(), readers.catalog(), engine, List.of(table));
     }
 
     private Scans live(Scans unerased, TableDefinition table, @Nullable DeadLists lists) {
