@@ -16,6 +16,4 @@
 
 **Cost.** One more edit for each view that moves. A table cannot be dropped while a view of its has no room in its new table's definition.
 
-**What is left.** A view whose first name means nothing stays with the table that last had that name, and is dropped with it. So give the name to the new table before dropping the old one.
-
 **Test.** `PlainViewHomesTest`.

@@ -28,6 +28,9 @@ class MissingReplicaTest {
             assertThat(cluster.post(0, "/v1/sql", Map.of("sql", "SELECT count(*) FROM t", "timeout_ms", 1_000))
                             .text())
                     .contains(COMMAND);
+            assertThat(cluster.post(0, "/v1/sql", Map.of("sql", "DELETE FROM t WHERE id = 3", "timeout_ms", 1_000))
+                            .text())
+                    .contains(COMMAND);
             assertThat(IntStream.range(0, 32)
                             .mapToObj(producer -> cluster.write(
                                     0, "t", "timeout_ms=500&sequence=1&producer=p" + producer, "{\"id\":2}"))

@@ -36,7 +36,10 @@ class PlainViewHomesTest {
 
     @BeforeEach
     void renameATableThatHasViews() {
-        Stream.of("keyed", "readings", "old").forEach(table -> run("DROP TABLE IF EXISTS " + table + " PURGE"));
+        Stream.of("keyed", "readings", "old").forEach(table -> run("DROP TABLE IF EXISTS " + table + " CASCADE PURGE"));
+        client.query("SELECT DISTINCT #1 FROM system.dropped_tables")
+                .toList()
+                .forEach(row -> run("PURGE TABLE " + row.get(0)));
         run(
                 "CREATE TABLE readings (wh BIGINT) WITH (partitions = 1)",
                 "CREATE TABLE keyed (wh BIGINT) WITH (partitions = 1)",
@@ -81,8 +84,7 @@ class PlainViewHomesTest {
         assertThat(homes()).isEqualTo("[[archive, old], [charges, readings], [dues, readings]]");
     }
 
-    @Test
-    void aTableIsNotDroppedBeforeItsSuccessorsViewsHaveMoved() {
+    private static void swapWithoutRoomForTheViews() {
         String large = "SELECT '" + "x".repeat(600_000) + "' AS due";
         run(
                 "ALTER TABLE old RENAME TO readings",
@@ -90,17 +92,76 @@ class PlainViewHomesTest {
                 "CREATE VIEW filler AS " + large + " FROM keyed",
                 "ALTER TABLE readings RENAME TO old",
                 "ALTER TABLE keyed RENAME TO readings");
+    }
 
-        assertThatThrownBy(() -> run("DROP TABLE old PURGE")).hasMessageContaining("definition of readings takes over");
+    @Test
+    void aTableThatHasNoRoomForViewsCanBeDropped() {
+        swapWithoutRoomForTheViews();
+
+        run("DROP TABLE readings", "ALTER TABLE old RENAME TO readings");
+
+        assertThat(rows("FROM dues")).isEqualTo("[[0]]");
+    }
+
+    @Test
+    void viewsThatCannotMoveHoldUpNoOthers() {
+        swapWithoutRoomForTheViews();
+        run(
+                "CREATE VIEW later AS FROM old",
+                "DROP VIEW archive",
+                "ALTER TABLE old RENAME TO keyed",
+                "CREATE TABLE old (wh BIGINT) WITH (partitions = 1)");
+
+        assertThat(rows("SELECT #3 FROM system.tables WHERE #1 = 'later'")).isEqualTo("[[old]]");
+    }
+
+    @Test
+    void aTableIsNotDroppedBeforeItsSuccessorsViewsHaveMoved() {
+        swapWithoutRoomForTheViews();
+
+        assertThatThrownBy(() -> run("DROP TABLE old")).hasMessageContainingAll("charges, dues", "CASCADE");
+        assertThatThrownBy(() -> run("DROP TABLE old PURGE")).hasMessageContainingAll("charges, dues", "CASCADE");
 
         run("DROP VIEW filler", "DROP TABLE old PURGE");
         assertThat(rows("FROM dues")).isEqualTo("[[0]]");
     }
 
-    /** A known issue: while the name means nothing, the views still belong to the table that had it. */
     @Test
-    void expectedFailureViewsGoWithATableThatIsDroppedBetweenTheRenamesOfASwap() {
-        run("DROP TABLE old PURGE", "ALTER TABLE keyed RENAME TO readings");
+    void viewsOutliveATableThatIsDroppedBetweenTheRenamesOfASwap() {
+        run("DROP TABLE old", "ALTER TABLE keyed RENAME TO readings");
+
+        assertThat(homes()).isEqualTo("[[charges, readings], [dues, readings]]");
+        run("UNDROP TABLE old");
+        assertThat(homes()).isEqualTo("[[archive, old], [charges, readings], [dues, readings]]");
+    }
+
+    @Test
+    void aPurgeBetweenTheRenamesNeedsCascade() {
+        assertThatThrownBy(() -> run("DROP TABLE old PURGE")).hasMessageContainingAll("charges, dues", "CASCADE");
+
+        run("DROP TABLE old CASCADE PURGE", "ALTER TABLE keyed RENAME TO readings");
+        assertThat(homes()).isEqualTo("[]");
+    }
+
+    @Test
+    void undoingASwapGivesTheViewsBack() {
+        run("ALTER TABLE keyed RENAME TO readings", "DROP TABLE readings", "ALTER TABLE old RENAME TO readings");
+
+        assertThat(rows("FROM dues")).isEqualTo("[[0]]");
+    }
+
+    @Test
+    void aViewComesBackOnlyOnce() {
+        run("DROP TABLE old", "ALTER TABLE keyed RENAME TO readings", "DROP VIEW dues", "DROP VIEW charges");
+
+        run("ALTER TABLE readings RENAME TO keyed", "ALTER TABLE keyed RENAME TO readings");
+
+        assertThat(homes()).isEqualTo("[]");
+    }
+
+    @Test
+    void aTablesOwnViewsStayDroppedWhenAnotherTakesItsName() {
+        run("ALTER TABLE old RENAME TO readings", "DROP TABLE readings", "ALTER TABLE keyed RENAME TO readings");
 
         assertThat(homes()).isEqualTo("[]");
     }

@@ -195,8 +195,9 @@ public final class ClusterTables {
     }
 
     private Stream<List<@Nullable Object>> failures(Access access, Deadline deadline) {
-        Map<Long, String> names = readable(access)
+        Map<Long, String> names = cluster.state().tables().values().stream()
                 .map(TablePlacement::definition)
+                .filter(table -> access.allows(table.isLive() ? Access.Right.READ : Access.Right.ADMIN, table))
                 .collect(Collectors.toMap(TableDefinition::id, TableDefinition::name));
         return deadline.await(reports.all()).entrySet().stream()
                 .flatMap(node -> node.getValue().failing().stream()

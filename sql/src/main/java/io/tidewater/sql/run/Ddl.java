@@ -40,9 +40,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Carries out CREATE, ALTER, DROP, DELETE and ERASE through the controller. */
 final class Ddl {
@@ -93,8 +93,9 @@ final class Ddl {
     void run(ParsedCommand.Definition command, RunningQuery query) {
         audited(() -> runUntilJudged(() -> apply(command, query), query), query);
         try {
-            if (nextMove(_ -> true).isPresent()) {
-                runUntilJudged(() -> movePlainViews(_ -> true, query), query);
+            Supplier<Stream<TableDefinitions.Move>> due = () -> movesAfter(command, query.access());
+            if (due.get().findAny().isPresent()) {
+                runUntilJudged(() -> movePlainViews(due, query), query);
             }
         } catch (TidewaterException e) {
             // The statement holds. The next one tries again, and no table is dropped before its views have moved.
@@ -102,24 +103,37 @@ final class Ddl {
         }
     }
 
-    private void movePlainViews(Predicate<TableDefinition> matters, RunningQuery query) {
-        Optional<TableDefinitions.Move> next = nextMove(matters);
-        while (next.isPresent()) {
-            TableDefinitions.Move move = next.get();
-            withoutEffect(
-                    () -> {
-                        propose(
-                                () -> cluster.moveViews(asStored(move.from()), asStored(move.to()), query.deadline()),
-                                query);
-                        return names.refresh(query.deadline());
-                    },
-                    query);
-            next = nextMove(matters);
+    private Stream<TableDefinitions.Move> movesAfter(ParsedCommand.Definition command, Access access) {
+        PlainViewHomes homes = homes();
+        return command instanceof ParsedCommand.AlterTable alter
+                        && alter.change() instanceof ParsedCommand.RenameTable(String name)
+                ? Stream.concat(homes.moves(), names.dropped(access).flatMap(dropped -> homes.returnsTo(name, dropped)))
+                : homes.moves();
+    }
+
+    private void movePlainViews(Supplier<Stream<TableDefinitions.Move>> due, RunningQuery query) {
+        boolean moved = true;
+        while (moved) {
+            moved = withoutEffect(() -> due.get().anyMatch(move -> tryMove(move, query)), query);
         }
     }
 
-    private Optional<TableDefinitions.Move> nextMove(Predicate<TableDefinition> matters) {
-        return new PlainViewHomes(names.all(Access.ALL)).nextMove(matters);
+    /** False if the views find no room there, or their names are taken. */
+    private boolean tryMove(TableDefinitions.Move move, RunningQuery query) {
+        try {
+            propose(() -> cluster.moveViews(move.from(), move.to(), query.deadline()), query);
+        } catch (TidewaterException e) {
+            if (e.code() == ErrorCode.TOO_LARGE || e.code() == ErrorCode.INVALID_SQL) {
+                return false;
+            }
+            throw e;
+        }
+        names.refresh(query.deadline());
+        return true;
+    }
+
+    private PlainViewHomes homes() {
+        return new PlainViewHomes(names.all(Access.ALL), cluster.featureLevel());
     }
 
     Deletes.Done delete(ParsedCommand.Delete command, RunningQuery query) {
@@ -271,7 +285,14 @@ final class Ddl {
                         || (e.code() == ErrorCode.UNAVAILABLE
                                 && !query.deadline().hasPassed());
                 if (mayHaveRaced && mayTryAgain && query.failure() == null) {
-                    version = currentVersion(query, uncertain ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN);
+                    try {
+                        version = currentVersion(query, uncertain ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN);
+                    } catch (TidewaterException unjudged) {
+                        // A failure that can pass has most likely used up the time, and says more.
+                        if (!e.code().isTransient()) {
+                            throw unjudged;
+                        }
+                    }
                 }
                 if (version == judged) {
                     throw uncertain ? ofUnknownOutcome(e) : e;
@@ -327,8 +348,12 @@ final class Ddl {
             case ParsedCommand.Drop drop -> {
                 if (drop.kind() == ObjectKind.TABLE) {
                     find(drop.name(), drop.ifExists(), query)
-                            .ifPresent(entry -> movePlainViews(
-                                    table -> table.id() == entry.table().id(), query));
+                            .map(entry -> entry.table().id())
+                            .ifPresent(id -> movePlainViews(
+                                    () -> homes().moves()
+                                            .filter(move -> move.from().id() == id
+                                                    || move.to().id() == id),
+                                    query));
                 }
                 find(drop.name(), drop.ifExists(), query).ifPresent(entry -> drop(drop, entry, query));
             }
@@ -430,7 +455,19 @@ final class Ddl {
             replace(TableDefinitions.dropStage(table, entry.name()), query);
         } else if (drop.restrict() && NameResolver.entries(table).count() > 1) {
             throw SqlErrors.invalid("%s has views or indexes; without RESTRICT they are dropped with it", table.name());
-        } else if (drop.purge() || undropMillis == 0) {
+        } else {
+            dropTable(drop, table, query);
+        }
+    }
+
+    private void dropTable(ParsedCommand.Drop drop, TableDefinition table, RunningQuery query) {
+        boolean forGood = drop.purge() || undropMillis == 0;
+        List<String> guests = homes().guestsOf(table, forGood);
+        if (!guests.isEmpty() && !drop.cascade()) {
+            throw SqlErrors.invalid(
+                    "%s still holds the views %s, which read its former name. Give that name to a table with room for them, or drop them too with CASCADE",
+                    table.name(), String.join(", ", guests));
+        } else if (forGood) {
             erase(table, query);
         } else {
             OptionalLong agreed = clock.get();

@@ -333,9 +333,10 @@ public final class CommandParser {
         ObjectKind kind = objectKind();
         boolean ifExists = tokens.accept("IF EXISTS");
         String name = tableName(path());
-        boolean restrict = !tokens.accept("CASCADE") && tokens.accept("RESTRICT");
+        boolean cascade = tokens.accept("CASCADE");
+        boolean restrict = !cascade && tokens.accept("RESTRICT");
         return new ParsedCommand.Drop(
-                kind, name, ifExists, restrict, kind == ObjectKind.TABLE && tokens.accept("PURGE"));
+                kind, name, ifExists, cascade, restrict, kind == ObjectKind.TABLE && tokens.accept("PURGE"));
     }
 
     private List<String> path() {

@@ -73,7 +73,8 @@ public sealed interface ParsedCommand {
     }
 
     /** With {@code restrict}, a table that has views or indexes stays. With {@code purge}, it cannot be brought back. */
-    record Drop(ObjectKind kind, String name, boolean ifExists, boolean restrict, boolean purge) implements Definition {
+    record Drop(ObjectKind kind, String name, boolean ifExists, boolean cascade, boolean restrict, boolean purge)
+            implements Definition {
         @Override
         public String tag() {
             return kind == ObjectKind.INDEX ? "DROP INDEX" : "DROP " + kind.words();
