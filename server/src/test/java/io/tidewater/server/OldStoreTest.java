@@ -23,21 +23,13 @@ class OldStoreTest {
     @Test
     void failuresOfATableThatIsKeptForUndropAreListed(@TempDir Path directory) throws IOException {
         try (InProcessCluster cluster = new InProcessCluster(directory, Map.of());
-                StoreClient client = new StoreClient(
-                        new Settings(Map.of(
-                                "store.url",
-                                cluster.storeUrl(),
-                                "store.access_key",
-                                "access",
-                                "store.secret_key",
-                                "secret")),
-                        new Metrics())) {
+                StoreClient client = storeOf(cluster)) {
             ObjectStore store = client.store();
             cluster.sql(0, "CREATE TABLE t (id BIGINT) WITH (partitions = 1)");
             write(cluster, "durable");
             cluster.sql(0, "DROP TABLE t");
             IntStream.range(0, 3).forEach(cluster::stop);
-            store.delete(List.copyOf(pointersIn(store).keySet()), soon());
+            store.delete(List.copyOf(objectsIn(store, "/pointer").keySet()), soon());
 
             IntStream.range(0, 3).forEach(cluster::start);
             cluster.awaitServing(0);
