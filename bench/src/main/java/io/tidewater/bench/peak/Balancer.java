@@ -9,6 +9,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /** Stands for a load balancer, which asks each node's {@code /ready} once a second. Any thread may call. */
 final class Balancer {
@@ -29,10 +30,13 @@ final class Balancer {
         }
     }
 
+    private final IntSupplier used;
     private final CopyOnWriteArrayList<Node> ready;
     private final List<Consumer<Node>> listeners = new CopyOnWriteArrayList<>();
 
-    Balancer(List<Node> nodes) {
+    /** @param used how many of the ready nodes get calls */
+    Balancer(List<Node> nodes, IntSupplier used) {
+        this.used = used;
         ready = new CopyOnWriteArrayList<>(nodes);
         nodes.forEach(node -> Thread.startVirtualThread(() -> watch(node)));
     }
@@ -42,7 +46,7 @@ final class Balancer {
         if (nodes.isEmpty()) {
             throw new IOException("No node is ready");
         }
-        return nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+        return nodes.get(ThreadLocalRandom.current().nextInt(Math.min(nodes.size(), used.getAsInt())));
     }
 
     /** The listener hears of a node just before that gets calls again. */

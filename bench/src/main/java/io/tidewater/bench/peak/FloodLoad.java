@@ -58,11 +58,12 @@ public final class FloodLoad {
                 new Target(nodes.stream().map(Balancer.Node::nativeAddress).toList(), null, false, null, null);
         try (TidewaterClient client =
                 target.newClient().timeout(FloodPort.TIMEOUT).build()) {
-            new FloodLoad().run(client, target, new Balancer(nodes));
+            new FloodLoad().run(client, target, nodes);
         }
     }
 
-    private void run(TidewaterClient client, Target target, Balancer balancer) {
+    private void run(TidewaterClient client, Target target, List<Balancer.Node> nodes) {
+        Balancer balancer = new Balancer(nodes, () -> (int) steering.rateOf("nodes", nodes.size()));
         client.query(Query.of("""
                 CREATE TABLE flood (meter BIGINT NOT NULL, ts TIMESTAMP NOT NULL, collector INTEGER, wh BIGINT)
                 WITH (partitions = 24, time = 'ts', key = 'meter')""").timeout(PATIENCE));
