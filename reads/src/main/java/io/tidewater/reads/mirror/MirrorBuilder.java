@@ -151,6 +151,13 @@ final class MirrorBuilder implements MirrorMemory {
         dependencies
                 .planner()
                 .planFor(wanted)
+                .whenComplete((_, failure) -> {
+                    // No row has been read yet, so the next attempt need not wait.
+                    if (failure != null
+                            && TidewaterException.from(failure).code().isTransient()) {
+                        built.complete(Optional.empty());
+                    }
+                })
                 .thenComposeAsync(this::scan, loop)
                 .exceptionallyAsync(this::fail, loop);
     }
