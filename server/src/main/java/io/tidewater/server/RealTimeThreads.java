@@ -62,7 +62,8 @@ public final class RealTimeThreads {
     /** With more cores the compiler finds one. */
     private static final int MAX_CROWDED_CORES = 4;
 
-    private static final int NICENESS = -10;
+    private static final int COMPILER_NICENESS = -10;
+    private static final int PROMPT_NICENESS = -5;
     private static final int PRIO_PROCESS = 0;
     private static final int SCHED_OTHER = 0;
     private static final int SCHED_RR = 2;
@@ -135,10 +136,10 @@ public final class RealTimeThreads {
             if (PROMPT.matcher(name).matches()) {
                 int rank = PREFERRED.indexOf(name.replaceFirst("[-\\d\\s]*$", ""));
                 watched.put(thread, new Watched(thread, rank, new ThreadPriorityPolicy(sample(thread), places)));
-                favour(idOf(thread));
+                favour(idOf(thread), PROMPT_NICENESS);
             } else if (COMPILER.matcher(name).matches()
                     || WAITED_FOR.matcher(name).matches()) {
-                favour(idOf(thread));
+                favour(idOf(thread), COMPILER_NICENESS);
             }
         } catch (IOException _) {
             // The thread has ended since it was listed.
@@ -164,10 +165,10 @@ public final class RealTimeThreads {
     }
 
     /** A process without the right goes on as it is. */
-    private void favour(int threadId) {
+    private void favour(int threadId, int niceness) {
         if (Runtime.getRuntime().availableProcessors() <= MAX_CROWDED_CORES && setPriority(threadId, 0)) {
             try {
-                int _ = (int) setNiceness.invokeExact(PRIO_PROCESS, threadId, NICENESS);
+                int _ = (int) setNiceness.invokeExact(PRIO_PROCESS, threadId, niceness);
             } catch (Throwable e) {
                 throw new IllegalStateException("Cannot call setpriority", e);
             }
