@@ -40,6 +40,23 @@ class QueryTest {
     private final TidewaterClient client = cluster.client().build();
 
     @Test
+    void aReadWhoseTimeWentOnARefusalFailsWithItsHint() {
+        AtomicInteger attempts = new AtomicInteger();
+        cluster.queries = _ -> {
+            throw attempts.getAndIncrement() == 0
+                    ? Problem.of(ErrorCode.OVERLOADED, "Busy")
+                            .withRetryAfterMillis(1_100)
+                            .toException()
+                    : new TidewaterException(ErrorCode.TIMEOUT, "Too late");
+        };
+        assertThatThrownBy(() -> client.query(Query.of("SELECT 1").timeout(Duration.ofSeconds(4))))
+                .isInstanceOfSatisfying(
+                        TidewaterException.class,
+                        failure ->
+                                assertThat(failure.problem().retryAfterMillis()).isNotNull());
+    }
+
+    @Test
     void parametersAndTokensReachTheNodeAndEveryPageComesBack() {
         CompletableFuture<QueryRequest> seen = new CompletableFuture<>();
         cluster.queries = request -> {

@@ -29,6 +29,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiPredicate;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.apache.lucene.codecs.Codec;
 import org.apache.lucene.util.VectorUtil;
@@ -52,6 +54,8 @@ public final class IndexKind implements PieceKind {
     /** Each row with a text may be a run of its own. */
     private static final int RUN_BYTES = 24;
 
+    private static final Logger VECTOR_ADVICE = Logger.getLogger("org.apache.lucene.internal.vectorization");
+
     private final Engine engine;
     private final MemoryPool memory;
     private final int textFieldId;
@@ -69,10 +73,11 @@ public final class IndexKind implements PieceKind {
     }
 
     /**
-     * To be called before any request is served. Lucene logs while it initializes its classes, and each virtual thread that waits for
-     * those keeps its carrier. With none left, the thread that holds the log's lock cannot go on.
+     * To be called before any request is served. Each virtual thread that waited for these classes would keep its carrier.
      */
     public static void loadLucene() {
+        // Its advice is about vectors, which no index has.
+        VECTOR_ADVICE.setLevel(Level.SEVERE);
         Codec.getDefault();
         VectorUtil.dotProduct(new float[1], new float[1]);
     }
