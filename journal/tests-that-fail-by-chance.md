@@ -157,3 +157,8 @@ So that load is too much for those cores, and nothing was changed. The other wor
 In one of two full runs, `ErasureTest` found no marker on the node that it had stopped, and the class's later tests then failed for want of that node. The test before it starts an ERASE and does not wait for it.
 That scrubs each node's whole log, with the next test's durable rows, and only two of three nodes cache a new file. A trial confirmed it: after an ERASE of another table, no file of the third node had a durable row's marker.
 The product was right. Each test now waits for its own ERASEs, and they run in any order, with the same assertions.
+
+## An expelled voter with the longest log
+
+`VoterDiskTest.aVoterThatTheLogHasAlreadyExpelledIsTakenBack` failed once on a busy machine, waiting for another voter's log to catch up. It stops all voters at once, and then rewrites their logs to expel one.
+By reading, that one can have had an entry that the others lacked, which they then wait for. A voter that really was expelled gets no entries. The test now stops it first and commits a change, with the same assertions.

@@ -252,6 +252,9 @@ class VoterDiskTest extends ClusterFixture {
     @Test
     void aVoterThatTheLogHasAlreadyExpelledIsTakenBack() throws IOException {
         startWithTable();
+        // An expelled voter gets no entries, so its log is never the longest.
+        nodes.kill("n3");
+        get(nodes.part("n1").putCredential("later", "entry", soon()));
         nodes.killAll();
         for (String voter : VOTERS) {
             for (Path segment : raftFiles(voter, "log_.*")) {

@@ -79,6 +79,9 @@ class SqlRefusalsTest {
             if (method.getName().equals("state")) {
                 return cluster.state();
             }
+            if (method.getName().equals("featureLevel")) {
+                return cluster.featureLevel();
+            }
             if (method.getName().equals("hearsController")) {
                 return !cutOff;
             }
