@@ -113,7 +113,7 @@ def play(folder: Path, options: argparse.Namespace) -> Iterator[Limit]:
     options.set = ["node.memory=1280MiB", "node.warm_up=never", f"hot.max_bytes={budget_bytes}", *options.set]
     cluster = Cluster(folder, 3, options)
     cluster.up(3)
-    rate = int(1.3 * budget_bytes / LOG_BYTES_PER_ROW / options.seconds)
+    rate = int(1.6 * budget_bytes / LOG_BYTES_PER_ROW / options.seconds)
     load = Load(cluster, ["dashboard", f"--rate={rate}", "--give-up=20"])
     try:
         for name, per_second in ("lookup", 5), ("view", 1), ("raw_aggregate", 1):

@@ -9,7 +9,8 @@
 | Each hedge and copy of an overdue upload ran to its end beside it | A copy is a trial, and is cancelled if it is slow too |
 | The kernel goes on sending a closed socket's buffer | A cancelled upload resets its connection |
 | Seals kept their size, and rows become durable a file at a time | The store's client says what fits the link in about 20 s, and seals are cut to that |
-| The files that were on their way as the link turned narrow needed many minutes | Those of over 1 MiB are given up after 30 s, once in a slow spell, and made again in parts |
+| The files that were on their way as the link turned narrow needed many minutes | Those of over 384 KiB are given up after 30 s, once in a slow spell, and made again in parts |
+| A restarted node knew nothing of the link, and sent four full seals at once | Its first large file goes alone |
 | Merges were refused only while a late seal was being sent, so they started in the gaps, and never gave up | None starts while rows wait for the link. One that is slow to fetch or send then gives way |
 | A commit's round trips shared 30 s, and the pointer's PUT had half a second | The first doubles after a failure. The second is at least twice what the look before it took |
 | A sealer waited 10 s for a verdict, and only a verdict says that a seal is lost | On a slow store it waits four minutes |
@@ -18,6 +19,8 @@ The last two came from reading, and from the sealers' timeouts in the logs. No r
 
 **Failed attempts.** The first version had the first four, with files of at least 512 KiB, and **still nothing became durable**. Each node sent four of the smaller seals at once, since none was late yet,
 and copied them, since an upload that was given up had recorded no pace. Now they take turns from the start, and may be as small as 128 KiB.
+
+The first run of 20 minutes still had gaps of 111 s at its start, when only files of over 1 MiB were given up, and of 107 s after a restart.
 
 The commit's longer timeout was at first reset by any round that succeeded. A test showed that the round which reads the pointer after a failure always did.
 

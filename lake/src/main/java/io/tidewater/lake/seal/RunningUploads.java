@@ -17,22 +17,33 @@ final class RunningUploads {
     /** If such a file is late, the store's latency is the likelier cause, and turns would only add to it. */
     private static final long TINY_BYTES = 256 << 10;
 
+    /** A node may have started on a narrow link and with a backlog, so its first large file goes alone. */
+    private static final long UNTRIED_BYTES = 1 << 20;
+
     private record OfTable(UploadLimiter turns, AtomicInteger uploads) {}
 
     private final LongSupplier clockMillis;
     private final LongSupplier fittingBytes;
     private final UploadLimiter large;
+    private volatile boolean isLinkTried;
 
     /** Of the tables that have uploads. Guarded by this. */
     private final Map<Long, OfTable> tables = new HashMap<>();
 
     RunningUploads(LongSupplier clockMillis, LongSupplier fittingBytes) {
-        this.fittingBytes = fittingBytes;
+        this.fittingBytes = () -> Math.min(fittingBytes.getAsLong(), isLinkTried ? Long.MAX_VALUE : UNTRIED_BYTES);
         this.clockMillis = clockMillis;
-        this.large = new UploadLimiter(clockMillis, fittingBytes);
+        this.large = new UploadLimiter(clockMillis, this.fittingBytes);
     }
 
-    <T> T run(long tableId, long sizeBytes, Supplier<T> upload) {
+    <T> T run(long tableId, long sizeBytes, Supplier<T> work) {
+        Supplier<T> upload = () -> {
+            T result = work.get();
+            if (sizeBytes > TINY_BYTES) {
+                isLinkTried = true;
+            }
+            return result;
+        };
         UploadLimiter turns = enter(tableId);
         try {
             return sizeBytes <= Math.min(TINY_BYTES, fittingBytes.getAsLong() / SealQueue.MAX_IN_FLIGHT)

@@ -67,6 +67,20 @@ class UploadLimiterTest {
         second.complete(null);
     }
 
+    @Test
+    void aNodesFirstLargeUploadGoesAlone() throws InterruptedException {
+        RunningUploads uploads = new RunningUploads(nowMillis::get, () -> Long.MAX_VALUE);
+        List<CompletableFuture<Void>> ends = new ArrayList<>();
+        for (String name : List.of("first", "second", "third")) {
+            ends.add(upload(name, work -> uploads.run(1, 20 << 20, work)));
+        }
+        assertThat(started).containsExactly("first");
+
+        ends.getFirst().complete(null);
+        awaitStarted(3);
+        ends.forEach(end -> end.complete(null));
+    }
+
     private CompletableFuture<Void> upload(String name) throws InterruptedException {
         return upload(name, work -> turns.run(20 << 20, work));
     }

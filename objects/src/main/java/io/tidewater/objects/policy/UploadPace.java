@@ -23,9 +23,6 @@ final class UploadPace {
     /** Each file costs a commit, whose metadata takes the same link. */
     private static final long MIN_FITTING_BYTES = 128 << 10;
 
-    /** Most of a smaller file has probably left this machine by the time that it could be given up. */
-    private static final long MIN_GIVEN_UP_BYTES = 1 << 20;
-
     /** An upload that is given up shows only that the link is narrower than some figure, so the next is far smaller. */
     private static final int GIVEN_UP_DIVISOR = 32;
 
@@ -70,7 +67,7 @@ final class UploadPace {
 
     /** When a file that could be smaller is given up. That wastes what it has sent, so it happens only as the link turns narrow. */
     Deadline offerDeadline(long sizeBytes, long millis) {
-        boolean mayGiveUp = narrowSpell.hasPassed() && sizeBytes > MIN_GIVEN_UP_BYTES;
+        boolean mayGiveUp = narrowSpell.hasPassed() && sizeBytes / MARGIN > MIN_FITTING_BYTES;
         return Deadline.afterMillis(mayGiveUp ? millis : Long.MAX_VALUE);
     }
 
