@@ -116,10 +116,13 @@ final class LeaderPositionProver {
     private static boolean isSettled(Waiting call, long nowMillis) {
         Deque<Leadership> late = call.late();
         while (!late.isEmpty()
-                && (!late.getFirst().isServing() || late.getFirst().coversVouched(call.sinceMillis(), call.ticket()))) {
+                && (!late.getFirst().isServing()
+                        || late.getFirst().leaseUntilMillis() <= nowMillis
+                        || late.getFirst().coversVouched(call.sinceMillis(), call.ticket()))) {
             late.removeFirst();
         }
-        return late.isEmpty() || nowMillis - call.sinceMillis() >= LogTiming.EXCHANGE_MILLIS;
+        // The next call would start afresh, so under steady writes a limit below the round trip would let none pass.
+        return late.isEmpty() || nowMillis - call.sinceMillis() >= LogTiming.SILENCE_MILLIS;
     }
 
     private void inquire() {

@@ -28,7 +28,7 @@ public final class LogTiming {
      */
     static final long STAND_IN_MILLIS = 3_000;
 
-    /** How long a proof waits for other replicas, before it leaves their partitions out. */
+    /** How long a follower's proof waits for other replicas, before it leaves their partitions out. */
     static final long EXCHANGE_MILLIS = 100;
 
     /** Longer than a garbage collection or a busy machine holds up a healthy node. */

@@ -21,6 +21,9 @@ public final class SimNetwork {
     /** What each line carries. */
     long bytesPerMilli = Long.MAX_VALUE;
 
+    /** Added to the time of each message that keeps its order. */
+    long delayMillis;
+
     /** Whether pings have a line of their own, which rows do not hold up. */
     boolean pingsApart;
 
@@ -90,7 +93,7 @@ public final class SimNetwork {
                 lastArrival.compute(
                         line, (_, last) -> Math.max(scheduler.now(), last == null ? 0 : last) + sendingMillis);
             }
-            long arrival = lastArrival.merge(line, scheduler.now() + scheduler.between(0, 2), Math::max);
+            long arrival = lastArrival.merge(line, scheduler.now() + delayMillis + scheduler.between(0, 2), Math::max);
             scheduler.after(arrival - scheduler.now(), deliver);
         }
     }

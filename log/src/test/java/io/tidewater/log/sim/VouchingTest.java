@@ -64,6 +64,25 @@ class VouchingTest {
     }
 
     @Test
+    void aLeaderWithUncommittedRowsGivesItsFigureThoughItsFollowersAnswerLate() {
+        long position = scene.write(0, 5, Level.REPLICATED).value().position();
+        scene.world.nodes.forEach(node -> node.disk.maxSyncMillis = 50_000);
+        network.delayMillis = 120;
+        scene.write(0, 5, Level.ACCEPTED);
+        scene.scheduler.runFor(50);
+        assertThat(fromLeader()[0]).isEqualTo(position);
+    }
+
+    /** Each lease has ended before its grant arrives. */
+    @Test
+    void expectedFailureALeaderGivesNoFigureWhileRoundTripsOutlastItsLease() {
+        network.delayMillis = 300;
+        scene.scheduler.runFor(2_000);
+        assertThat(scene.write(0, 5, Level.REPLICATED).value().position()).isPositive();
+        assertThat(fromLeader()[0]).isEqualTo(-1);
+    }
+
+    @Test
     void aFollowerDeclinesWithoutTheOther() {
         scene.node(2).pause(5_000);
         long start = scene.scheduler.now();
