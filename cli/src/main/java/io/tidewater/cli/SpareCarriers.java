@@ -28,6 +28,8 @@ final class SpareCarriers implements AutoCloseable {
     private static final long BLOCKED_CPU_NANOS = TimeUnit.MILLISECONDS.toNanos(PERIOD_MILLIS) / 20;
 
     private static final long LOAN_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MAX_PATIENCE_MILLIS = 1_000;
+    private static final int TURNS_AWAITED = 30;
     private static final int MAX_CARRIERS = 1_024;
 
     private final VirtualThreadSchedulerMXBean scheduler =
@@ -38,6 +40,9 @@ final class SpareCarriers implements AutoCloseable {
     private final Runnable probe = answers::release;
     private final Thread watcher =
             Thread.ofPlatform().daemon().name("spare-carriers").unstarted(this::watch);
+
+    /** For how long the carriers must do next to nothing to count as blocked. The watcher owns it. */
+    private long patienceMillis = PERIOD_MILLIS;
 
     private SpareCarriers() {}
 
@@ -51,11 +56,23 @@ final class SpareCarriers implements AutoCloseable {
         return spares;
     }
 
+    /**
+     * If the watcher had to wait for a core, so do the carriers, and they need many turns to show that they run. More of them would
+     * only take the log's share.
+     */
+    static long nextPatienceMillis(long lastMillis, long lateMillis) {
+        return Math.clamp(
+                Math.max(TURNS_AWAITED * lateMillis, lastMillis * 9 / 10), PERIOD_MILLIS, MAX_PATIENCE_MILLIS);
+    }
+
     private void watch() {
         try {
             long lateNanos = System.nanoTime();
             while (true) {
+                long sleptNanos = System.nanoTime();
                 Thread.sleep(PERIOD_MILLIS);
+                long lateMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sleptNanos) - PERIOD_MILLIS;
+                patienceMillis = nextPatienceMillis(patienceMillis, lateMillis);
                 if (isStuck()) {
                     lendUntilAnswered();
                     lateNanos = System.nanoTime();
@@ -93,7 +110,7 @@ final class SpareCarriers implements AutoCloseable {
     }
 
     private boolean isAnswered() throws InterruptedException {
-        return answers.tryAcquire(PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+        return answers.tryAcquire(patienceMillis, TimeUnit.MILLISECONDS);
     }
 
     /**

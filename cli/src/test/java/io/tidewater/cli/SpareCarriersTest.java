@@ -22,6 +22,16 @@ class SpareCarriersTest {
             ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
 
     @Test
+    void waitsLongerOnlyWhileCoresAreShort() {
+        long millis = SpareCarriers.nextPatienceMillis(100, 40);
+        assertThat(millis).isEqualTo(1_000);
+        for (int period = 0; period < 30; period++) {
+            millis = SpareCarriers.nextPatienceMillis(millis, 1);
+        }
+        assertThat(millis).isEqualTo(100);
+    }
+
+    @Test
     void freesAProcessWhoseCarriersAllWaitForAClassThatWaitsForAVirtualThread() throws InterruptedException {
         int carriers = scheduler.getParallelism();
         CountDownLatch mounted = new CountDownLatch(carriers);
