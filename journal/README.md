@@ -120,6 +120,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [split-by-key](split-by-key.md) | Filters through joins and windows, and blocks that run in parts on many nodes |
 | [primary-keys](primary-keys.md) | Where keys are resolved, and what that costs |
 | [delete](delete.md) | A DELETE as a schema version, and predicates that cannot fail |
+| [positions](positions.md) | Why DELETE and ERASE store the rows that they found |
 | [erase](erase.md) | Where an ERASE's condition lies, and what the search for a marker found |
 | [resolved](resolved.md) | Lists of dead rows, for scans, views and search |
 | [create-table-as](create-table-as.md) | Why CREATE TABLE AS fills a table that is stored as a dropped one, and what it costs |
@@ -202,6 +203,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [runs-300-nodes](runs-300-nodes.md) | 300 machines from a cold start, and through faults |
 | [row-path-fourth-pass](row-path-fourth-pass.md) | The burst against 0.4.0: cheaper, but every longer run missed its limit |
 | [runs-scenes](runs-scenes.md) | Restarts and floods on cores of their own |
+| [runs-stalls](runs-stalls.md) | 10,000 producers through a crash, and 20 minutes of a slow store |
 | [runs-release-figures](runs-release-figures.md) | Five minutes of the burst, against 0.4.0 |
 | [runs-release-peers](runs-release-peers.md) | 0.5.0 beside the peers and the first complete version |
 | [runs-release-checks](runs-release-checks.md) | The independent checks of 0.5.0: the three failures, rolling upgrades and long records |

@@ -8,7 +8,6 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Store | Only commits and edits are put to the voters. A leader on a copy can raise the epoch ceiling there for some seconds, and views' manifests are not checked | Reading |
 | Store | A leader that dies between seeing a successor's record and committing that leaves the next to serve in an outage | Reading |
 | Store | A node that takes its store for a copy cannot be cleared while no other can confirm it | Reading |
-| Backups | `restore` takes no lock on its folder, so a `backup` can delete files under it. One that is killed just after its last step is complete, but its rerun says that the store is in use | Reading |
 | Store | A copy of the store is told apart by its address only. One that is served under an address that the original has or had passes, and so does any for a node from a 0.3.0 folder that joined during an outage, until its proof. The voters refuse its commits. The nodes' greeting has no incarnation | Reading |
 | Store | A restore does not hear a running survivor that knows none of the new voters' addresses for the store and cannot prove it anew. It goes ahead as if that node were stopped | Reading |
 | Store | A saved catalog version from before 0.4.0 names no incarnation, so it is still used after a restore, until the node has saved another | Reading |
@@ -17,7 +16,6 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Store | While the voters move to a copy of the store, a node that is left running can commit its own table to the old one. The new store is then refused for that table, and named. A `PURGE` on an old copy leaves the table's files in the right store | Seen once; reading |
 | Store | A store that was moved under 0.3.0, and committed to since, can keep manifests that name the old place, so outside readers fail. Backup and restore mends it | Reading |
 | Retention | A table whose only floors are from 0.3.0 is read without them while its catalog cannot be read | Reading |
-| Values | On the PostgreSQL port `coalesce($1, day)` with a varchar gives a TIMESTAMP, and `SELECT date($1), $1` describes `$1` as text; 0.3.0 said date | Seen once |
 | Controller | A partition could not be reached for 60 s after a node came back empty. The run kept no logs | Seen once |
 | Controller | Voters keep an old address of the store as an alias for good | Reading |
 | Links | A relayed merge waits out its whole time if the relay's link goes silent after the direct one was mended. The Java client throws for a member that an earlier release registered under a bad name | Reading |
@@ -38,7 +36,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Refusals | `system.queries` gives `TIMEOUT` at a deadline of 2 s or less while a node is paused. `follow` refuses a filter over `* EXCLUDE` of a view, and `CASE WHEN count(*) > 0`, which are harmless | Seen |
 | Kafka | The sink stops, even with a dead-letter queue, if a record among those that create its table has a name that no column can have. A record with 1,500 new fields held its partition for over a minute | Seen |
 | PostgreSQL | A view's latest rows with nulls first and no start time need a mirror of the whole view, and a search's ranking does not take nulls first. A driver's INSERTs were not tested under overload | Reading |
-| PostgreSQL | asyncpg is told text for `ts + $1` and for `n > $1::numeric AND n < $1 + 2`. Its floats are refused in `unnest($1::numeric[])`, and as a `numeric` in a set operation | Seen |
+| PostgreSQL | asyncpg's floats are refused in `unnest($1::numeric[])`, and as a `numeric` in a set operation | Seen |
 | Log | No simulation reaches a block whose record is of an epoch that its own leader has fenced (`Upstream.follow`) | Planted bugs |
 | Reads | Scans and pieces still have page messages of their own. A flood can delay one node's answers to probes, so that it is found slow | Reading; seen once |
 | Hubs | If all mirrors miss at once, and reading for each alone takes over a core, they cannot catch up. A leader could read once for all parts of a call. A new leader that lacks a mirror's next rows ends it, though a follower may have them | Simulated; reading |
@@ -76,9 +74,7 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Views | Retention and ERASE give no changes, so a client's copy of a view goes stale in the groups that they reach | Reading |
 | Cuts | A committer that took over in an outage may lack its predecessor's last commit, and `stale_ok` takes its word. The `resolved` watermark's token can name a DELETE that is still being listed | Reading |
 | Store | A copy from the middle of an ERASE's rewrite passes if it is put in place before that ERASE has reached `erased` | Reading |
-| ERASE | A subquery that has an aggregate, is within `ARRAY(...)` or reads another table sees only live rows. Nothing scans the footprint again before an ERASE is removed. A condition that fails on very many dead rows takes a statement for each | Reading |
-| ERASE | A node that went from 0.4.0 through the preview scrubs tables that 0.4.0 purged only when someone waits for one. The retry after 32 lost races has no deterministic test | Reading |
-| Stored conditions | They rest on DuckDB's zone data and `hash`. In a CASE's condition, DuckDB adapts the order of operands, so a failing one could depend on the batch | Reading |
+| ERASE | A node that went from 0.4.0 through the preview scrubs tables that 0.4.0 purged only when someone waits for one. | Reading |
 | Outside readers | Those of a plain table see rows that retention hides until their files are rewritten. polars skips a file without bounds on a wide decimal, as beyond the 32nd column. A publication uses an earlier delete file without looking for it | Reading |
 | Kafka | Until a sink has seen that Kafka lost a tail, the reused offsets get tokens. A Kafka that is put back can repeat an epoch. A stale broker can give an earlier topic's ID | Reading |
 | Kafka | A second principal's connector is not stopped if the rows are an earlier release's and their principal has no key. A principal that never wrote may keep a producer ID for good | Reading |
@@ -86,19 +82,25 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Producers | After a restore, a status call without `generation` may fence below a generation that was lost. A fenced producer gets an acknowledgment if its batch equals its successor's. A status call that reaches no leader has no `outcome`, and the Java client's own refusals have no hint | Reading; the last two seen |
 | Java | A batch of only some columns is refused after a harmless rename. `flush` on a resumed, idle producer fails once the client is closed | Seen once |
 | Loading | Amid a file, a full row under an unlisted word, or labelled but far from the sum, is data. Quotes around two lines of prose join them. The Parquet reader holds 2,048 rows whatever their size | Seen; reading |
-| PostgreSQL | Clauses are compared by examples, and not refused by default. Results' types, untyped strings as arguments and aggregates of two types are not compared | Reading |
-| PostgreSQL | A bare `user` can be a column. `65::"char"` gives `6`. A quoted `"numeric"` column is not refused. `SET TRANSACTION ISOLATION LEVEL` without BEGIN gives no one cut. In an autocommit batch, a DELETE before a failing INSERT stays but counts as failed | Seen once; reading |
 | SQL | A conversion in ON, `strptime`, or text against a numeric parameter can fail on rows that a join leaves out. DuckDB 2.0.1's outer ASOF join may lose rows, so upgrade only to a release with its commit `fe9ee98b391` | Reading |
 | Memory | No share counts the lists of dead rows that travel with scans, or `ConditionTester`'s 16 MiB. With every share full the collector has no room. Two caches in `lake` still follow the heap | Reading |
-| Outages | With the store down, the writer dead and every cached file deleted, a read of recent rows [failed for a minute](bugs/a-test-expected-a-read-to-fail-that-could-succeed.md) | Seen once |
 | Start | A node froze for 52 s as it started, with all spare carriers taken, until Lucene had chosen its vectorization | Seen once |
 | Tokens | A `TokenSet` with a write from before a restore may fail every wait for `erased`. Leaders of the preview do not hold back expiring rows, so retention can revive a row while two builds run | Reading |
 | Producers | After a failover, or once its producer has written again, a status call can wait for the store though its fence is durable. Beyond about 15 unfinished split writes, Python's oldest may be refused after any DELETE | Reading |
-| PostgreSQL | A stored view fails if a document repeats the JSON key that it reads. After an upgrade, views with `(array_agg(m / 3))[1]::text`, or a product of three intervals' seconds, failed. An array of `bytea` is sent as JSON. `ViewFormatTest` no longer freezes `->>` | Seen once each |
 | SQL | On a table with a DELETE, a lone query that can never fit sometimes gets `OVERLOADED`, since its own scans count as others | Seen |
 | Log | A leader with a full disk that lacks many records cannot fetch them | Reading |
 | Views | A resting cursor can outlive a replaced piece. After a restart in an outage, `resolved` waits if the table's files are in no cache. A view that does not compile stops DROP COLUMN | Reading |
 | Controller | A voter tells a full disk from damage by English error text. Syncs of 2 s on the leader in an outage cost a sound node its lease. A voter that is given five names in place of three does not vote, and a moved one does not say why it waits | Reading; seen once |
-| Backups | `restore` gives up after one dropped PUT of the cluster's record | Seen once |
 | Rights | `FORBIDDEN` against `NOT_FOUND` tells whether a name exists, and a native write by a table's ID is refused in the table's name | Reading |
 | Console | It shows a struct's whole-number keys first, and two statements at once get a message about PIVOT | Seen |
+| ERASE | It runs a guarded form of its condition, which is proved only on live rows. One that fails on very many dead rows takes a statement for each. If a backup caught its last step, it can take matching rows that are written just after the restore | Reading |
+| ERASE | On an old copy of the store that lacks it, a wait for `erased` is refused, but the token's progress lists that stage as reached. Once footprints are merged, a later ERASE can expire a read at a write from before it | Reading |
+| Positions | A running DELETE's count in no share of memory. An old condition whose positions are too large stays text, and a dropped table is converted only when it is brought back. A failed statement's object stays until the next schema version | Reading |
+| Positions | A DELETE is acknowledged before every node has fetched its object, so an outage just then fails reads there. `backup` can give up while many DELETEs are being converted | Reading |
+| PostgreSQL | Refused: `jsonb`, `json_agg`, `#>>`, `to_date`, `make_interval`, `initcap`, `width_bucket`, `every`, `LIKE ANY`, `OVERLAPS`, `unnest(a, b)`, ISO 8601 intervals, `'today'`, `date_part($1, ts)` and `EXISTS (SELECT FROM ...)` | Seen |
+| PostgreSQL | A label is not cut at 63 bytes, and a `varchar(n)` column takes longer text. DDL and session statements are compared only by examples. The catalog shows a view's columns with DuckDB's types | Seen; reading |
+| Outages | A replica that is made anew in a long outage may lead before it has sorted copies. Many tables on one narrow link, and backlogs of over 1 GB a node, have not been run with seals that are cut to fit | Reading |
+| Retention | A due floor waits for a partition without a quorum, and the others refuse batches with expired rows meanwhile | Reading |
+| Views | `follow` with `changes` on a plain view is refused even without `since`, once its table has had a DELETE | Seen |
+| Outside readers | A filter on `REAL = inf` misses rows in pyiceberg and polars, perhaps by their own fault | Seen |
+| Controller | With three voters, moving one to a new address fails writes while the next restarts | Seen once |
