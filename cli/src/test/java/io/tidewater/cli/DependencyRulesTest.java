@@ -1,5 +1,7 @@
 package io.tidewater.cli;
 
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -64,6 +66,19 @@ class DependencyRulesTest {
                 .dependOnClassesThat()
                 .haveNameMatching(
                         "io\\.tidewater\\.(control|log|objects|lake|columns|scan|sql|derived|reads|query)\\.(?!.*Part(\\$.*)?$).*")
+                .check(CLASSES);
+    }
+
+    @Test
+    void noPartOfANodeSizesItselfByTheHeap() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("io.tidewater.cli..", "io.tidewater.bench..")
+                .and()
+                .haveNameNotMatching(".*\\.(server\\.Node|server\\.NodeSettings|spi\\.node\\.Heap\\$1)")
+                .should()
+                .accessTargetWhere(target(name("maxMemory")))
+                .because("MemoryPlan can count only a MemoryShare")
                 .check(CLASSES);
     }
 

@@ -55,6 +55,7 @@ class LeastNodeTest {
             "client_buffer_bytes",
             "queries_running",
             "scan_tasks_running",
+            "scan_dead_rows_bytes",
             "engine_statements_running");
 
     private record Written(String table, String token) {}
@@ -71,7 +72,7 @@ class LeastNodeTest {
 
     @Test
     void heavyRequestsEndNoNodeLoseNoRowAndLeaveNothingHeld(@TempDir Path directory) throws IOException {
-        start(directory);
+        start(directory, "512MiB");
         create("tall", "id BIGINT");
         create("sparse", join(400, "c%d TEXT"::formatted, ","));
         create("skewed", "id BIGINT, note TEXT");
@@ -126,7 +127,7 @@ class LeastNodeTest {
 
     @Test
     void floodsOfReadsOfCorrectedViewsEndNoNode(@TempDir Path directory) throws IOException {
-        start(directory);
+        start(directory, "512MiB");
         int meters = 20_000;
         List<Runnable> requests = new ArrayList<>();
         for (String table : List.of("keyed", "plain")) {
@@ -156,11 +157,53 @@ class LeastNodeTest {
         assertAllRunAndHoldNothing();
     }
 
-    private void start(Path directory) throws IOException {
+    @Test
+    void theLeastMemoryThatIsAllowedCarriesKeysDeletesViewsAndFloodsTogether(@TempDir Path directory)
+            throws IOException {
+        start(directory, "384MiB");
+        int meters = 40_000;
+        rowsOf(
+                "CREATE TABLE IF NOT EXISTS readings (meter BIGINT, hour INTEGER, note TEXT, PRIMARY KEY (meter, hour)) WITH (partitions = 1)");
+        create("bulk", "note TEXT");
+        rowsOf("CREATE MATERIALIZED VIEW IF NOT EXISTS counts AS SELECT meter, count(*) AS n FROM readings GROUP BY 1");
+        IntFunction<Runnable> hour = number -> {
+            String rows = "meter,hour,note\n" + join(meters, meter -> meter + "," + number + "," + text(40), "\n");
+            return () -> write("readings", rows);
+        };
+        IntStream.of(0, 1, 1).mapToObj(hour).forEach(Runnable::run);
+        String manyRows = "note\n" + (text(1_000) + "\n").repeat(20_000);
+        String oneRow = "note\n" + text(6_000_000);
+
+        for (String marks : List.of("0-7", "8-9a-f")) {
+            together(
+                    List.of(
+                            () -> rowsOf("DELETE FROM readings WHERE hour = 1 AND regexp_matches(note, '^[%s]')"
+                                    .formatted(marks)),
+                            () -> write("bulk", manyRows),
+                            () -> write("bulk", oneRow)),
+                    Collections.nCopies(12, hour.apply(0)),
+                    Collections.nCopies(
+                            16, () -> assertThat(rowsOf("FROM counts")).isEqualTo(meters)),
+                    Collections.nCopies(
+                            16,
+                            () -> assertThat(rowsOf("FROM readings WHERE hour = 0"))
+                                    .isEqualTo(meters)),
+                    Collections.nCopies(
+                            200,
+                            () -> assertThat(rowsOf("FROM readings WHERE meter = 7 AND hour = 0"))
+                                    .isOne()));
+        }
+
+        assertThat(rowsOf("FROM readings")).isEqualTo(meters);
+        assertThat(rowsOf("SELECT 1 FROM bulk")).isEqualTo(40_002);
+        assertAllRunAndHoldNothing();
+    }
+
+    private void start(Path directory, String memory) throws IOException {
         cluster = TestCluster.start(
                 directory,
                 NODES.size(),
-                Map.of("node.memory", "512MiB", "node.cores", "2", "query.long_concurrency", "64"));
+                Map.of("node.memory", memory, "node.cores", "2", "query.long_concurrency", "64"));
         client =
                 TidewaterClient.builder(cluster.nativeAddresses().subList(0, 1)).build();
     }

@@ -99,7 +99,8 @@ public final class LakePart implements AutoCloseable {
             SealSource source,
             ParquetFiles parquet,
             ErasedRowFinder finder) {
-        this.settings = LakeSettings.of(node.settings(), cache.capacityBytes());
+        this.settings =
+                LakeSettings.of(node.settings(), cache.capacityBytes(), node.bytesFor(MemoryShare.MANIFEST_CACHE));
         this.compacting = settings.compactionEnabled();
         this.graceMillis = settings.graceMillis();
         Uploader uploader = new Uploader(node.nodeId(), store, cache);
@@ -285,7 +286,8 @@ public final class LakePart implements AutoCloseable {
     }
 
     /** The IDs of the tables of which a node has saved a version in this folder. */
-    public static Set<Long> tablesSeenIn(Path nodeFolder) {
-        return SavedVersion.numbersIn(nodeFolder).keySet();
+    public static Set<Long> tablesSeenIn(Path nodeFolder, long memoryBytes) {
+        return SavedVersion.numbersIn(nodeFolder, MemoryShare.SAVED_VERSION.of(memoryBytes))
+                .keySet();
     }
 }

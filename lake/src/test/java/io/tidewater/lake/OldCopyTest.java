@@ -101,7 +101,8 @@ class OldCopyTest {
     @Test
     void aDamagedPointerKeepsNoNodeFromJoining() {
         cluster.restartInIncarnation(1);
-        assertThat(SavedVersion.numbersIn(cluster.directoryOf(0))).containsKey(Tables.ID);
+        assertThat(SavedVersion.numbersIn(cluster.directoryOf(0), Long.MAX_VALUE))
+                .containsKey(Tables.ID);
         cluster.store.put(POINTER, new byte[0], deadline());
 
         assertThatCode(() -> cluster.node(0).lake().durableTables().requireSeenVersions(deadline()))

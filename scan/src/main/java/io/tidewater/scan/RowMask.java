@@ -3,6 +3,7 @@ package io.tidewater.scan;
 import io.tidewater.columns.parquet.Footer;
 import io.tidewater.columns.vector.ValueRange;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Which of a table's rows a scan reads, by their positions: a deletion vector, or its opposite.
@@ -12,6 +13,8 @@ import java.util.List;
  * @param keepsListed whether the listed rows are the only ones that are read, or the only ones that are not
  */
 public record RowMask(int timeFieldId, List<RowList> listed, List<RowList> spared, boolean keepsListed) {
+    private static final long FREE_BYTES = 4 << 10;
+
     public static RowMask only(int timeFieldId, List<RowList> listed) {
         return new RowMask(timeFieldId, listed, List.of(), true);
     }
@@ -41,6 +44,19 @@ public record RowMask(int timeFieldId, List<RowList> listed, List<RowList> spare
 
     public boolean keepsAll() {
         return listed.isEmpty() && !keepsListed;
+    }
+
+    /** Of the lists that travel with it. */
+    public long sentBytes() {
+        return Stream.concat(listed.stream(), spared.stream())
+                .filter(list -> list.bytes() != null)
+                .mapToLong(RowList::sizeBytes)
+                .sum();
+    }
+
+    /** What its holder must claim. Short lists are free, so that a full budget stops no ordinary read. */
+    public long countedBytes() {
+        return Math.max(0, sentBytes() - FREE_BYTES);
     }
 
     public boolean needsStore() {

@@ -109,7 +109,8 @@ public final class Node implements AutoCloseable {
                 .checkFits(Runtime.getRuntime().maxMemory());
         SecuritySettings security = new SecuritySettings(settings, own.isOnLoopback());
         Member self = own.member(new SecureRandom().nextLong(1, Long.MAX_VALUE));
-        Path directory = own(NodeFolder.claim(Path.of(settings.get(NodeSettings.DIRECTORY)), self.id()))
+        Path directory = own(NodeFolder.claim(
+                        Path.of(settings.get(NodeSettings.DIRECTORY)), self.id(), own.memoryBytes()))
                 .path();
 
         Authenticator authenticator = security.newAuthenticator(interposer.isAudited());
@@ -123,8 +124,10 @@ public final class Node implements AutoCloseable {
         NodeContext context = new NodeContext(
                 self.id(), self.runId(), directory, own.cores(), own.memoryBytes(), settings, new Metrics(), peers);
         HttpRoutes routes = new HttpRoutes(authenticator, calls);
-        ClientBuffers buffers =
-                new ClientBuffers(context.bytesFor(MemoryShare.HTTP_BODIES), settings.get(StallTimeouts.TIMEOUT));
+        ClientBuffers buffers = new ClientBuffers(
+                context.bytesFor(MemoryShare.HTTP_BODIES),
+                context.bytesFor(MemoryShare.UNREAD_ANSWERS),
+                settings.get(StallTimeouts.TIMEOUT));
         context.metrics()
                 .gauge(
                         "client_buffer_bytes",

@@ -15,7 +15,7 @@ import java.util.zip.CRC32C;
 
 /** A node's folder, locked against a second process and marked with the node's ID, since its logs are that node's votes. */
 record NodeFolder(Path path, FileChannel lock) implements AutoCloseable {
-    static NodeFolder claim(Path directory, String nodeId) {
+    static NodeFolder claim(Path directory, String nodeId, long memoryBytes) {
         Path path = directory.toAbsolutePath();
         try {
             FileChannel file = FileChannel.open(
@@ -27,7 +27,7 @@ record NodeFolder(Path path, FileChannel lock) implements AutoCloseable {
                 mark(file, path, nodeId);
                 // A run that was killed in its warm-up has left that, and this one may have none.
                 WarmUpCluster.erase(path.resolve(WarmUp.FOLDER));
-                ScrubMarks.supplyIfMissing(path);
+                ScrubMarks.supplyIfMissing(path, memoryBytes);
             } catch (IOException | RuntimeException e) {
                 file.close();
                 throw e;

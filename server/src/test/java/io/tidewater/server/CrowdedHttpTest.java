@@ -93,7 +93,7 @@ class CrowdedHttpTest {
                         network,
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         security.newLimiter(),
-                        new ClientBuffers(64 << 20, 60_000),
+                        new ClientBuffers(64 << 20, 64 << 20, 60_000),
                         new MemoryPool(64 << 20))
                 .localAddress();
     }

@@ -11,12 +11,14 @@ public final class ClientBuffers {
     private static final int FREE_BYTES = 16 << 10;
 
     private final long budgetBytes;
+    private final long maxUnreadBytes;
     private final long pauseMillis;
     private final AtomicLong arrivingBytes = new AtomicLong();
     private final AtomicLong unreadBytes = new AtomicLong();
 
-    /** Each direction has the budget, and at least room for one frame. A reader may pause twice as long as a sender. */
-    public ClientBuffers(long budgetBytes, long pauseMillis) {
+    /** Requests have at least room for one frame. A reader may pause twice as long as a sender. */
+    public ClientBuffers(long budgetBytes, long maxUnreadBytes, long pauseMillis) {
+        this.maxUnreadBytes = maxUnreadBytes;
         this.budgetBytes = Math.max(budgetBytes, Frames.MAX_BYTES);
         this.pauseMillis = pauseMillis;
     }
@@ -33,7 +35,7 @@ public final class ClientBuffers {
 
     /** Watches a connection's answers from now on, and returns the watch for its requests. */
     public ReadStallTimer watch(Channel channel) {
-        channel.pipeline().addFirst(new UnreadAnswers(unreadBytes, budgetBytes, 2 * pauseMillis));
+        channel.pipeline().addFirst(new UnreadAnswers(unreadBytes, maxUnreadBytes, 2 * pauseMillis));
         return new ReadStallTimer(channel, pauseMillis);
     }
 

@@ -107,7 +107,7 @@ public final class Dispatcher<C> {
 
     /** Sets up an accepted connection that shares its buffers with no other. */
     public void attach(Channel channel) {
-        attach(channel, new ClientBuffers(0, ClientBuffers.DEFAULT_PAUSE_MILLIS));
+        attach(channel, new ClientBuffers(0, Frames.MAX_BYTES, ClientBuffers.DEFAULT_PAUSE_MILLIS));
     }
 
     /** Sets up an accepted connection. If it is a client's, it is bounded by these buffers. */

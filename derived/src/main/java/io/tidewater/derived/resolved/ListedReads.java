@@ -19,7 +19,6 @@ import io.tidewater.derived.view.Buckets;
 import io.tidewater.derived.view.ViewKind;
 import io.tidewater.derived.view.ViewReads;
 import io.tidewater.scan.OpenLists;
-import io.tidewater.scan.RowList;
 import io.tidewater.scan.RowMask;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.cache.Caches;
@@ -339,10 +338,10 @@ public final class ListedReads implements DeadLists {
     }
 
     private @Nullable RowMask usable(RowMask mask) {
-        long sentBytes = Stream.concat(mask.listed().stream(), mask.spared().stream())
-                .filter(list -> list.bytes() != null)
-                .mapToLong(RowList::sizeBytes)
-                .sum();
-        return sentBytes > MAX_SENT_BYTES || (mask.needsStore() && parts.store().isKnownDown()) ? null : mask;
+        long maxBytes = Math.min(MAX_SENT_BYTES, parts.engine().deadRowsBudget().shareBytes());
+        return mask.sentBytes() > maxBytes
+                        || (mask.needsStore() && parts.store().isKnownDown())
+                ? null
+                : mask;
     }
 }

@@ -49,12 +49,12 @@ public final class SavedVersion {
     }
 
     /** By table ID, the number of the newest version that this node is known to have seen. */
-    public static Map<Long, Long> numbersIn(Path nodeDirectory) {
+    public static Map<Long, Long> numbersIn(Path nodeDirectory, long maxBytes) {
         Map<Long, Long> numbers = new HashMap<>();
         for (File saved : Objects.requireNonNullElse(
                 nodeDirectory.resolve(FOLDER).toFile().listFiles(), new File[0])) {
             new VersionFile<>(saved.toPath(), Content.class)
-                    .read()
+                    .read(maxBytes)
                     .map(Content::root)
                     .ifPresent(root -> numbers.put(root.table().id(), root.version()));
         }
@@ -119,8 +119,8 @@ public final class SavedVersion {
     }
 
     /** Gives the catalog the saved version, if there is one. Another incarnation's may have rows that a restore has lost. */
-    void loadInto(NodeCatalog catalog) {
-        file.read()
+    void loadInto(NodeCatalog catalog, long maxBytes) {
+        file.read(maxBytes)
                 .filter(content -> content.incarnation() == incarnation || content.incarnation() == 0)
                 .ifPresent(content -> catalog.adopt(content.root(), content.manifests()));
     }

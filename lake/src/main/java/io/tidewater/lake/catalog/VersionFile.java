@@ -20,9 +20,6 @@ import java.util.Optional;
 record VersionFile<T>(Path path, Class<T> type) {
     static final String UNFINISHED = ".next";
 
-    /** Parsing takes several times the size. Releases before 0.4.0 saved bounds for every column, without any limit. */
-    private static final int MAX_HEAP_DIVISOR = 12;
-
     /** A loss of power leaves the old content or the new. */
     void write(T content) {
         try {
@@ -37,10 +34,14 @@ record VersionFile<T>(Path path, Class<T> type) {
         }
     }
 
-    /** A damaged file is discarded, and so reported once. One that cannot be read just now stays. */
-    Optional<T> read() {
+    /**
+     * A damaged file is discarded, and so reported once. One that cannot be read just now stays.
+     *
+     * @param maxBytes a larger one counts as damaged. Releases before 0.4.0 saved bounds for every column, without any limit
+     */
+    Optional<T> read(long maxBytes) {
         try {
-            if (Files.size(path) > Runtime.getRuntime().maxMemory() / MAX_HEAP_DIVISOR) {
+            if (Files.size(path) > maxBytes) {
                 throw new TidewaterException(ErrorCode.TOO_LARGE, "It is too large for this node's heap");
             }
             return Optional.of(

@@ -9,6 +9,7 @@ import io.tidewater.lake.format.Root;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.SpareNodes;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.task.FailureTracker;
@@ -148,7 +149,8 @@ public final class VersionTracker implements AutoCloseable {
 
     private long step() {
         if (!recalled) {
-            history.read().ifPresent(earlier -> catalog.recall(tableId, earlier));
+            history.read(node.bytesFor(MemoryShare.SAVED_VERSION))
+                    .ifPresent(earlier -> catalog.recall(tableId, earlier));
             recalled = true;
         }
         Sources from = sources;
@@ -157,7 +159,7 @@ public final class VersionTracker implements AutoCloseable {
         if (known != null) {
             save(known, storeDown);
         } else if (storeDown) {
-            saved.loadInto(catalog);
+            saved.loadInto(catalog, node.bytesFor(MemoryShare.SAVED_VERSION));
         }
         boolean knowsOne = catalog.newest(tableId) != null;
         boolean isCommitter = from.committer().equals(node.nodeId());

@@ -17,6 +17,7 @@ import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.lake.StateReader;
 import io.tidewater.spi.log.PartitionState;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.table.StoredObject;
 import io.tidewater.spi.table.TableDefinition;
@@ -201,21 +202,25 @@ public final class StoredTables implements DurableTables {
 
     @Override
     public void requireSeenVersions(Deadline deadline) {
-        Threads.inParallel(SavedVersion.numbersIn(node.directory()).entrySet(), seen -> {
-            store.readablePointer(seen.getKey(), deadline)
-                    .filter(pointer -> !pointer.dropped() && pointer.commit().version() < seen.getValue())
-                    .ifPresent(pointer -> {
-                        throw new TidewaterException(
-                                ErrorCode.INVALID_REQUEST,
-                                "%s is an old copy: it has version %s of table %s, and this node has seen version %s; copy the store again, or correct its settings"
-                                        .formatted(
-                                                store.objects().address(),
-                                                pointer.commit().version(),
-                                                seen.getKey(),
-                                                seen.getValue()));
-                    });
-            return seen;
-        });
+        Threads.inParallel(
+                SavedVersion.numbersIn(node.directory(), node.bytesFor(MemoryShare.SAVED_VERSION))
+                        .entrySet(),
+                seen -> {
+                    store.readablePointer(seen.getKey(), deadline)
+                            .filter(pointer ->
+                                    !pointer.dropped() && pointer.commit().version() < seen.getValue())
+                            .ifPresent(pointer -> {
+                                throw new TidewaterException(
+                                        ErrorCode.INVALID_REQUEST,
+                                        "%s is an old copy: it has version %s of table %s, and this node has seen version %s; copy the store again, or correct its settings"
+                                                .formatted(
+                                                        store.objects().address(),
+                                                        pointer.commit().version(),
+                                                        seen.getKey(),
+                                                        seen.getValue()));
+                            });
+                    return seen;
+                });
     }
 
     @Override

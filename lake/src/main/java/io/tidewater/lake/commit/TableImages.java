@@ -53,7 +53,7 @@ public final class TableImages {
     public TableImages(ObjectStore objects, Settings settings) {
         this.store = new TableStore(objects);
         this.leaseStore =
-                new ReaderLeaseStore(objects, LakeSettings.of(settings, 0).snapshotRetentionMillis());
+                new ReaderLeaseStore(objects, LakeSettings.of(settings, 0, 0).snapshotRetentionMillis());
     }
 
     /**

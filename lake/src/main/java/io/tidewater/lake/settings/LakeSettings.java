@@ -40,7 +40,7 @@ public record LakeSettings(
     private static final Setting<Long> MANIFEST_CACHE = Setting.bytes(
             "catalog.cache_bytes",
             "64MiB",
-            "Heap for the parsed manifests of tables with thousands of files. Unless it is set, at most an eighth of the heap.");
+            "Heap for the parsed manifests of tables with thousands of files. Unless it is set, at most a 21st of node.memory.");
     private static final Setting<Long> SNAPSHOT_RETENTION = Setting.millis(
             "catalog.snapshot_retention",
             "1h",
@@ -87,16 +87,14 @@ public record LakeSettings(
     }
 
     /** A merge holds its inputs in the file cache, so a small cache lowers the target size. */
-    public static LakeSettings of(Settings settings, long cacheBytes) {
+    public static LakeSettings of(Settings settings, long cacheBytes, long manifestShareBytes) {
         return new LakeSettings(
                 settings.get(SEAL_MAX_BYTES),
                 settings.get(SEAL_INTERVAL),
                 settings.get(SEAL_GAP),
                 settings.has(MANIFEST_CACHE)
                         ? settings.get(MANIFEST_CACHE)
-                        : Math.min(
-                                settings.get(MANIFEST_CACHE),
-                                Runtime.getRuntime().maxMemory() / 8),
+                        : Math.min(settings.get(MANIFEST_CACHE), manifestShareBytes),
                 settings.get(SNAPSHOT_RETENTION),
                 settings.get(COMPACTION_ENABLED),
                 settings.get(FAN_IN),

@@ -43,7 +43,7 @@ class SavedVersionTest {
 
         table.store.delete(List.of(manifest.key()), LakeCluster.deadline());
         NodeCatalog restarted = table.newCatalog();
-        new SavedVersion(directory, Tables.ID, 1).loadInto(restarted);
+        new SavedVersion(directory, Tables.ID, 1).loadInto(restarted, Long.MAX_VALUE);
         assertThat(restarted.newest(Tables.ID).entries(manifest, LakeCluster.deadline()))
                 .extracting(FileEntry::key)
                 .containsExactly(file.key());
@@ -54,7 +54,7 @@ class SavedVersionTest {
         new SavedVersion(directory, Tables.ID, 1).save(known, true);
 
         NodeCatalog restarted = table.newCatalog();
-        new SavedVersion(directory, Tables.ID, 2).loadInto(restarted);
+        new SavedVersion(directory, Tables.ID, 2).loadInto(restarted, Long.MAX_VALUE);
 
         assertThat(restarted.newest(Tables.ID)).isNull();
     }
@@ -66,7 +66,7 @@ class SavedVersionTest {
                 .write(new ContentOfRelease030(table.root(), Map.of()));
 
         NodeCatalog restarted = table.newCatalog();
-        new SavedVersion(directory, Tables.ID, 2).loadInto(restarted);
+        new SavedVersion(directory, Tables.ID, 2).loadInto(restarted, Long.MAX_VALUE);
 
         assertThat(restarted.newest(Tables.ID).version()).isEqualTo(known.version());
     }
@@ -79,12 +79,12 @@ class SavedVersionTest {
 
         NodeCatalog restarted = table.newCatalog();
         SavedVersion saved = new SavedVersion(directory, Tables.ID, 1);
-        saved.loadInto(restarted);
+        saved.loadInto(restarted, Long.MAX_VALUE);
         assertThat(restarted.newest(Tables.ID)).isNull();
         assertThat(path).doesNotExist();
 
         saved.save(known, true);
-        saved.loadInto(restarted);
+        saved.loadInto(restarted, Long.MAX_VALUE);
         assertThat(restarted.newest(Tables.ID).version()).isEqualTo(known.version());
     }
 
@@ -97,10 +97,10 @@ class SavedVersionTest {
                 saved.save(version.known(), false);
             }
         }
-        assertThat(SavedVersion.numbersIn(directory))
+        assertThat(SavedVersion.numbersIn(directory, Long.MAX_VALUE))
                 .isEqualTo(Map.of(Tables.ID, table.root().version()));
 
         saved.delete();
-        assertThat(SavedVersion.numbersIn(directory)).isEmpty();
+        assertThat(SavedVersion.numbersIn(directory, Long.MAX_VALUE)).isEmpty();
     }
 }

@@ -18,14 +18,14 @@ class VersionFileTest {
         Path path = Files.createSymbolicLink(directory.resolve("file"), target);
         VersionFile<String> file = new VersionFile<>(path, String.class);
         Files.createDirectory(target);
-        assertThat(file.read()).isEmpty();
+        assertThat(file.read(Long.MAX_VALUE)).isEmpty();
 
         Files.delete(target);
         new VersionFile<>(target, String.class).write("saved");
-        assertThat(file.read()).contains("saved");
+        assertThat(file.read(Long.MAX_VALUE)).contains("saved");
 
         Files.write(target, new byte[64]);
-        assertThat(file.read()).isEmpty();
+        assertThat(file.read(Long.MAX_VALUE)).isEmpty();
         assertThat(path).doesNotExist();
     }
 }

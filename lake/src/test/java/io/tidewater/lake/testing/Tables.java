@@ -73,7 +73,7 @@ public final class Tables {
     }
 
     public static LakeSettings settings(String... pairs) {
-        return LakeSettings.of(new Settings(pairs(pairs)), Long.MAX_VALUE);
+        return LakeSettings.of(new Settings(pairs(pairs)), Long.MAX_VALUE, Long.MAX_VALUE);
     }
 
     public static ColumnBounds bounds(int fieldId, long lower, long upper) {

@@ -10,21 +10,21 @@ import java.util.function.ToIntFunction;
 
 /** A bounded cache of values that take long to compute, so that callers who want the same one at once share the work. */
 public final class Memo<K, V> {
-    private final Cache<K, V> values;
+    private final Droppable<Cache<K, V>> values;
     private final Map<K, CompletableFuture<Void>> underWay = new ConcurrentHashMap<>();
 
     public Memo(int maxCount) {
-        values = Caches.ofCount(maxCount);
+        values = new Droppable<>(() -> Caches.ofCount(maxCount));
     }
 
     /** A large value counts as many. */
     public Memo(int maxCount, ToIntFunction<V> countsAs) {
-        values = Caches.ofCount(maxCount, countsAs);
+        values = new Droppable<>(() -> Caches.ofCount(maxCount, countsAs));
     }
 
     /** A failure is not shared, since it may come from one caller's deadline or arguments. The others then try for themselves. */
     public V get(K key, Deadline deadline, Supplier<V> compute) {
-        V known = values.getIfPresent(key);
+        V known = values.get().getIfPresent(key);
         if (known != null) {
             return known;
         }
@@ -34,7 +34,12 @@ public final class Memo<K, V> {
             if (other != null) {
                 deadline.await(other);
             }
-            return Caches.getOrCompute(values, key, compute);
+            V value = values.get().getIfPresent(key);
+            if (value == null) {
+                value = compute.get();
+                values.get().put(key, value);
+            }
+            return value;
         } finally {
             underWay.remove(key, mine);
             mine.complete(null);

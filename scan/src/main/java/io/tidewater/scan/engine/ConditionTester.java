@@ -50,6 +50,7 @@ public record ConditionTester(
             return new SteppedRows(
                     Results.columnsOf(all),
                     rows.get(),
+                    engine.deadRowsBudget(),
                     (step, requireOpen) -> List.of(test(step, all, inAnySet, onFailure, requireOpen)));
         });
     }

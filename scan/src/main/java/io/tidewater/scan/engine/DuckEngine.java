@@ -5,7 +5,9 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.node.MemoryPlan;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.task.GrowingPool;
@@ -44,6 +46,7 @@ public final class DuckEngine implements Engine, AutoCloseable {
     private final ThreadPoolExecutor threads;
     private final FileSpool.Budget spoolBudget;
     private final OutputBuffer.Room room;
+    private final HeapBudget deadRowsBudget;
     private final LongAdder statements;
     private final EngineSupervisor supervisor;
     private final AtomicBoolean isTickDue = new AtomicBoolean();
@@ -54,6 +57,7 @@ public final class DuckEngine implements Engine, AutoCloseable {
         spoolBudget = new FileSpool.Budget(
                 emptyFolder(directory.resolve("spools")), node.memory().newSpare(), spillBytes / 2);
         room = OutputBuffer.Room.of(node.memory(), () -> newSpool(List.of()));
+        deadRowsBudget = node.memory().newBudget(node.bytesFor(MemoryShare.DEAD_ROWS_OF_SCANS));
         timer.setRemoveOnCancelPolicy(true);
         threads = new GrowingPool(
                 node.settings().get(MAX_STATEMENTS),
@@ -67,6 +71,16 @@ public final class DuckEngine implements Engine, AutoCloseable {
                 node.metrics());
         statements = node.metrics().counter("engine_statements_total", "Statements and fragments run in DuckDB");
         node.metrics().gauge("engine_statements_running", "Statements that DuckDB is running", running::size);
+        node.metrics()
+                .gauge(
+                        "scan_dead_rows_bytes",
+                        "Heap for scans' lists of dead rows, and for rows that are being tested against DELETEs",
+                        deadRowsBudget::usedBytes);
+    }
+
+    @Override
+    public HeapBudget deadRowsBudget() {
+        return deadRowsBudget;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.tidewater.scan.engine;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.spi.node.HeapBudget;
 import java.util.List;
 
 /**
@@ -61,4 +62,7 @@ public interface Engine {
 
     /** An empty one, which shares its room with all others on this node. */
     OutputBuffer newOutputBuffer(Deadline deadline);
+
+    /** For what scans on this node hold in order to tell dead rows from live ones. */
+    HeapBudget deadRowsBudget();
 }

@@ -6,6 +6,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
+import io.tidewater.scan.RowMask;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.QueryErrors;
@@ -21,6 +22,7 @@ import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.node.Fanout;
+import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
@@ -40,6 +42,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Serves coordinators' tasks, this node's own among them, each on a thread of its own. */
 public final class ScanWorker implements AutoCloseable {
@@ -69,10 +72,12 @@ public final class ScanWorker implements AutoCloseable {
     private final FileCache cache;
     private final FallbackBudget fallbackBudget;
     private final LongAdder tasks;
+    private final HeapBudget deadRowsBudget;
 
     public ScanWorker(
             NodeContext node, Engine engine, Cluster cluster, HotTier hotTier, Catalog catalog, FileCache cache) {
         this.cache = cache;
+        deadRowsBudget = engine.deadRowsBudget();
         long stretchBytes = Math.min(TaskRun.PIN_STEP_BYTES, node.bytesFor(MemoryShare.BACKLOG_STRETCH));
         ParquetFiles parquet = new TableFiles(cache::scratchFile, node.memory());
         copies = new BacklogCopies(
@@ -201,12 +206,22 @@ public final class ScanWorker implements AutoCloseable {
         return first.thenApply(page -> new Started(id.number(), page));
     }
 
+    private HeapBudget.@Nullable Claim claimFor(@Nullable RowMask mask) {
+        if (mask == null) {
+            return null;
+        }
+        HeapBudget.Claim claim = deadRowsBudget.newClaim();
+        claim.resize(mask.countedBytes());
+        return claim;
+    }
+
     private void run(RunId id, Task task, TaskOutput exchange) {
         BooleanSupplier needsTurn = () -> {
             exchange.check();
             return task.job().yields();
         };
-        try (FallbackBudget.Turn _ = fallbackBudget.take(needsTurn)) {
+        try (HeapBudget.Claim _ = claimFor(task.job().mask());
+                FallbackBudget.Turn _ = fallbackBudget.take(needsTurn)) {
             new TaskRun(dependencies, task, exchange).run();
         } catch (RuntimeException | Error e) {
             exchange.sendFailure(TidewaterException.from(e));

@@ -99,6 +99,7 @@ public final class SqlEndpoint {
                 () -> services.submit(
                                 request,
                                 exchange.access(),
+                                exchange.memory(),
                                 exchange.whenAbandoned(),
                                 result -> stream(exchange, result, format))
                         .join());

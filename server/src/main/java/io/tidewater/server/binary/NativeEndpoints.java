@@ -194,7 +194,7 @@ public final class NativeEndpoints {
         try {
             memory.growTo(Services.heapBytes(request));
             return counted(services.submit(
-                            request, caller.access(), abandoned, result -> cursors.first(result, abandoned)))
+                            request, caller.access(), memory, abandoned, result -> cursors.first(result, abandoned)))
                     .whenComplete((_, _) -> memory.close());
         } catch (RuntimeException e) {
             memory.close();

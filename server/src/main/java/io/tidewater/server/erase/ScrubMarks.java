@@ -38,14 +38,14 @@ public final class ScrubMarks {
     }
 
     /** Before a node starts: a log without marks, as release 0.4.0 leaves it, may have rows of any table that there has been. */
-    public static void supplyIfMissing(Path nodeFolder) {
+    public static void supplyIfMissing(Path nodeFolder, long memoryBytes) {
         if (Files.exists(nodeFolder.resolve(FOLDER))) {
             return;
         }
         try {
             if (!NodePlace.LOG.entriesIn(nodeFolder).isEmpty()) {
                 Map<Long, Integer> tables = new HashMap<>(Map.of(FORGOTTEN_TABLES, 0));
-                LakePart.tablesSeenIn(nodeFolder).forEach(tableId -> tables.put(tableId, 0));
+                LakePart.tablesSeenIn(nodeFolder, memoryBytes).forEach(tableId -> tables.put(tableId, 0));
                 new ScrubMarks(nodeFolder).raise(tables);
             }
         } catch (IOException e) {

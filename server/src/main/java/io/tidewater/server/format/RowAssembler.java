@@ -10,6 +10,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.TextParser;
 import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -29,8 +30,11 @@ public final class RowAssembler {
     private static final int ROWS_BETWEEN_SIZE_CHECKS = 64;
     private static final int MAX_QUOTED_NAME = 200;
 
-    /** A parser holds a value as characters, of two bytes each, in pieces and then whole, and perhaps once more as a string. */
-    private static final int PARSER_BYTES_PER_BYTE = 6;
+    /** A parser holds a value as characters, of two bytes each, in pieces and then whole, and with room to spare. */
+    private static final int PARSER_BYTES_PER_BYTE = 5;
+
+    /** A value of any type but TEXT is then copied into a string and into bytes, and decoded. */
+    private static final long CONVERTED_BYTES_PER_BYTE = PARSER_BYTES_PER_BYTE + 2;
 
     private final Schema schema;
     private final BatchBuilder builder;
@@ -124,6 +128,10 @@ public final class RowAssembler {
     }
 
     public void addText(ColumnBuilder column, char[] text, int offset, int length) {
+        if (CONVERTED_BYTES_PER_BYTE * length > parserBytes
+                && column.column().type().kind() != ColumnType.Kind.TEXT) {
+            parserTakes(CONVERTED_BYTES_PER_BYTE * length);
+        }
         try {
             TextParser.parseInto(column, text, offset, length);
         } catch (IllegalArgumentException e) {

@@ -10,6 +10,7 @@ import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.server.service.Services;
 import io.tidewater.server.service.StallTimeouts;
+import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
@@ -64,8 +65,10 @@ public final class PostgresServer implements AutoCloseable {
     private static final int MAX_LOGGING_IN = 256;
     private static final long ACCEPT_PAUSE_NANOS = 100_000_000;
 
-    /** Room for one COPY of the largest size beside the message that carries it, however small the node is. */
-    private static final long MIN_BUDGET_BYTES = 160L << 20;
+    /** With what they borrow, connections hold at most so many of their shares, or else one COPY beside its message. */
+    private static final int MAX_SHARES = 6;
+
+    private static final long LARGEST_COPY_BYTES = 160L << 20;
 
     /** How often a silent client is looked at. */
     private static final int CHECK_MILLIS = 500;
@@ -79,7 +82,7 @@ public final class PostgresServer implements AutoCloseable {
     private final long statementMillis;
     private final Semaphore places;
     private final long pauseMillis;
-    private final MemoryReservation.Budget budget;
+    private final HeapBudget budget;
     private final ServerSocket listener;
     private final SecureRandom random = new SecureRandom();
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
@@ -103,7 +106,8 @@ public final class PostgresServer implements AutoCloseable {
         statementMillis = node.settings().get(STATEMENT_MILLIS);
         places = new Semaphore(node.settings().get(MAX_CONNECTIONS));
         pauseMillis = node.settings().get(StallTimeouts.TIMEOUT);
-        budget = new MemoryReservation.Budget(Math.max(MIN_BUDGET_BYTES, node.bytesFor(MemoryShare.POSTGRES_MESSAGES)));
+        long shareBytes = node.bytesFor(MemoryShare.POSTGRES_CONNECTIONS);
+        budget = node.memory().newBudget(shareBytes, Math.max(LARGEST_COPY_BYTES, MAX_SHARES * shareBytes));
         try {
             listener = new ServerSocket(address.getPort(), MAX_LOGGING_IN, address.getAddress());
         } catch (IOException e) {

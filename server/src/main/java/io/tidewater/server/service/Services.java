@@ -1,5 +1,6 @@
 package io.tidewater.server.service;
 
+import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
@@ -11,6 +12,7 @@ import io.tidewater.lake.LakePart;
 import io.tidewater.server.erase.ErasureService;
 import io.tidewater.server.write.WriteGateway;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.node.RequestMemory;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.PageResult;
 import io.tidewater.spi.sql.ShortReads;
@@ -42,11 +44,15 @@ public record Services(
      * its caller goes away. Any other statement is carried out, since it may be half done.
      */
     public <T> CompletableFuture<T> submit(
-            QueryRequest request, Access access, CompletableFuture<?> abandoned, Function<SqlResult, T> reader) {
-        return sql.submit(request, access, abandoned, workers.statements(), reader);
+            QueryRequest request,
+            Access access,
+            RequestMemory memory,
+            CompletableFuture<?> abandoned,
+            Function<SqlResult, T> reader) {
+        return sql.submit(request, access, memory, abandoned, workers.statements(), reader);
     }
 
-    /** About what a statement and its parameters take while it waits and runs. */
+    /** About what a statement, its parameters and its tokens take while it waits and runs. */
     public static long heapBytes(QueryRequest request) {
         long bytes = 2L * request.sql().length();
         for (Object value : request.params()) {
@@ -54,6 +60,14 @@ public record Services(
                     + (value instanceof String text
                             ? 2L * text.length()
                             : value instanceof byte[] blob ? blob.length : 0);
+        }
+        for (List<Token> tokens : List.of(request.after(), request.at(), request.since())) {
+            for (Token token : tokens) {
+                bytes += (long) VALUE_BYTES * token.marks().size();
+                for (Cut cut : token.cuts()) {
+                    bytes += VALUE_BYTES + 2L * Long.BYTES * cut.positions().length;
+                }
+            }
         }
         return bytes;
     }

@@ -20,13 +20,18 @@ public final class MemoryPool {
     private static final long RETRY_MILLIS = 250;
     private static final long CHECK_MILLIS = 100;
 
+    /** A quarter of the node's memory, which on the smallest node holds the largest write while it is built. */
+    private static final int OVERDRAFT_STEPS = 8;
+
     private final long capacityBytes;
+    private final Overdraft overdraft;
     private final Side background = new Side();
     private final Side requests = new Side();
     private final AtomicLong smallRequestBytes = new AtomicLong();
 
     // Guarded by this.
     private long lentBytes;
+    private long claimedBytes;
 
     /** Guarded by the pool. */
     private static final class Side {
@@ -74,7 +79,12 @@ public final class MemoryPool {
     }
 
     public MemoryPool(long capacityBytes) {
+        this(capacityBytes, new Overdraft(capacityBytes / 3 * OVERDRAFT_STEPS));
+    }
+
+    MemoryPool(long capacityBytes, Overdraft overdraft) {
         this.capacityBytes = capacityBytes;
+        this.overdraft = overdraft;
     }
 
     public static MemoryPool ofNode(long nodeBytes) {
@@ -108,6 +118,15 @@ public final class MemoryPool {
 
     public SpareMemory newSpare(long maxBytes) {
         return new SpareMemory(this, maxBytes);
+    }
+
+    public HeapBudget newBudget(long shareBytes) {
+        return newBudget(shareBytes, Long.MAX_VALUE);
+    }
+
+    /** @param maxBytes for all its holders, with what they borrow */
+    public HeapBudget newBudget(long shareBytes, long maxBytes) {
+        return new HeapBudget(this, shareBytes, maxBytes);
     }
 
     /** Waits for room, ahead of all other background work. */
@@ -147,7 +166,7 @@ public final class MemoryPool {
 
     /** Starts empty. */
     public RequestMemory forGrowingRequest() {
-        return new RequestMemory(this, smallRequestBytes);
+        return new RequestMemory(this, smallRequestBytes, null);
     }
 
     /** What small requests hold beside the reservations. */
@@ -156,7 +175,18 @@ public final class MemoryPool {
     }
 
     synchronized long idleBytes() {
-        return capacityBytes - reservedBytes() - lentBytes;
+        return capacityBytes - reservedBytes() - lentBytes - claimedBytes;
+    }
+
+    Overdraft overdraft() {
+        return overdraft;
+    }
+
+    synchronized void claim(long bytes) {
+        claimedBytes += bytes;
+        if (bytes < 0) {
+            notifyAll();
+        }
     }
 
     synchronized void lend(long bytes) {
@@ -195,11 +225,11 @@ public final class MemoryPool {
 
     /** What the other side holds beyond its limit is one large step, and takes nothing from this side's third. Nor does what is lent. */
     private boolean hasRoom(Side side, long more) {
-        long other = reservedBytes() - side.heldBytes + lentBytes;
+        long other = reservedBytes() - side.heldBytes + lentBytes + claimedBytes;
         return side.heldBytes + more <= Math.clamp(capacityBytes - other, stepBytes(), 2 * stepBytes());
     }
 
-    private static TidewaterException overloaded() {
+    static TidewaterException overloaded() {
         return Problem.of(ErrorCode.OVERLOADED, "This node's memory for requests is in use; retry later")
                 .withRetryAfterMillis(RETRY_MILLIS)
                 .toException();

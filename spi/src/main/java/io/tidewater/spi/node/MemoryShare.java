@@ -2,11 +2,11 @@ package io.tidewater.spi.node;
 
 /**
  * Everything that a node keeps in proportion to {@code node.memory}, each with its ceiling. {@link MemoryPlan} sums them. A
- * share for requests still lets one of the largest size through when it is smaller than that.
+ * request that is larger than its share needs the {@link Overdraft}.
  */
 public enum MemoryShare {
     HTTP_BODIES(16, Place.NATIVE),
-    POSTGRES_MESSAGES(24, Place.NATIVE),
+    UNREAD_ANSWERS(24, Place.NATIVE),
     WAITING_WRITES(32, Place.HEAP),
     /** Writes that have left the fair queue. */
     WRITE_WINDOW(64, Place.HEAP),
@@ -21,11 +21,20 @@ public enum MemoryShare {
     FILE_FOOTERS(64, Place.SOFT),
     /** The parsed manifests that stay with the tables' newest versions. */
     MANIFESTS(128, Place.HEAP),
+    /** Other parsed manifests, unless their setting says otherwise. */
+    MANIFEST_CACHE(21, Place.SOFT),
+    /** The largest saved version that is read back. What is parsed from it goes into that cache. */
+    SAVED_VERSION(32, Place.COUNTED_ELSEWHERE),
     /** The thirds of the {@link MemoryPool}, which also lends to spools, to views' reads and to rows that wait for their readers. */
     POOL_FOR_BACKGROUND(32, Place.HEAP),
     POOL_FOR_REQUESTS(32, Place.HEAP),
     POOL_FOR_EITHER(32, Place.HEAP),
-    /** A quarter of one of those. See {@link RequestMemory}. */
+    /** The {@link HeapBudget}s, which together may fill that last third. */
+    POSTGRES_CONNECTIONS(128, Place.COUNTED_ELSEWHERE),
+    PAUSED_STATEMENTS(64, Place.COUNTED_ELSEWHERE),
+    /** The lists of dead rows that travel with scans, and rows that are being tested against DELETEs. */
+    DEAD_ROWS_OF_SCANS(128, Place.COUNTED_ELSEWHERE),
+    /** A quarter of a third. See {@link RequestMemory}. */
     SMALL_REQUESTS(128, Place.HEAP),
     /** Those that wait for batches. */
     WAITING_READS(128, Place.HEAP),
@@ -62,7 +71,7 @@ public enum MemoryShare {
         this.place = place;
     }
 
-    long of(long nodeBytes) {
+    public long of(long nodeBytes) {
         return nodeBytes / divisor;
     }
 

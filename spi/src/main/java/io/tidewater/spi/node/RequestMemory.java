@@ -3,7 +3,6 @@ package io.tidewater.spi.node;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
-import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -19,30 +18,56 @@ public final class RequestMemory implements AutoCloseable {
 
     private final MemoryPool pool;
     private final AtomicLong allSmallBytes;
+    private final @Nullable RequestMemory whole;
 
     private MemoryPool.@Nullable Reservation reservation;
     private long heldBytes;
+
+    /** The pool is charged only up to a point. A request that needs more borrows all of it from the {@link Overdraft} too. */
+    private volatile long neededBytes;
+
+    private long borrowedBytes;
     private boolean closed;
     private volatile long refusedBytes;
 
-    RequestMemory(MemoryPool pool, AtomicLong allSmallBytes) {
+    RequestMemory(MemoryPool pool, AtomicLong allSmallBytes, @Nullable RequestMemory whole) {
+        this.whole = whole;
         this.pool = pool;
         this.allSmallBytes = allSmallBytes;
     }
 
-    /** Never waits. It fails with {@link ErrorCode#OVERLOADED}, and keeps what it had. */
+    /** For what the same request takes next, while this stays as it is. The two count as one, so neither waits for the other. */
+    public RequestMemory newPart() {
+        return new RequestMemory(pool, allSmallBytes, this);
+    }
+
+    public long bytes() {
+        return neededBytes;
+    }
+
+    /** Never waits. It fails with {@link ErrorCode#OVERLOADED}, or with {@link ErrorCode#TOO_LARGE} if no retry could help. */
     public synchronized void growTo(long bytes) {
-        long wanted = charged(bytes);
-        if (closed || wanted <= heldBytes) {
+        if (closed || bytes <= neededBytes) {
+            return;
+        }
+        try {
+            charge(charged(bytes));
+            borrowFor(bytes);
+        } catch (TidewaterException e) {
+            throw e.problem().withOutcome(Outcome.NOT_WRITTEN).toException();
+        }
+        neededBytes = bytes;
+    }
+
+    private void charge(long wanted) {
+        if (wanted <= heldBytes) {
             return;
         }
         if (reservation != null || !takeSmall(heldBytes, wanted)) {
             MemoryPool.Reservation large = reservation == null ? pool.forRequest(0) : reservation;
             if (!large.tryResize(wanted)) {
                 refusedBytes = wanted;
-                throw Problem.of(ErrorCode.OVERLOADED, "This node's memory for requests is in use; retry later")
-                        .withOutcome(Outcome.NOT_WRITTEN)
-                        .toException();
+                throw MemoryPool.overloaded();
             }
             allSmallBytes.addAndGet(reservation == null ? -heldBytes : 0);
             reservation = large;
@@ -51,6 +76,10 @@ public final class RequestMemory implements AutoCloseable {
     }
 
     public synchronized void shrinkTo(long bytes) {
+        if (bytes < neededBytes) {
+            borrowFor(bytes);
+            neededBytes = bytes;
+        }
         if (bytes >= heldBytes) {
             return;
         }
@@ -105,6 +134,22 @@ public final class RequestMemory implements AutoCloseable {
         }
     }
 
+    private void borrowFor(long bytes) {
+        if (whole != null) {
+            whole.borrowForPart(bytes);
+            return;
+        }
+        long wanted = bytes > maxChargedBytes() ? bytes : 0;
+        pool.overdraft().resize(borrowedBytes, wanted);
+        borrowedBytes = wanted;
+    }
+
+    private synchronized void borrowForPart(long partBytes) {
+        if (!closed) {
+            borrowFor(neededBytes + partBytes);
+        }
+    }
+
     private boolean takeSmall(long had, long wanted) {
         if (wanted > SMALL_BYTES) {
             return false;
@@ -116,8 +161,12 @@ public final class RequestMemory implements AutoCloseable {
         return false;
     }
 
-    /** Two of the largest never fit together, but one need not wait until no other request holds a byte. */
     private long charged(long bytes) {
-        return Math.min(bytes, pool.stepBytes() + pool.stepBytes() / 4);
+        return Math.clamp(maxChargedBytes() - (whole == null ? 0 : whole.neededBytes), 0, bytes);
+    }
+
+    /** Two of the largest never fit together, but one need not wait until no other request holds a byte. */
+    private long maxChargedBytes() {
+        return pool.stepBytes() + pool.stepBytes() / 4;
     }
 }

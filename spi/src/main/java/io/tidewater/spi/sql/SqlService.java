@@ -4,6 +4,7 @@ import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.spi.node.RequestMemory;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.Optional;
@@ -38,11 +39,13 @@ public interface SqlService {
      * Runs the statement on one of these threads, and there gives its result to {@code reader}, which must close it. It keeps no
      * thread during a long wait for new rows, for a cut or for its write.
      *
+     * @param memory covers the request, and the caller closes it
      * @param abandoned ends a read. Any other statement is carried out, since it may be half done
      */
     <T> CompletableFuture<T> submit(
             QueryRequest request,
             Access access,
+            RequestMemory memory,
             CompletableFuture<?> abandoned,
             Executor threads,
             Function<SqlResult, T> reader);

@@ -20,6 +20,7 @@ import io.tidewater.scan.engine.ResumedStream;
 import io.tidewater.scan.engine.SteppedRows;
 import io.tidewater.scan.engine.StoredConditions;
 import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.extension.Views;
 import java.util.ArrayList;
@@ -60,6 +61,9 @@ public final class LiveScans implements Scans {
 
     /** The masks that it has used and that need the store, each with its table's ID. */
     private final Map<RowMask, Long> storedMasks = new ConcurrentHashMap<>();
+
+    private HeapBudget.@Nullable Claim listMemory;
+    private long listBytes;
 
     /** Scans that find the dead rows by themselves. */
     public LiveScans(Scans stored, ResolveTools tools, List<Start> starts) {
@@ -147,7 +151,23 @@ public final class LiveScans implements Scans {
         storedMasks.forEach((mask, tableId) -> Objects.requireNonNull(lists).doubt(tableId, mask));
     }
 
+    /** Has the lists that it gets from now on counted, until the result is closed. */
+    public synchronized HeapBudget.Claim countLists() {
+        listMemory = tools.engine().deadRowsBudget().newClaim();
+        return listMemory;
+    }
+
+    private synchronized void count(RowMask mask) {
+        if (listMemory != null && mask.countedBytes() > 0) {
+            listMemory.resize(listBytes + mask.countedBytes());
+            listBytes += mask.countedBytes();
+        }
+    }
+
     private @Nullable RowMask noted(Cut cut, @Nullable RowMask mask) {
+        if (mask != null) {
+            count(mask);
+        }
         if (mask != null && mask.needsStore()) {
             storedMasks.put(mask, cut.tableId());
         }
@@ -256,6 +276,7 @@ public final class LiveScans implements Scans {
                 () -> new SteppedRows(
                         Results.columnsOf(named),
                         rows.open(columns),
+                        tools.engine().deadRowsBudget(),
                         (some, _) -> from.pick(live, columns, some, deadline)));
         return owner.own(
                 tools.engine().run(Fragments.over(given, Objects.requireNonNull(request.fragment())), deadline));

@@ -14,7 +14,9 @@ import io.tidewater.scan.QueryWait;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.RequestMemory;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.MetType;
@@ -35,7 +37,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -49,7 +50,6 @@ public final class Coordinator implements SqlService, AutoCloseable {
             .toList();
 
     private static final int MAX_SQL_CHARS = 1 << 20;
-    private static final int MAX_PAUSED = 10_000;
     private static final long RESUME_RETRY_MILLIS = 20;
 
     private static final List<ResultColumn> PLAN_COLUMNS = List.of(text("plan"));
@@ -69,7 +69,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
     private final Inserts inserts;
     private final Ddl ddl;
     private final ShowCreate showCreate;
-    private final Semaphore pauses = new Semaphore(MAX_PAUSED);
+    private final PausePlaces pauses;
 
     public Coordinator(
             NodeContext node,
@@ -79,6 +79,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
             RowWriter writer,
             List<SystemTable> otherSystemTables) {
         this.engine = engine;
+        pauses = new PausePlaces(node.memory(), node.bytesFor(MemoryShare.PAUSED_STATEMENTS));
         Parser parser = new Parser(engine);
         ViewCompiler views = new ViewCompiler(engine);
         names = new NameResolver(cluster);
@@ -109,12 +110,14 @@ public final class Coordinator implements SqlService, AutoCloseable {
     public <T> CompletableFuture<T> submit(
             QueryRequest request,
             Access access,
+            RequestMemory memory,
             CompletableFuture<?> abandoned,
             Executor threads,
             Function<SqlResult, T> reader) {
         return selects.admission()
                 .enter(request, access, () -> log.begin(request, access))
                 .thenCompose(query -> {
+                    query.setRequestMemory(memory);
                     CompletableFuture<T> answer = new CompletableFuture<>();
                     try {
                         threads.execute(new Submitted<>(query, abandoned, threads, reader, answer));

@@ -86,7 +86,7 @@ final class Inserts {
         try {
             TableDefinition table = target(insert, query.access(), query.deadline());
             List<Column> columns = columns(insert, table);
-            RequestMemory memory = query.hold(pool.forGrowingRequest(), RequestMemory::close);
+            RequestMemory memory = query.holdMemory(pool);
             Rows rows = memory.fit(
                             query.deadline(),
                             () -> PlainValues.read(

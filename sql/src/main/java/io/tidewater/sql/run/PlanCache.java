@@ -3,6 +3,7 @@ package io.tidewater.sql.run;
 import com.github.benmanes.caffeine.cache.Cache;
 import io.tidewater.core.Deadline;
 import io.tidewater.scan.cache.Caches;
+import io.tidewater.scan.cache.Droppable;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.task.Threads;
@@ -50,7 +51,8 @@ final class PlanCache implements AutoCloseable {
     private final Cluster cluster;
     private final Loader loader;
     private final Threads threads;
-    private final Cache<String, Entry> entries = Caches.ofCount(MAX_PLANS, Entry::weight);
+    private final Droppable<Cache<String, Entry>> entries =
+            new Droppable<>(() -> Caches.ofCount(MAX_PLANS, Entry::weight));
     private final Semaphore places = new Semaphore(MAX_PLANNING);
 
     /** It owns the threads. */
@@ -73,7 +75,7 @@ final class PlanCache implements AutoCloseable {
     /** The plan of just this text, if it has one under its table's current definition. */
     @Nullable
     CachedPlan find(String sql) {
-        Entry entry = entries.getIfPresent(sql);
+        Entry entry = entries.get().getIfPresent(sql);
         CachedPlan plan =
                 entry == null ? null : entry.plan().getNow(Optional.empty()).orElse(null);
         if (plan == null) {
@@ -83,7 +85,7 @@ final class PlanCache implements AutoCloseable {
         if (now != null && now.definition().revision() == plan.table.revision()) {
             return plan;
         }
-        entries.asMap().replace(sql, entry, seenOnce());
+        entries.get().asMap().replace(sql, entry, seenOnce());
         return null;
     }
 
@@ -93,9 +95,9 @@ final class PlanCache implements AutoCloseable {
      * @param isLikelyShort whether a large cluster should plan it the first time
      */
     CompletableFuture<?> consider(Literals statement, boolean isLikelyShort) {
-        Entry known = entries.getIfPresent(statement.sql());
+        Entry known = entries.get().getIfPresent(statement.sql());
         if (known == null && !(isLikelyShort && cluster.state().members().size() > SMALL_CLUSTER_NODES)) {
-            entries.asMap().putIfAbsent(statement.sql(), seenOnce());
+            entries.get().asMap().putIfAbsent(statement.sql(), seenOnce());
             return NONE;
         }
         if (known != null && !known.retry().hasPassed()) {
@@ -106,7 +108,7 @@ final class PlanCache implements AutoCloseable {
 
     private CompletableFuture<?> load(Literals statement) {
         Entry planning = new Entry(new CompletableFuture<>(), Deadline.afterMillis(RETRY_MILLIS));
-        entries.put(statement.sql(), planning);
+        entries.get().put(statement.sql(), planning);
         Deadline deadline = Deadline.afterMillis(PLAN_MILLIS);
         threads.supply(() -> loader.load(statement, deadline)).whenComplete((planned, failure) -> {
             places.release();
@@ -114,7 +116,7 @@ final class PlanCache implements AutoCloseable {
                     ? new Entry(CompletableFuture.completedFuture(planned), planning.retry())
                     : new Entry(NONE, Deadline.afterMillis(RETRY_AFTER_ERROR_MILLIS));
             // The cache weighs an entry only when it is put there.
-            entries.asMap().replace(statement.sql(), planning, done);
+            entries.get().asMap().replace(statement.sql(), planning, done);
             planning.plan().complete(done.plan().join());
         });
         return planning.plan();

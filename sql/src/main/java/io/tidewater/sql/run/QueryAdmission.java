@@ -7,6 +7,7 @@ import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.scan.QueryWait;
 import io.tidewater.scan.batch.BatchScheduler;
 import io.tidewater.scan.cache.Caches;
+import io.tidewater.scan.cache.Droppable;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.NodeContext;
@@ -66,7 +67,7 @@ final class QueryAdmission {
     }
 
     /** By a statement's text without its literals, the tables that it read if it was short. */
-    private final Cache<String, List<Long>> shortShapes = Caches.ofCount(MAX_SHAPES);
+    private final Droppable<Cache<String, List<Long>>> shortShapes = new Droppable<>(() -> Caches.ofCount(MAX_SHAPES));
 
     /** Of the queries that have taken their turn and are still being planned. */
     private final Map<RunningQuery, Ticket> early = new ConcurrentHashMap<>();
@@ -110,7 +111,7 @@ final class QueryAdmission {
      */
     CompletableFuture<RunningQuery> enter(QueryRequest request, Access access, Supplier<RunningQuery> begin) {
         String shape = shapeOf(request);
-        List<Long> tableIds = shape == null ? null : shortShapes.getIfPresent(shape);
+        List<Long> tableIds = shape == null ? null : shortShapes.get().getIfPresent(shape);
         if (tableIds == null) {
             return CompletableFuture.completedFuture(begin.get());
         }
@@ -191,9 +192,9 @@ final class QueryAdmission {
             return;
         }
         if (isLong || tableIds.isEmpty()) {
-            shortShapes.invalidate(shape);
+            shortShapes.get().invalidate(shape);
         } else {
-            shortShapes.put(shape, tableIds);
+            shortShapes.get().put(shape, tableIds);
         }
     }
 

@@ -6,6 +6,8 @@ import io.tidewater.core.Outcome;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.scan.QueryWait;
+import io.tidewater.spi.node.MemoryPool;
+import io.tidewater.spi.node.RequestMemory;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.table.TableDefinition;
 import java.time.Instant;
@@ -15,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -48,7 +49,9 @@ final class RunningQuery {
 
     private final Map<Object, Object> doneOnce = new HashMap<>();
 
-    private @Nullable Semaphore pauses;
+    private @Nullable RequestMemory requestMemory;
+    private @Nullable PausePlaces pauses;
+    private boolean keepsPlace;
     private @Nullable Runnable beforeLongWait;
     private volatile boolean isLong;
     private QueryWait.Cause step = QueryWait.Cause.OTHER;
@@ -225,8 +228,17 @@ final class RunningQuery {
                 .await(hold(future.copy(), wait -> wait.completeExceptionally(reasonOr(cancelled()))));
     }
 
+    void setRequestMemory(RequestMemory memory) {
+        requestMemory = memory;
+    }
+
+    /** Memory that it holds until it ends, and that counts as one with that of its text and parameters. */
+    RequestMemory holdMemory(MemoryPool pool) {
+        return hold(requestMemory == null ? pool.forGrowingRequest() : requestMemory.newPart(), RequestMemory::close);
+    }
+
     /** From now on {@link #pauseFor} may unwind it, while one of these places is free. */
-    void allowPauses(Semaphore places) {
+    void allowPauses(PausePlaces places) {
         pauses = places;
     }
 
@@ -235,9 +247,20 @@ final class RunningQuery {
         beforeLongWait = action;
     }
 
-    /** False if it would have to keep its thread for want of a place. */
-    boolean canPause() {
-        return pauses == null || pauses.availablePermits() > 0;
+    /** For a wait that may be endless. It takes a place until it ends, or fails, and leaves the memory for requests to those that run. */
+    void requirePlace() {
+        if (pauses == null || requestMemory == null) {
+            return;
+        }
+        // Its connection keeps the request as it came, too.
+        long bytes = requestMemory.bytes() * 3 / 2;
+        Runnable leave = pauses.tryTake(bytes);
+        if (leave == null) {
+            throw pauses.refusalOf(bytes);
+        }
+        hold(leave, Runnable::run);
+        keepsPlace = true;
+        requestMemory.shrinkTo(0);
     }
 
     /** For work that must not be repeated when a paused statement is run again. */
@@ -256,7 +279,7 @@ final class RunningQuery {
      * hold no turn or stream yet.
      */
     void pauseFor(CompletableFuture<?> future) {
-        Semaphore places = pauses;
+        PausePlaces places = pauses;
         Runnable action = beforeLongWait;
         if ((places == null && action == null) || future.isDone() || deadline.hasPassed()) {
             return;
@@ -270,11 +293,12 @@ final class RunningQuery {
         if (action != null) {
             action.run();
         }
-        if (places == null || !places.tryAcquire()) {
+        Runnable leave = places == null ? null : keepsPlace ? () -> {} : places.tryTake(0);
+        if (leave == null) {
             return;
         }
         throw new StatementPaused(over.completeOnTimeout(true, deadline.remainingMillis(), TimeUnit.MILLISECONDS)
-                .thenRun(places::release));
+                .thenRun(leave));
     }
 
     /** Why it was ended, which explains any failure that followed from that. */

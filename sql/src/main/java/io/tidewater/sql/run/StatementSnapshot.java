@@ -70,9 +70,7 @@ final class StatementSnapshot {
         Cut start = since.cutOf(tableId);
         Deadline wait = Deadline.afterMillis(query.deadline().remainingMillis() / 2);
         CompletableFuture<Cut> beyond = query.once(tableId, () -> {
-            if (!query.canPause()) {
-                throw new TidewaterException(ErrorCode.OVERLOADED, "This node has too many statements that wait");
-            }
+            query.requirePlace();
             return query.hold(
                     readers.cuts().get().watermarkBeyond(tableId, level.label(), start, wait, query.deadline()),
                     looking -> looking.completeExceptionally(query.reasonOr(RunningQuery.cancelled())));

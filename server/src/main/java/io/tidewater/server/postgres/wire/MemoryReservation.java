@@ -1,5 +1,8 @@
 package io.tidewater.server.postgres.wire;
 
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.node.HeapBudget;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Memory that one holder has taken from the budget that all connections share. One thread uses it. */
@@ -7,43 +10,23 @@ public final class MemoryReservation implements AutoCloseable {
     /** Less than this is not worth a connection or a statement. */
     private static final long MUCH_BYTES = 1 << 20;
 
-    /** What all connections share. */
-    public static final class Budget {
-        private final long capacityBytes;
-        private final AtomicLong usedBytes = new AtomicLong();
-        private final AtomicLong refusals = new AtomicLong();
-
-        public Budget(long capacityBytes) {
-            this.capacityBytes = capacityBytes;
-        }
-
-        public long usedBytes() {
-            return usedBytes.get();
-        }
-
-        /** How often a holder has found no room. */
-        public long refusals() {
-            return refusals.get();
-        }
-    }
-
-    private final Budget budget;
+    private final HeapBudget.Claim ofConnection;
     private final AtomicLong connectionBytes;
     private long heldBytes;
 
     /** A connection's first allowance. */
-    public MemoryReservation(Budget budget) {
-        this(budget, new AtomicLong());
+    public MemoryReservation(HeapBudget budget) {
+        this(budget.newClaim(), new AtomicLong());
     }
 
-    private MemoryReservation(Budget budget, AtomicLong connectionBytes) {
-        this.budget = budget;
+    private MemoryReservation(HeapBudget.Claim ofConnection, AtomicLong connectionBytes) {
+        this.ofConnection = ofConnection;
         this.connectionBytes = connectionBytes;
     }
 
     /** An empty allowance of the same connection. */
     public MemoryReservation another() {
-        return new MemoryReservation(budget, connectionBytes);
+        return new MemoryReservation(ofConnection, connectionBytes);
     }
 
     /** Any thread may ask. */
@@ -57,11 +40,13 @@ public final class MemoryReservation implements AutoCloseable {
         if (more == 0) {
             return;
         }
-        if (budget.usedBytes.addAndGet(more) > budget.capacityBytes && more > 0) {
-            budget.usedBytes.addAndGet(-more);
-            budget.refusals.incrementAndGet();
-            throw SqlState.OUT_OF_MEMORY.error(
-                    "This node's memory for PostgreSQL messages, prepared statements and COPY is in use; retry later");
+        try {
+            ofConnection.resize(connectionBytes.get() + more);
+        } catch (TidewaterException e) {
+            throw e.code() == ErrorCode.TOO_LARGE
+                    ? SqlState.LIMIT_EXCEEDED.error(e.problem().message())
+                    : SqlState.OUT_OF_MEMORY.error(
+                            "This node's memory for PostgreSQL messages, prepared statements and COPY is in use; retry later");
         }
         connectionBytes.addAndGet(more);
         heldBytes = bytes;

@@ -1,0 +1,88 @@
+package io.tidewater.spi.node;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import java.util.function.LongSupplier;
+
+/**
+ * The only way past a share. On a small node one legal request can outgrow its share, so it borrows heap that other shares are
+ * not using, once the heap has been seen to have it. All borrowers have one ceiling. A crowd of them gets a third of that, and the
+ * rest is for one that dwarfs the others. Any thread may call.
+ */
+final class Overdraft {
+    /** Borrowers who keep being refused must not keep the collector busy. */
+    private static final long QUIET_MILLIS = 2_000;
+
+    private final long ceilingBytes;
+    private final Heap heap;
+    private final LongSupplier clockMillis;
+
+    // Guarded by this.
+    private long lentBytes;
+    private long seenRoomBytes;
+    private long quietUntilMillis = Long.MIN_VALUE;
+    private long refusals;
+
+    Overdraft(long ceilingBytes) {
+        this(ceilingBytes, Heap.OF_JVM, Deadline::nowMillis);
+    }
+
+    Overdraft(long ceilingBytes, Heap heap, LongSupplier clockMillis) {
+        this.ceilingBytes = ceilingBytes;
+        this.heap = heap;
+        this.clockMillis = clockMillis;
+    }
+
+    /**
+     * Changes what one borrower has. It fails, and changes nothing, with {@link ErrorCode#TOO_LARGE} if that can never fit, or else with
+     * {@link ErrorCode#OVERLOADED}.
+     */
+    void resize(long fromBytes, long toBytes) {
+        if (toBytes > ceilingBytes) {
+            throw new TidewaterException(
+                    ErrorCode.TOO_LARGE,
+                    "This takes more than the %s MiB of memory that this node has for one request or connection; send less at once, or shorter values, or raise node.memory"
+                            .formatted(ceilingBytes >> 20));
+        }
+        if (toBytes != fromBytes) {
+            change(toBytes - fromBytes, toBytes);
+        }
+    }
+
+    synchronized long refusals() {
+        return refusals;
+    }
+
+    private synchronized void change(long moreBytes, long ownBytes) {
+        long allBytes = lentBytes + moreBytes;
+        long limitBytes = 4 * ownBytes > 3 * allBytes ? ceilingBytes : ceilingBytes / 3;
+        if (moreBytes > 0 && (allBytes > limitBytes || !heapHolds(allBytes))) {
+            refusals++;
+            throw MemoryPool.overloaded();
+        }
+        lentBytes = allBytes;
+        seenRoomBytes = moreBytes < 0 ? 0 : seenRoomBytes;
+    }
+
+    private boolean heapHolds(long bytes) {
+        if (isSeenToHold(bytes)) {
+            return true;
+        }
+        if (clockMillis.getAsLong() < quietUntilMillis) {
+            return false;
+        }
+        heap.collectGarbage();
+        boolean holds = isSeenToHold(bytes);
+        quietUntilMillis = holds ? quietUntilMillis : clockMillis.getAsLong() + QUIET_MILLIS;
+        return holds;
+    }
+
+    /** Borrowers ask for their peak, of which about half is on the heap already. */
+    private boolean isSeenToHold(long bytes) {
+        if (bytes > seenRoomBytes) {
+            seenRoomBytes = heap.freeBytes() + lentBytes / 2;
+        }
+        return bytes <= seenRoomBytes;
+    }
+}
