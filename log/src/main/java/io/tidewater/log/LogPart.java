@@ -23,7 +23,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
@@ -41,6 +43,7 @@ public final class LogPart implements AutoCloseable {
     private static final long POLL_MILLIS = 5;
     private static final CompletableFuture<Empty> HANDLED = CompletableFuture.completedFuture(Empty.VALUE);
 
+    private final NodeContext context;
     private final LogThread thread;
     private final FileDisk disk;
     private final LogNode node;
@@ -56,6 +59,7 @@ public final class LogPart implements AutoCloseable {
             FileDisk disk,
             LogNode node,
             NodeLogEnvironment world) {
+        this.context = context;
         this.thread = thread;
         this.disk = disk;
         this.node = node;
@@ -71,12 +75,21 @@ public final class LogPart implements AutoCloseable {
             Cluster cluster,
             Supplier<DurableTables> durableTables,
             BooleanSupplier storeKnownDown) {
+        return start(context, cluster, durableTables, storeKnownDown, FileDisk::new);
+    }
+
+    static LogPart start(
+            NodeContext context,
+            Cluster cluster,
+            Supplier<DurableTables> durableTables,
+            BooleanSupplier storeKnownDown,
+            BiFunction<Path, Executor, FileDisk> newDisk) {
         Path folder = context.directory().resolve("log");
         LogThread thread = new LogThread(
                 context.peers().loopOf(Method.Lane.LOG),
                 context.settings().get(LogSettings.MIN_LINGER_MICROS),
                 context.settings().get(LogSettings.LINGER_MICROS));
-        FileDisk disk = new FileDisk(folder, thread);
+        FileDisk disk = newDisk.apply(folder, thread);
         disk.onSync(context.metrics().latency("log_sync_seconds", "Syncs of the write-ahead log")::recordNanos);
         LogLimits limits = LogSettings.limits(context, disk.availableBytes());
         NodeLogEnvironment world =
@@ -90,7 +103,7 @@ public final class LogPart implements AutoCloseable {
                 new SplittableRandom(context.runId()),
                 context.metrics());
         LogPart part = new LogPart(context, cluster, thread, disk, node, world);
-        part.publish(context.metrics(), limits);
+        part.publish(context.metrics());
         thread.start(node);
         context.peers().serve(NodeLogEnvironment.PING, part::receive);
         context.peers().serve(NodeLogEnvironment.STREAM, part::receive);
@@ -129,6 +142,7 @@ public final class LogPart implements AutoCloseable {
     /** One thread calls it, and often: each call starts a measurement of the free space, which the next call uses, and reports a full disk. */
     public boolean isDiskFullOrHung() {
         disk.measure();
+        growWithDisk();
         if (node.isDiskFull()) {
             growing.failed(new TidewaterException(
                     ErrorCode.OVERLOADED,
@@ -137,6 +151,14 @@ public final class LogPart implements AutoCloseable {
             growing.succeeded();
         }
         return disk.isFullOrHung();
+    }
+
+    /** A quarter more is no mere error of measurement. */
+    private void growWithDisk() {
+        LogLimits fitting = LogSettings.limits(context, disk.measuredAvailableBytes());
+        if (fitting.backlogBytes() > node.limits().backlogBytes() / 4 * 5) {
+            thread.execute(() -> node.raiseLimits(fitting));
+        }
     }
 
     public SealSource sealSource() {
@@ -233,7 +255,7 @@ public final class LogPart implements AutoCloseable {
         return HANDLED;
     }
 
-    private void publish(Metrics metrics, LogLimits limits) {
+    private void publish(Metrics metrics) {
         metrics.gauge(
                 "log_backlog_bytes",
                 "Bytes of records on this node that are not durable yet",
@@ -242,7 +264,10 @@ public final class LogPart implements AutoCloseable {
                 "log_producers_in_memory",
                 "Producers whose latest changes are not on the local shelves yet",
                 node::producersOnHeap);
-        metrics.gauge("log_budget_bytes", "The most that the backlog may hold", limits::backlogBytes);
+        metrics.gauge(
+                "log_budget_bytes",
+                "The most that the backlog may hold",
+                () -> node.limits().backlogBytes());
         metrics.gauge(
                 "log_disk_bytes",
                 "Bytes in the write-ahead log",

@@ -16,7 +16,7 @@ final class LogSettings {
                     "hot.max_bytes",
                     "0",
                     "A node's budget for rows that are not durable yet, as leader or follower. Heavy producers are refused at 80% "
-                            + "of it. 0 means a quarter of the disk space that is available at start.")
+                            + "of it. 0 means a quarter of the disk space that is available at start, or later if that grows.")
             .requiring(bytes -> bytes == 0 || bytes >= MIN_BUDGET_BYTES, "at least 1MiB");
     static final Setting<Long> WINDOW_BYTES = Setting.bytes(
             "hot.window_bytes",

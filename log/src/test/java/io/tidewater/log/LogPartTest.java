@@ -20,6 +20,7 @@ import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.log.wal.FileDisk;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.testing.Waiting;
@@ -34,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -90,6 +92,32 @@ class LogPartTest {
         try (HotRows rows = follower.pin(TABLE, held)) {
             assertThat(rows.covered()).isEqualTo(held);
         }
+    }
+
+    @Test
+    void theDefaultBudgetGrowsWhenADiskThatWasFullAtTheStartIsCleared() {
+        cluster.close();
+        cluster = new LoopbackCluster(folder.resolve("default"), 1, Map.of(), _ -> "a");
+        AtomicLong freeBytes = new AtomicLong(4 << 20);
+        for (String follower : List.of("b", "c")) {
+            cluster.crash(follower);
+            cluster.start(follower, (path, thread) -> new FileDisk(path.resolve("cramped"), thread, freeBytes::get));
+            assertThat(cluster.metric(follower, "log_budget_bytes")).isEqualTo(1 << 20);
+        }
+
+        freeBytes.set(1 << 30);
+
+        for (String follower : List.of("b", "c")) {
+            Waiting.await(
+                    "the budget has grown",
+                    Deadline.afterMillis(30_000),
+                    () -> !cluster.log(follower).isDiskFullOrHung()
+                            && cluster.metric(follower, "log_budget_bytes") >= 256 << 20);
+        }
+        cluster.awaitSettled();
+        writeAll("a", 0, 400);
+        assertHolds("a", 400);
+        assertThat(cluster.log("b").fill()).isLessThan(0.5);
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PartitionId;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.log.wal.FileDisk;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Cluster;
@@ -26,6 +27,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
@@ -75,11 +78,15 @@ final class LoopbackCluster implements AutoCloseable {
                 .getAsDouble();
     }
 
-    synchronized void start(String nodeId) {
+    void start(String nodeId) {
+        start(nodeId, FileDisk::new);
+    }
+
+    synchronized void start(String nodeId, BiFunction<Path, Executor, FileDisk> newDisk) {
         Node node = new Node(new LoopbackNode(nodeId, folder.resolve(nodeId), settings));
         nodes.put(nodeId, node);
         LoopbackNode.introduce(nodes.values().stream().map(each -> each.socket).toList());
-        node.part = LogPart.start(node.socket.context(), node, () -> node, () -> storeDown);
+        node.part = LogPart.start(node.socket.context(), node, () -> node, () -> storeDown, newDisk);
         publish();
     }
 

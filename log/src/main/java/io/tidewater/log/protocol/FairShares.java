@@ -29,11 +29,15 @@ final class FairShares {
     private record Heard(BacklogDemand demand, long atMillis) {}
 
     private final LogBacklog backlog;
-    private final long budgetBytes;
     private final BacklogUsage heaviestProducer = new BacklogUsage();
     private final BacklogUsage heaviestTable = new BacklogUsage();
     private final Map<String, Heard> inPings = new HashMap<>();
     private final Map<String, Heard> inPongs = new HashMap<>();
+    private long budgetBytes;
+
+    /** Keeps the turnover from falling when the budget grows. */
+    private double turnoverOffset;
+
     private long heaviestTableId;
     private double reserveUsed;
     private long seenDrainedBytes;
@@ -43,6 +47,12 @@ final class FairShares {
     FairShares(LogBacklog backlog, long budgetBytes) {
         this.backlog = backlog;
         this.budgetBytes = budgetBytes;
+    }
+
+    void setBudget(long bytes) {
+        double before = turnover();
+        budgetBytes = bytes;
+        turnoverOffset += before - turnover();
     }
 
     /** Of the partitions that this node leads. */
@@ -124,7 +134,7 @@ final class FairShares {
     }
 
     private double turnover() {
-        return (double) backlog.drainedBytes() / budgetBytes;
+        return turnoverOffset + (double) backlog.drainedBytes() / budgetBytes;
     }
 
     /** From 0 for the heaviest user to 1. */

@@ -13,12 +13,16 @@ record LogContext(
         long runId,
         LongSupplier stateVersion,
         Supplier<History> history,
-        LogLimits limits,
+        Supplier<LogLimits> currentLimits,
         LogEnvironment world,
         RandomGenerator random,
         Wal wal,
         LogBacklog backlog,
         FairShares shares) {
+    LogLimits limits() {
+        return currentLimits.get();
+    }
+
     long now() {
         return world.nowMillis();
     }

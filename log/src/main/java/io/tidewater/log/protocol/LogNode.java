@@ -67,6 +67,7 @@ public final class LogNode {
     private boolean draining;
     private @Nullable Boolean reportedCaughtUp;
 
+    private volatile LogLimits limits;
     private volatile LogLoad load = LogLoad.IDLE;
     private volatile long producersOnHeap;
     private volatile boolean isDiskFull;
@@ -80,6 +81,7 @@ public final class LogNode {
             LogEnvironment world,
             RandomGenerator random,
             Metrics metrics) {
+        this.limits = limits;
         Wal wal = new Wal(disk, limits.segmentBytes(), random);
         LogBacklog backlog = new LogBacklog(
                 limits.heapRecords(), new ProducerBudget(limits.producers(), limits.producerPageBytes()));
@@ -88,7 +90,7 @@ public final class LogNode {
                 runId,
                 this::stateVersion,
                 this::history,
-                limits,
+                this::limits,
                 world,
                 random,
                 wal,
@@ -113,6 +115,21 @@ public final class LogNode {
     public static Problem notLeader(String nodeId, int partition) {
         return Problem.of(ErrorCode.NOT_LEADER, "Node " + nodeId + " does not lead partition " + partition + " now")
                 .withOutcome(Outcome.NOT_WRITTEN);
+    }
+
+    /** For any thread. */
+    public LogLimits limits() {
+        return limits;
+    }
+
+    /** Takes a larger backlog, window and size of file. The other limits must be as they were. */
+    public void raiseLimits(LogLimits larger) {
+        if (larger.backlogBytes() > limits.backlogBytes()) {
+            limits = larger;
+            context.wal().setSegmentBytes(larger.segmentBytes());
+            context.shares().setBudget(larger.backlogBytes());
+            trimmer.setSizes(larger.backlogBytes(), larger.windowBytes(), larger.segmentBytes());
+        }
     }
 
     /** For any thread. */

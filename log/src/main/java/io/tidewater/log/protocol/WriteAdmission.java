@@ -55,7 +55,6 @@ final class WriteAdmission {
     }
 
     private final LogContext context;
-    private final LogLimits limits;
     private final LogBacklog backlog;
     private final Leaders leaders;
     private final Trimmer trimmer;
@@ -68,7 +67,6 @@ final class WriteAdmission {
 
     WriteAdmission(LogContext context, Leaders leaders, Trimmer trimmer, Metrics metrics) {
         this.context = context;
-        this.limits = context.limits();
         this.backlog = context.backlog();
         this.leaders = leaders;
         this.trimmer = trimmer;
@@ -96,12 +94,13 @@ final class WriteAdmission {
         LocalTable table = leadership.partition.table;
 
         // A batch bigger than a budget has to pass some time, so none counts for more than half of one.
-        double added = Math.min(0.5, (double) bytes / limits.backlogBytes());
+        double added = Math.min(0.5, (double) bytes / context.limits().backlogBytes());
         double ownFill = budgetFill();
         double followerFill = followerFill(leadership, now);
         double own = admittedFill(ownFill) + added;
         double followers = admittedFill(followerFill) + added;
-        double unreplicated = replicationFill() + Math.min(0.5, (double) bytes / limits.unreplicatedBytes());
+        double unreplicated = replicationFill()
+                + Math.min(0.5, (double) bytes / context.limits().unreplicatedBytes());
         double compaction = table.compactionFill;
         if (Math.max(Math.max(own, followers), Math.max(unreplicated, compaction)) > SHARED) {
             double allowed = context.shares().allowedFill(producer, !producer.equals(leadership.unnamed), table, bytes);
@@ -179,8 +178,9 @@ final class WriteAdmission {
         }
         double growth = flow.fillPerSecond() - drainPerSecond();
         // Whichever budget is tightest is taken to fill in step with the bytes.
-        double bytesPerFill =
-                fill > 0 && backlog.bytes() > 0 && fill > diskFill(0) ? backlog.bytes() / fill : limits.backlogBytes();
+        double bytesPerFill = fill > 0 && backlog.bytes() > 0 && fill > diskFill(0)
+                ? backlog.bytes() / fill
+                : context.limits().backlogBytes();
         double roomBytes = Math.max(0, SHARED - fill) * bytesPerFill;
         double headroom = roomBytes == 0 ? 0 : growth > 0 ? roomBytes / growth : LogLoad.AMPLE_SECONDS;
         return new LogLoad(
@@ -204,7 +204,11 @@ final class WriteAdmission {
 
     private void useReserve(double fill, int bytes) {
         context.shares()
-                .useReserve(fill, Math.max((double) bytes / limits.backlogBytes(), 1.0 / limits.backlogRecords()));
+                .useReserve(
+                        fill,
+                        Math.max(
+                                (double) bytes / context.limits().backlogBytes(),
+                                1.0 / context.limits().backlogRecords()));
     }
 
     private double drainPerSecond() {
@@ -213,32 +217,35 @@ final class WriteAdmission {
 
     /** A huge batch was admitted as half a budget. The rest of it makes the node full, but leaves the room for fences. */
     private double budgetFill() {
-        long hugeBytes = Math.max(0, backlog.largestRecordBytes() - limits.backlogBytes() / 2);
+        long hugeBytes =
+                Math.max(0, backlog.largestRecordBytes() - context.limits().backlogBytes() / 2);
         return Math.max(Math.min(1, fillWithout(0)), fillWithout(hugeBytes));
     }
 
     private double fillWithout(long ignoredBytes) {
-        double bytes = (double) (backlog.bytes() - ignoredBytes) / limits.backlogBytes();
-        double records = (double) backlog.records() / limits.backlogRecords();
+        double bytes =
+                (double) (backlog.bytes() - ignoredBytes) / context.limits().backlogBytes();
+        double records = (double) backlog.records() / context.limits().backlogRecords();
         return Math.max(Math.max(bytes, records), diskFill(ignoredBytes));
     }
 
     private double diskFill(long ignoredBytes) {
         long beyondAllowance = context.wal().sizeBytes() - ignoredBytes - 3 * trimmer.allowanceBytes();
-        return (double) beyondAllowance / DISK_FACTOR / limits.backlogBytes();
+        return (double) beyondAllowance / DISK_FACTOR / context.limits().backlogBytes();
     }
 
     private double replicationFill() {
-        double window = (double) leaders.unreplicatedBytes() / limits.unreplicatedBytes();
+        double window = (double) leaders.unreplicatedBytes() / context.limits().unreplicatedBytes();
         // Two followers can make a quorum while this node's own disk falls behind.
-        double unsynced = (double) context.wal().unsyncedBytes() / 8 / limits.unreplicatedBytes();
+        double unsynced =
+                (double) context.wal().unsyncedBytes() / 8 / context.limits().unreplicatedBytes();
         return Math.max(Math.max(window, unsynced), (double) leaders.waiters() / MAX_WAITERS);
     }
 
     /** The longer nothing has drained, the longer it is likely to stay so. */
     private long millisToDrain(double excessFill, long nowMillis) {
         double drain = drainPerSecond();
-        double atRate = drain > 0 ? 1000 * excessFill * limits.backlogBytes() / drain : LogTiming.PING_MILLIS;
+        double atRate = drain > 0 ? 1000 * excessFill * context.limits().backlogBytes() / drain : LogTiming.PING_MILLIS;
         double stalled = context.world().storeKnownDown() ? 1_000 : 0;
         return (long) Math.max(Math.max(atRate, stalled), (nowMillis - flowingMillis) / 4.0);
     }

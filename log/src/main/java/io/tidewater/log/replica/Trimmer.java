@@ -33,10 +33,10 @@ public final class Trimmer {
 
     private final Wal wal;
     private final LogBacklog backlog;
-    private final long budgetBytes;
-    private final long windowBytes;
-    private final long segmentBytes;
     private final long maxMovedBytes;
+    private long budgetBytes;
+    private long windowBytes;
+    private long segmentBytes;
 
     /** By table, the positions beyond which views and indexes would like rows to be kept. */
     private final Map<Long, long[]> wanted = new HashMap<>();
@@ -59,9 +59,13 @@ public final class Trimmer {
 
     Trimmer(Wal wal, LogBacklog backlog, long budgetBytes, long windowBytes, long segmentBytes, long maxMovedBytes) {
         this.maxMovedBytes = maxMovedBytes;
-        this.budgetBytes = budgetBytes;
         this.wal = wal;
         this.backlog = backlog;
+        setSizes(budgetBytes, windowBytes, segmentBytes);
+    }
+
+    public void setSizes(long budgetBytes, long windowBytes, long segmentBytes) {
+        this.budgetBytes = budgetBytes;
         this.windowBytes = windowBytes;
         this.segmentBytes = segmentBytes;
     }

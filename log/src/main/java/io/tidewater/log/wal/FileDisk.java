@@ -49,6 +49,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private volatile LongConsumer onSync = _ -> {};
     private volatile boolean full;
     private volatile long roomBytes;
+    private volatile long measuredAvailableBytes;
     private volatile @Nullable Deadline syncOverdue;
 
     /** {@code logThread} hears of finished work, and is handed a task that throws if the work failed. */
@@ -56,7 +57,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         this(folder, logThread, folder.toFile()::getUsableSpace);
     }
 
-    FileDisk(Path folder, Executor logThread, LongSupplier freeBytes) {
+    public FileDisk(Path folder, Executor logThread, LongSupplier freeBytes) {
         this.freeBytes = freeBytes;
         this.folder = folder;
         this.logThread = logThread;
@@ -70,7 +71,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     /** The space that the log could use: what is free, and what it has already. */
     public long availableBytes() {
         try {
-            long bytes = Files.getFileStore(folder).getUsableSpace();
+            long bytes = freeBytes.getAsLong();
             for (Path path : paths()) {
                 bytes += Files.size(path);
             }
@@ -145,9 +146,22 @@ public final class FileDisk implements Disk, AutoCloseable {
     public CompletableFuture<Void> measure() {
         if (measuring.isDone()) {
             measuring = CompletableFuture.runAsync(
-                    () -> roomBytes = freeBytes.getAsLong() - sealBytes(), Thread::startVirtualThread);
+                    () -> {
+                        long ownBytes = files.stream()
+                                .mapToLong(file -> file.bytes.byteSize())
+                                .sum();
+                        long free = freeBytes.getAsLong();
+                        roomBytes = free - sealBytes();
+                        measuredAvailableBytes = free + ownBytes;
+                    },
+                    Thread::startVirtualThread);
         }
         return measuring;
+    }
+
+    /** {@link #availableBytes} as {@link #measure} last saw it, or 0. It does not block. */
+    public long measuredAvailableBytes() {
+        return measuredAvailableBytes;
     }
 
     /** Whether the last attempt to add a file failed, a seal may not fit, or a sync hangs. */

@@ -24,7 +24,6 @@ final class FilePool {
     private record Spare(SegmentFile file, long sinceMillis) {}
 
     private final Disk disk;
-    private final int fileBytes;
     private final Deque<Spare> spares = new ArrayDeque<>();
     private final List<Segment> awaitingReaders = new ArrayList<>();
     /** The numbers of the segments that have been freed, and whose files are neither spares nor being deleted yet. */
@@ -33,6 +32,7 @@ final class FilePool {
     /** The files of the segments up to this one are not used again. */
     private int retiredThrough;
 
+    private volatile int fileBytes;
     private int deleting;
     private long taken;
     private boolean allocating;
@@ -101,6 +101,17 @@ final class FilePool {
     /** A used file keeps its old entries, so the spares are deleted, and so are the files of the segments up to this one once they are freed. */
     void retireThrough(int segment) {
         retiredThrough = segment;
+        deleteSpares();
+    }
+
+    void setFileBytes(int bytes) {
+        if (bytes != fileBytes) {
+            fileBytes = bytes;
+            deleteSpares();
+        }
+    }
+
+    private void deleteSpares() {
         spares.forEach(spare -> delete(spare.file()));
         spares.clear();
     }

@@ -165,6 +165,11 @@ public final class Wal {
         return pool.hasRoomFor(bytes);
     }
 
+    /** For segments from the next on. */
+    public void setSegmentBytes(int bytes) {
+        pool.setFileBytes(bytes);
+    }
+
     /** Appends the two parts as one payload, for which {@link #makeRoom} has just said yes. */
     public long append(EntryType type, MemorySegment head, MemorySegment body) {
         crc.reset();
