@@ -2,6 +2,7 @@ package io.tidewater.control.raft;
 
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.StateDelta;
+import io.tidewater.core.Deadline;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -15,12 +16,15 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The Ratis state machine, which applies committed changes to the controller's state. Ratis's one applying thread
@@ -31,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 final class ControlStateMachine extends BaseStateMachine {
     static final Message APPLIED = Message.valueOf("applied");
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(ControlStateMachine.class);
+    private static final long SNAPSHOT_RETRY_MILLIS = 1_000;
     private static final Message OUT_OF_DATE = Message.valueOf("out of date");
 
     private final RaftSnapshots snapshots = new RaftSnapshots();
@@ -41,6 +47,7 @@ final class ControlStateMachine extends BaseStateMachine {
     private volatile long incarnation;
     private volatile long lastChangeIndex = -1;
     private volatile @Nullable Throwable logFailure;
+    private @Nullable Deadline snapshotRetry;
 
     /** The incarnation has a file of its own because it must be known before the log is replayed. */
     ControlStateMachine(Path incarnationFile, Runnable onRoleChange) {
@@ -126,10 +133,25 @@ final class ControlStateMachine extends BaseStateMachine {
         return CompletableFuture.completedFuture(current ? APPLIED : OUT_OF_DATE);
     }
 
+    /** Ratis asks again at once after a failure, and would log each. The log is kept meanwhile, so nothing is at risk. */
     @Override
-    public long takeSnapshot() throws IOException {
+    public long takeSnapshot() {
+        if (snapshotRetry != null && !snapshotRetry.hasPassed()) {
+            return RaftLog.INVALID_LOG_INDEX;
+        }
         TermIndex last = getLastAppliedTermIndex();
-        snapshots.save(last, StateDelta.whole(state).encode());
+        try {
+            snapshots.save(last, StateDelta.whole(state).encode());
+        } catch (IOException e) {
+            if (snapshotRetry == null) {
+                LOGGER.warn(
+                        "The controller's snapshot cannot be written, and will be tried until it works: {}",
+                        e.toString());
+            }
+            snapshotRetry = Deadline.afterMillis(SNAPSHOT_RETRY_MILLIS);
+            return RaftLog.INVALID_LOG_INDEX;
+        }
+        snapshotRetry = null;
         return last.getIndex();
     }
 
