@@ -17,6 +17,6 @@ The catch-up halves a failing range down to single rows. It leaves one out if a 
 
 **What is left.** Until all nodes are upgraded, or while lost lists are being made again, a read at such an earlier cut can lack the row instead of failing.
 
-**Cost.** Views of a table without a primary key are computed from rows at cuts before its last DELETE. Each failing row takes some scans and a listing of the store to find: a tester saw about 45 a second. Leaving out a whole dead range is not safe, since a dead row that does not fail may later be subtracted.
+**Cost.** Views of a table without a primary key are computed from rows at cuts before its last DELETE. Finding the rows was [slow at first](a-view-passed-dead-rows-one-by-one.md). Leaving out a whole dead range is not safe, since a dead row that does not fail may later be subtracted.
 
 **Test.** `DeadRowFaultsTest.aViewPassesDeadRowsOnWhichItFailsAndCutsAtWhichTheyLivedStillFail`.

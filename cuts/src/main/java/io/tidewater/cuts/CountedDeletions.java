@@ -20,9 +20,13 @@ final class CountedDeletions {
         return cutsIn(tokens, tableId).mapToInt(Cut::schemaVersion).max().orElse(0);
     }
 
-    static boolean anyIn(List<Token> tokens, TableDefinition table) {
+    /** The schema version of the last DELETE that counts at any of the tokens' cuts, or 0. */
+    static int lastIn(List<Token> tokens, TableDefinition table) {
         return cutsIn(tokens, table.id())
-                .anyMatch(cut -> !table.deletionsAt(cut).isEmpty());
+                .flatMap(cut -> table.deletionsAt(cut).stream())
+                .mapToInt(Deletion::schemaVersion)
+                .max()
+                .orElse(0);
     }
 
     /** Raises a fresh cut to the boundaries of the DELETEs up to its version. Those are durable, and have no row of a later schema. */

@@ -16,8 +16,9 @@ import java.util.concurrent.TimeUnit;
 record ResolvedDeletes(Cluster cluster, DerivedStages derived, Executor executor) {
     CompletableFuture<Boolean> areListed(long tableId, List<Token> tokens, Deadline deadline) {
         TableDefinition table = cluster.state().table(tableId).definition();
-        return table.primaryKey() != null && CountedDeletions.anyIn(tokens, table)
-                ? derived.hasListedDeletes(tableId, deadline)
+        int version = table.primaryKey() == null ? 0 : CountedDeletions.lastIn(tokens, table);
+        return version > 0
+                ? derived.hasListedDeletes(tableId, version, deadline)
                 : CompletableFuture.completedFuture(true);
     }
 

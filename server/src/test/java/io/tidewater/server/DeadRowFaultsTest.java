@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -90,11 +91,10 @@ class DeadRowFaultsTest {
         }
     }
 
-    /** A known issue: thousands of such rows therefore take minutes. */
     @Test
-    void expectedFailureAViewListsTheStoreForEachDeadRowThatItPasses() throws Exception {
+    void aViewPassesManyDeadRowsInOneGo() throws Exception {
         client.query("CREATE TABLE spoiled (wh INTEGER) WITH (partitions = 1)");
-        client.query("INSERT INTO spoiled SELECT if(range < 40, 2147483647, 1) FROM range(1000)");
+        client.query("INSERT INTO spoiled SELECT [2147483647 - range, 2, 1][range % 3 + 1] FROM range(1500)");
         client.query("DELETE FROM spoiled WHERE wh > 1");
         await("durable", "spoiled");
         awaitSavedLists();
@@ -103,7 +103,51 @@ class DeadRowFaultsTest {
         client.query("CREATE MATERIALIZED VIEW spoiled_joules AS SELECT sum(wh * 3600) AS joules FROM spoiled");
         await("view:spoiled_joules", "spoiled");
 
-        assertThat(listings() - before).isGreaterThanOrEqualTo(40);
+        assertThat(listings() - before).isLessThan(250);
+        assertThat(valueOf("SELECT joules::BIGINT FROM spoiled_joules")).isEqualTo(500 * 3600L);
+    }
+
+    @Test
+    void aViewIsSavedThoughItsPiecesOverflowTogether() throws Exception {
+        String huge = "6" + "0".repeat(37);
+        client.query("CREATE TABLE debts (id BIGINT PRIMARY KEY, owed DECIMAL(38, 0)) WITH (partitions = 1)");
+        client.query("CREATE MATERIALIZED VIEW all_debts AS SELECT sum(owed) AS owed FROM debts");
+        for (String row : List.of("1, " + huge, "2, " + huge, "3, " + huge, "2, 0", "3, 0")) {
+            client.query("INSERT INTO debts VALUES (%s)".formatted(row));
+            await("view:all_debts", "debts");
+        }
+
+        // So many saves that the saved pieces are due for a merge.
+        for (int id = 4; id < 10; id++) {
+            List<String> before = piecesOfViews("debts");
+            client.query("INSERT INTO debts VALUES (%s, 0)".formatted(id));
+            await("durable", "debts");
+            await("view:all_debts", "debts");
+            eventually(() -> !before.containsAll(piecesOfViews("debts")));
+        }
+
+        assertThat(valueOf("SELECT owed::TEXT FROM all_debts")).isEqualTo(huge);
+        awaitSavedLists();
+        assertThat(valueOf(
+                        "SELECT count(*) FROM system.failures WHERE table_name = 'debts' AND error ILIKE '%DECIMAL%'"))
+                .isEqualTo(0L);
+    }
+
+    @Test
+    void aResolvedDeleteStaysSoWhileLaterOnesAreListed() throws Exception {
+        client.query("CREATE TABLE thinned (id BIGINT PRIMARY KEY) WITH (partitions = 1)");
+        client.query("INSERT INTO thinned FROM range(100000)");
+        client.query("DELETE FROM thinned WHERE id % 8 = 0");
+        Token first = tokenOf("thinned");
+        client.whenReached("resolved", List.of(first)).get(45, TimeUnit.SECONDS);
+        Map<String, ?> question = Map.of("tokens", List.of(first.toString()));
+
+        for (int rest = 1; rest < 5; rest++) {
+            client.query("DELETE FROM thinned WHERE id % 8 = " + rest);
+            assertThat(cluster.post(0, "/v1/progress", question).ok().findValues("resolved"))
+                    .map(stage -> stage.get("waiting").toString())
+                    .containsExactly("[]");
+        }
     }
 
     @Test
@@ -137,9 +181,7 @@ class DeadRowFaultsTest {
         awaitSavedLists();
         String folder =
                 "derived/%x/%x/".formatted(tokenOf("wide").cuts().getFirst().tableId(), DerivedStages.RESOLVED_ID);
-        Settings settings = new Settings(
-                Map.of("store.url", cluster.storeUrl(), "store.access_key", "access", "store.secret_key", "secret"));
-        try (StoreClient objects = new StoreClient(settings, new Metrics())) {
+        try (StoreClient objects = openStore()) {
             Supplier<List<String>> lists = () -> objects.store().list(folder, "", Deadline.afterMillis(30_000)).stream()
                     .map(ObjectStore.Entry::key)
                     .filter(key -> key.endsWith(".dead"))
@@ -163,6 +205,27 @@ class DeadRowFaultsTest {
             }
             eventually(() -> !lists.get().contains(used));
         }
+    }
+
+    private static Object valueOf(String sql) {
+        return Objects.requireNonNull(client.query(sql).toList().getFirst().get(0));
+    }
+
+    private static List<String> piecesOfViews(String table) {
+        String folder = "derived/%x/".formatted(tokenOf(table).cuts().getFirst().tableId());
+        try (StoreClient objects = openStore()) {
+            return objects.store().list(folder, "", Deadline.afterMillis(30_000)).stream()
+                    .map(ObjectStore.Entry::key)
+                    .filter(key -> key.endsWith(".piece")
+                            && !key.startsWith("%s%x/".formatted(folder, DerivedStages.RESOLVED_ID)))
+                    .toList();
+        }
+    }
+
+    private static StoreClient openStore() {
+        Settings settings = new Settings(
+                Map.of("store.url", cluster.storeUrl(), "store.access_key", "access", "store.secret_key", "secret"));
+        return new StoreClient(settings, new Metrics());
     }
 
     private static long listings() throws IOException {

@@ -1,14 +1,13 @@
 package io.tidewater.derived.build;
 
-import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.core.ErrorCode;
-import io.tidewater.core.Floors;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceKind;
+import io.tidewater.scan.RowMask;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Task;
@@ -18,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,7 @@ final class CatchUp implements Task.Step {
     private final HistoricalRows history;
     private final PieceKind.Limits limits;
     private final PieceKind kind;
-    private final RowFilter.Positions dispensable;
+    private final Supplier<RowMask> dispensable;
     private final Listener listener;
     private final PartitionBackoff failures = new PartitionBackoff();
 
@@ -65,7 +65,7 @@ final class CatchUp implements Task.Step {
             PieceMaker maker,
             HistoricalRows history,
             PieceKind kind,
-            RowFilter.Positions dispensable,
+            Supplier<RowMask> dispensable,
             Listener listener) {
         this.state = state;
         this.maker = maker;
@@ -135,7 +135,7 @@ final class CatchUp implements Task.Step {
         }
         noteProgress(backlog.rowCount());
         if (!backlog.ranges().isEmpty()) {
-            build(backlog.only(state.byGroup(backlog.ranges()).getFirst()).nextStep(stepRows));
+            build(backlog.only(state.byGroup(backlog.ranges()).getFirst()).nextStep(stepRows), null);
         }
     }
 
@@ -157,13 +157,16 @@ final class CatchUp implements Task.Step {
         return gaps.onlyPartitions(partition -> !planned.contains(partition));
     }
 
-    private void build(PositionRanges step) throws IOException {
+    /** @param dead the rows that it may leave out, once a step has failed */
+    private void build(PositionRanges step, @Nullable RowMask dead) throws IOException {
         if (!failures.isDue(step.partition(0), Threads.nowMillis())) {
             return;
         }
         long rows = backlog.only(step).rowCount();
         try {
-            Piece piece = history.build(step);
+            Piece piece = dead == null || dead.listed().isEmpty()
+                    ? history.build(step, null)
+                    : history.buildWithoutFailing(step, dead);
             long fittingRows = (long) ((double) rows * limits.fullBytes() / piece.sizeBytes());
             if (2 * rows >= stepRows) {
                 stepRows = Math.clamp(Math.min(4 * stepRows, fittingRows), 1, limits.backfillStepRows());
@@ -174,12 +177,14 @@ final class CatchUp implements Task.Step {
                 stepRows = Math.max(1, rows / 4);
             } else if (e.code().isTransient() || e.code() == ErrorCode.CUT_EXPIRED) {
                 throw e;
+            } else if (dead == null && QueryErrors.isDueToSql(e) && mayLeaveOutRows()) {
+                build(step, dispensable.get());
             } else if (step.size() > 1) {
                 int middle = step.partition(step.size() / 2);
-                build(step.onlyPartitions(partition -> partition < middle));
-                build(step.onlyPartitions(partition -> partition >= middle));
+                build(step.onlyPartitions(partition -> partition < middle), dead);
+                build(step.onlyPartitions(partition -> partition >= middle), dead);
             } else {
-                narrowOrSetAside(step, e);
+                narrowOrSetAside(step, dead, e);
             }
         }
     }
@@ -194,27 +199,23 @@ final class CatchUp implements Task.Step {
     }
 
     /**
-     * A leader has no watermark before its start record, so a row after that must not hold back those before it. Nor may a dead
-     * row stop a view, so the rows that fail are singled out.
+     * A leader has no watermark before its start record, so a row after that must not hold back those before it. Nor may dead
+     * rows stop a view by failing only together with others, as in a sum.
      */
-    private void narrowOrSetAside(PositionRanges failed, TidewaterException cause) throws IOException {
+    private void narrowOrSetAside(PositionRanges failed, @Nullable RowMask dead, TidewaterException cause)
+            throws IOException {
         int partition = failed.partition(0);
         CatchUpRanges rows = backlog.only(failed);
         long start = Position.of(Position.epoch(failed.through(0)), 0);
         if (failed.after(0) < start && start < failed.through(0)) {
-            build(PositionRanges.of(partition, failed.after(0), start));
-            build(PositionRanges.of(partition, start, failed.through(0)));
-        } else if (!QueryErrors.isDueToSql(cause) || !mayLeaveOutRows()) {
+            build(PositionRanges.of(partition, failed.after(0), start), dead);
+            build(PositionRanges.of(partition, start, failed.through(0)), dead);
+        } else if (!QueryErrors.isDueToSql(cause) || dead == null || rows.rowCount() <= 1) {
             setAside(partition, failed.after(0), cause);
-        } else if (rows.rowCount() > 1) {
-            PositionRanges first = rows.nextStep(rows.rowCount() / 2);
-            build(first);
-            build(failed.minus(first));
-        } else if (rows.rowCount() == 1
-                && dispensable.contains(partition, rows.rows().through(0))) {
-            finish(failed, maker.build(null, failed, Floors.NO_TIME, maker.table()));
         } else {
-            setAside(partition, failed.after(0), cause);
+            PositionRanges first = rows.nextStep(rows.rowCount() / 2);
+            build(first, dead);
+            build(failed.minus(first), dead);
         }
     }
 

@@ -1,8 +1,9 @@
 package io.tidewater.derived.build;
 
 import io.tidewater.derived.store.StageId;
+import io.tidewater.scan.RowMask;
 
-/** Tells whether a view's pieces may do without a row on which the view fails, because it is dead. Calls block. */
+/** Tells which rows a view's pieces may do without if the view fails on them, because they are dead. Calls block. */
 public interface DeadRowCheck {
-    boolean mayLeaveOut(PieceMaintenance.Shared shared, StageId view, int partition, long position);
+    RowMask mayLeaveOut(PieceMaintenance.Shared shared, StageId view);
 }

@@ -122,13 +122,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         this.manifests = new ManifestStore(id, reachedBefore.length, parts, workers, this::committedHere);
         PieceMaker maker = new PieceMaker(tableId, kind, parts, shared.slabs());
         HistoricalRows history = new HistoricalRows(kind, maker, parts);
-        this.catchUp = new CatchUp(
-                state,
-                maker,
-                history,
-                kind,
-                (partition, position) -> deadRows.mayLeaveOut(shared, id, partition, position),
-                this);
+        this.catchUp = new CatchUp(state, maker, history, kind, () -> deadRows.mayLeaveOut(shared, id), this);
         LiveBuilder live = new LiveBuilder(marks, state, maker, catchUp, piece -> append(piece, false), this::noteGaps);
         this.maintenance = new PieceMaintenance(id, kind, shared, state, maker, history, this::commit);
         PieceCollector collector = new PieceCollector(

@@ -17,6 +17,7 @@ import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.PieceOwners;
 import io.tidewater.derived.store.SavedPieces;
 import io.tidewater.derived.store.StageId;
+import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.task.Task;
@@ -24,6 +25,7 @@ import io.tidewater.spi.task.Threads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -68,6 +70,9 @@ public final class PieceMaintenance {
 
     /** Only the latest, since reads go on failing until a faulty one is found. */
     private final AtomicReference<Manifest.@Nullable Entry> doubted = new AtomicReference<>();
+
+    /** The keys of saved pieces that began a merge which overflowed. Only the task that merges those uses it. */
+    private final Set<String> keptApart = new HashSet<>();
 
     /** The links that are being saved, which must not be merged with others meanwhile. Guarded by this. */
     private List<UnsavedChain.Link> saving = List.of();
@@ -125,14 +130,26 @@ public final class PieceMaintenance {
                 // Rows that are not durable yet need no polling: a new catalog version wakes this.
                 return durableLinks().isEmpty() ? Task.SLEEP : settleMillis;
             }
-            try (Piece piece = merge(run, true)) {
-                if (piece != null) {
-                    commit.accept(new Edit.Append(piece.ranges(), upload(piece), piece.floorMicros()));
-                }
-            }
+            saveFrom(run);
             return 0;
         } finally {
             endSaving();
+        }
+    }
+
+    /** Pieces count dead rows too, so a sum can overflow in their merge that no read would. Then fewer are saved at once. */
+    private void saveFrom(List<UnsavedChain.Link> run) throws IOException {
+        try (Piece piece = merge(run, true)) {
+            if (piece != null) {
+                commit.accept(new Edit.Append(piece.ranges(), upload(piece), piece.floorMicros()));
+            }
+        } catch (RuntimeException e) {
+            List<UnsavedChain.Link> half = UnsavedChain.followingOn(
+                    run.subList(0, run.size() / 2), state.manifest().boundary());
+            if (!QueryErrors.isDueToSql(TidewaterException.from(e)) || half.isEmpty()) {
+                throw e;
+            }
+            saveFrom(half);
         }
     }
 
@@ -221,11 +238,20 @@ public final class PieceMaintenance {
             replace(expired, null, floorMicros);
             return 0;
         }
-        List<Manifest.Entry> inputs = policy.toMergeSaved(mine);
+        keptApart.retainAll(mine.stream().map(Manifest.Entry::key).toList());
+        List<Manifest.Entry> inputs = policy.toMergeSaved(
+                mine.stream().filter(piece -> !keptApart.contains(piece.key())).toList());
         if (inputs.isEmpty()) {
             return Task.SLEEP;
         }
-        mergeSaved(inputs, floorMicros);
+        try {
+            mergeSaved(inputs, floorMicros);
+        } catch (RuntimeException e) {
+            if (!QueryErrors.isDueToSql(TidewaterException.from(e))) {
+                throw e;
+            }
+            keptApart.add(inputs.getFirst().key());
+        }
         return 0;
     }
 

@@ -4,6 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.piece.HotStep;
@@ -13,9 +14,12 @@ import io.tidewater.derived.piece.PieceKind;
 import io.tidewater.derived.piece.PieceWriter;
 import io.tidewater.derived.piece.SlabAllocator;
 import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.scan.engine.Results;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +88,25 @@ public final class PieceMaker {
             Piece piece = out.finish(ranges, floorMicros, table.schema().lastFieldId());
             builtBytes.add(piece.sizeBytes());
             return piece;
+        }
+    }
+
+    /** Whether the stage's SQL fails on these rows, which have its input columns. */
+    boolean failsOn(ColumnBatch rows, TableDefinition table) {
+        try (PieceWriter out = writer(table, false)) {
+            kind.build(
+                    new Input.Batches(Results.columnsOf(kind.inputColumns(table)), List.of(rows)),
+                    table,
+                    out,
+                    workDeadline());
+            return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (TidewaterException e) {
+            if (QueryErrors.isDueToSql(e)) {
+                return true;
+            }
+            throw e;
         }
     }
 

@@ -19,6 +19,7 @@ import io.tidewater.scan.Scans;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.stage.DerivedStages;
+import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
@@ -188,6 +189,21 @@ final class Resolver implements AutoCloseable {
                 .findFirst()
                 .orElse("");
         return new DerivedStages.Progress(lacksDelete ? new long[0] : watermark.positions(), reason);
+    }
+
+    /** See {@link ResolverProtocol#LISTED_DELETE}. A step follows, as after {@link #progress}. */
+    int lastListedDelete() {
+        isAsked.set(true);
+        stepping.wakeAfter(stepMillis);
+        Loaded known = loaded;
+        int count = known == null
+                ? 0
+                : known.chain.watermark().map(ResolvedBoundary::deletions).orElse(0);
+        return table().deletions().stream()
+                .limit(count)
+                .mapToInt(Deletion::schemaVersion)
+                .max()
+                .orElse(0);
     }
 
     /** It waits for a step to reach the cut, unless steps are failing or slow. */

@@ -1,5 +1,6 @@
 package io.tidewater.derived.resolved;
 
+import io.tidewater.core.Since;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
@@ -20,6 +21,12 @@ final class ResolverProtocol {
             .withDetours();
 
     static final Method<Doubt, Empty> DOUBT = Method.of(642, "doubt lists", Method.Lane.BULK, Doubt.class, Empty.class);
+
+    /** The schema version of the last DELETE whose rows are listed, or 0. */
+    @Since(6)
+    static final Method<StageId, Integer> LISTED_DELETE = Method.of(
+                    643, "last listed DELETE", Method.Lane.CONTROL, StageId.class, Integer.class)
+            .withDetours();
 
     private ResolverProtocol() {}
 

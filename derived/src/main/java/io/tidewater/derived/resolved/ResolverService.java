@@ -84,6 +84,9 @@ public final class ResolverService implements DerivedStages, AutoCloseable {
         peers.serve(
                 ResolverProtocol.PROGRESS,
                 (stage, _) -> CompletableFuture.completedFuture(require(stage).progress()));
+        peers.serve(
+                ResolverProtocol.LISTED_DELETE,
+                (stage, _) -> CompletableFuture.completedFuture(require(stage).lastListedDelete()));
         peers.serve(ResolverProtocol.DOUBT, (doubt, _) -> {
             require(doubt.stage()).doubt(doubt.keys());
             return CompletableFuture.completedFuture(Empty.VALUE);
@@ -107,16 +110,16 @@ public final class ResolverService implements DerivedStages, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Boolean> hasListedDeletes(long tableId, Deadline deadline) {
+    public CompletableFuture<Boolean> hasListedDeletes(long tableId, int schemaVersion, Deadline deadline) {
         TablePlacement table = parts.cluster().state().table(tableId);
-        return parts.node()
-                .peers()
-                .call(
-                        table.committer(),
-                        ResolverProtocol.PROGRESS,
-                        idOf(table.definition()),
-                        deadline.remainingMillis())
-                .handle((told, failure) -> failure == null && told.positions().length > 0);
+        Peers peers = parts.node().peers();
+        StageId id = idOf(table.definition());
+        // Before level 6 a resolver tells only whether it has listed all DELETEs, later ones too.
+        return parts.cluster().featureLevel() >= 6
+                ? peers.call(table.committer(), ResolverProtocol.LISTED_DELETE, id, deadline.remainingMillis())
+                        .handle((listed, failure) -> failure == null && listed >= schemaVersion)
+                : peers.call(table.committer(), ResolverProtocol.PROGRESS, id, deadline.remainingMillis())
+                        .handle((told, failure) -> failure == null && told.positions().length > 0);
     }
 
     @Override

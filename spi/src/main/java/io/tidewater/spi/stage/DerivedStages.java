@@ -24,8 +24,8 @@ public interface DerivedStages {
     @Nullable
     Progress progress(long tableId, long stageId);
 
-    /** Whether the table's resolver says that it has listed the rows of every DELETE so far. It does not fail. */
-    default CompletableFuture<Boolean> hasListedDeletes(long tableId, Deadline deadline) {
+    /** Whether the table's resolver says that it has listed the rows of every DELETE up to this schema version. It does not fail. */
+    default CompletableFuture<Boolean> hasListedDeletes(long tableId, int schemaVersion, Deadline deadline) {
         return CompletableFuture.completedFuture(true);
     }
 
