@@ -37,7 +37,7 @@ class ManyDeletesTest {
             };
             assertThatThrownBy(() -> deleteUpTo.accept(15)).hasMessageContaining("Raise the cluster's feature level");
             Token full = cutOf(client);
-            long left = 30 - deleted.get();
+            long left = 30L - deleted.get();
 
             assertThat(cluster.post(0, "/v1/cluster/raise-level", Map.of("confirm", true))
                             .status())
