@@ -8,6 +8,6 @@
 
 **Fix.** Beyond the cap a request borrows from the [`Overdraft`](open-blocks-ended-a-small-node.md). It gets `TOO_LARGE` above a quarter of `node.memory`, and `OVERLOADED` while the heap has no room.
 
-**Cost.** A JSON or CSV text can have a 24th of `node.memory`. A node of 512 MiB used to survive one of 30 MB when idle, and now refuses it.
+**Cost.** A text, on HTTP or the PostgreSQL port, can have a 24th of `node.memory`. A node of 512 MiB used to survive one of 30 MB when idle, and now refuses it.
 
 **Test.** `SmallNodeRequestsTest.aValueThatTheHeapCouldNeverHoldIsTooLargeThoughAsManyBytesInShortRowsPass`.

@@ -13,10 +13,11 @@
 | **A small share, and a loan beyond it** | Chosen |
 
 **Fix.** A `HeapBudget` holds its share in the third of the pool that neither side is sure of. A holder that does not fit borrows from the node's one `Overdraft`, which lends only heap that it sees free, if need be after a collection. A crowd may borrow a twelfth of `node.memory`, and one holder a quarter.
-Unread answers had a floor too, and no place in the plan. They now have a share.
+Unread answers had a floor too, and no place in the plan. They now have a share. The floor for arriving bodies let two writes of 30 MB exhaust the network buffers, so only one large body may now exceed that share.
+At first a large parameter on this port was refused for good, since its connection and its INSERT counted as a crowd.
 
-**What is left.** The heap is looked at when a loan grows, so other shares can still fill beside a loan that stays. Arriving bodies keep room for one of 64 MiB, off the heap.
+**What is left.** The heap is looked at when a loan grows, so other shares can still fill beside a loan that stays. The network buffers that carry a write to its replicas have no share, though a write that could never fit in them gets `TOO_LARGE`.
 
 **Cost.** Under 1.8 GiB fewer large blocks fit at once. A very large request can cause a full collection. Clients that do not read are dropped sooner.
 
-**Tests.** `SmallNodeRequestsTest.aSecondLargeBlockIsRefusedUntilTheFirstHasEnded` and `HeapBudgetTest`.
+**Tests.** `SmallNodeRequestsTest.aSecondLargeBlockIsRefusedUntilTheFirstHasEnded` with `HeapBudgetTest` and `ClientBuffersTest`.

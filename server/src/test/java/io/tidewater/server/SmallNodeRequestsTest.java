@@ -9,6 +9,7 @@ import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +57,16 @@ class SmallNodeRequestsTest {
     }
 
     @Test
-    void anInsertDoesNotWaitForTheMemoryOfItsOwnParameter() {
+    void anInsertDoesNotWaitForTheMemoryOfItsOwnParameter() throws SQLException {
+        try (Connection connection = beginBlock();
+                PreparedStatement insert = connection.prepareStatement("INSERT INTO notes VALUES (?)")) {
+            insert.setString(1, "x".repeat(15_000_000));
+            assertThat(insert.executeUpdate()).isOne();
+            connection.rollback();
+            insert.setString(1, "x".repeat(20_000_000));
+            assertThatThrownBy(insert::executeUpdate).hasFieldOrPropertyWithValue("SQLState", "54000");
+            connection.rollback();
+        }
         cluster.post(
                         0,
                         "/v1/sql",

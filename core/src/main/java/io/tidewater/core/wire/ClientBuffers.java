@@ -16,17 +16,20 @@ public final class ClientBuffers {
     private final AtomicLong arrivingBytes = new AtomicLong();
     private final AtomicLong unreadBytes = new AtomicLong();
 
-    /** Requests have at least room for one frame. A reader may pause twice as long as a sender. */
+    /** Beyond their budget, requests may come to one frame in all, but a large one only while the others are small. A reader may pause twice as long as a sender. */
     public ClientBuffers(long budgetBytes, long maxUnreadBytes, long pauseMillis) {
         this.maxUnreadBytes = maxUnreadBytes;
-        this.budgetBytes = Math.max(budgetBytes, Frames.MAX_BYTES);
+        this.budgetBytes = budgetBytes;
         this.pauseMillis = pauseMillis;
     }
 
     /** Changes a request's share from one size to another. It is false, and changes nothing, if there is no room. */
     public boolean resize(long fromBytes, long toBytes) {
         long more = Math.max(toBytes, FREE_BYTES) - Math.max(fromBytes, FREE_BYTES);
-        if (more != 0 && arrivingBytes.addAndGet(more) > budgetBytes && more > 0) {
+        long allBytes = more == 0 ? 0 : arrivingBytes.addAndGet(more);
+        if (more > 0
+                && allBytes > budgetBytes
+                && (allBytes > Frames.MAX_BYTES || Math.min(toBytes, allBytes - toBytes) > budgetBytes / 2)) {
             arrivingBytes.addAndGet(-more);
             return false;
         }

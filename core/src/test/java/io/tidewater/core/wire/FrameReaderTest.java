@@ -65,7 +65,7 @@ class FrameReaderTest {
 
     @Test
     void aClientsFrameWithoutRoomIsSkippedAndTheNextIsRead() {
-        ClientBuffers buffers = new ClientBuffers(0, Frames.MAX_BYTES, 60_000);
+        ClientBuffers buffers = new ClientBuffers(Frames.MAX_BYTES, Frames.MAX_BYTES, 60_000);
         channel.pipeline().get(FrameReader.class).bound(buffers, buffers.watch(channel));
         List<Object> events = new ArrayList<>();
         channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {

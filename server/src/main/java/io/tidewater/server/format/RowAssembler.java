@@ -34,7 +34,7 @@ public final class RowAssembler {
     private static final int PARSER_BYTES_PER_BYTE = 5;
 
     /** A value of any type but TEXT is then copied into a string and into bytes, and decoded. */
-    private static final long CONVERTED_BYTES_PER_BYTE = PARSER_BYTES_PER_BYTE + 2;
+    private static final long CONVERTED_BYTES_PER_BYTE = 7;
 
     private final Schema schema;
     private final BatchBuilder builder;
@@ -185,6 +185,7 @@ public final class RowAssembler {
         ColumnBuilder any = named.isEmpty() ? builder.column(0) : named.getFirst();
         any.addNulls(rows - any.rowCount());
         rows = 0;
+        parserBytes = 0;
         return builder.buildForWrite();
     }
 

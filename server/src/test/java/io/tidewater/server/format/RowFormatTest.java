@@ -395,7 +395,8 @@ class RowFormatTest {
         String text = "é🌊".repeat(200_000);
         byte[] bytes = body.replace("\\n", "\n").formatted(text).getBytes(UTF_8);
 
-        ColumnBatch batch = format.read(new ByteArrayInputStream(bytes), NUMBER_AND_TEXT, most::set);
+        ColumnBatch batch = format.read(
+                new ByteArrayInputStream(bytes), NUMBER_AND_TEXT, held -> most.accumulateAndGet(held, Math::max));
 
         assertThat(batch.column(0).textAt(0)).isEqualTo(text);
         assertThat(most.get()).isGreaterThan(6L * bytes.length);

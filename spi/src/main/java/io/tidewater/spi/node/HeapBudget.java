@@ -41,13 +41,18 @@ public final class HeapBudget {
                     throw MemoryPool.overloaded();
                 }
                 long ofShare = inShareBytes - ofShareBytes + bytes <= shareBytes ? bytes : 0;
-                pool.overdraft().resize(borrowedBytes, bytes - ofShare);
+                pool.overdraft().resize(borrowedBytes, bytes - ofShare, true);
                 pool.claim(ofShare - ofShareBytes);
                 inShareBytes += ofShare - ofShareBytes;
                 usedBytes += more;
                 ofShareBytes = ofShare;
                 borrowedBytes = bytes - ofShare;
             }
+        }
+
+        /** Fails with {@link ErrorCode#TOO_LARGE} if no holder could ever have so much. */
+        public void requirePossible(long bytes) {
+            pool.overdraft().requirePossible(bytes);
         }
 
         @Override

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 /**
  * The only way past a share. On a small node one legal request can outgrow its share, so it borrows heap that other shares are
  * not using, once the heap has been seen to have it. All borrowers have one ceiling. A crowd of them gets a third of that, and the
- * rest is for one that dwarfs the others. Any thread may call.
+ * rest is for one that dwarfs the others, or for the one large request that is passing through. Any thread may call.
  */
 final class Overdraft {
     /** Borrowers who keep being refused must not keep the collector busy. */
@@ -38,15 +38,19 @@ final class Overdraft {
      * Changes what one borrower has. It fails, and changes nothing, with {@link ErrorCode#TOO_LARGE} if that can never fit, or else with
      * {@link ErrorCode#OVERLOADED}.
      */
-    void resize(long fromBytes, long toBytes) {
-        if (toBytes > ceilingBytes) {
+    void resize(long fromBytes, long toBytes, boolean mayStay) {
+        requirePossible(toBytes);
+        if (toBytes != fromBytes) {
+            change(toBytes - fromBytes, toBytes, mayStay);
+        }
+    }
+
+    void requirePossible(long bytes) {
+        if (bytes > ceilingBytes) {
             throw new TidewaterException(
                     ErrorCode.TOO_LARGE,
                     "This takes more than the %s MiB of memory that this node has for one request or connection; send less at once, or shorter values, or raise node.memory"
                             .formatted(ceilingBytes >> 20));
-        }
-        if (toBytes != fromBytes) {
-            change(toBytes - fromBytes, toBytes);
         }
     }
 
@@ -54,9 +58,9 @@ final class Overdraft {
         return refusals;
     }
 
-    private synchronized void change(long moreBytes, long ownBytes) {
+    private synchronized void change(long moreBytes, long ownBytes, boolean mayStay) {
         long allBytes = lentBytes + moreBytes;
-        long limitBytes = 4 * ownBytes > 3 * allBytes ? ceilingBytes : ceilingBytes / 3;
+        long limitBytes = !mayStay || 4 * ownBytes > 3 * allBytes ? ceilingBytes : ceilingBytes / 3;
         if (moreBytes > 0 && (allBytes > limitBytes || !heapHolds(allBytes))) {
             refusals++;
             throw MemoryPool.overloaded();

@@ -41,6 +41,11 @@ public final class RequestMemory implements AutoCloseable {
         return new RequestMemory(pool, allSmallBytes, this);
     }
 
+    /** Fails with {@link ErrorCode#TOO_LARGE} if no request may ever have so much. */
+    public void requirePossible(long bytes) {
+        pool.overdraft().requirePossible(bytes);
+    }
+
     public long bytes() {
         return neededBytes;
     }
@@ -140,7 +145,7 @@ public final class RequestMemory implements AutoCloseable {
             return;
         }
         long wanted = bytes > maxChargedBytes() ? bytes : 0;
-        pool.overdraft().resize(borrowedBytes, wanted);
+        pool.overdraft().resize(borrowedBytes, wanted, false);
         borrowedBytes = wanted;
     }
 

@@ -15,6 +15,9 @@ public final class NamedObjects<T> {
     /** Text takes up to two bytes a character, and what is parsed from it a little more. */
     private static final int EXPANSION = 3;
 
+    /** With the message itself, and the columns and the batch that an INSERT makes of it. */
+    private static final long PEAK_EXPANSION = EXPANSION + 3;
+
     private final Map<String, Entry<T>> entries = new HashMap<>();
     private final String kind;
     private final int limit;
@@ -40,6 +43,7 @@ public final class NamedObjects<T> {
         } else if (entries.size() >= limit) {
             throw SqlState.LIMIT_EXCEEDED.error("A connection can have %s %ss; close some".formatted(limit, kind));
         }
+        memory.requirePossible(PEAK_EXPANSION * messageBytes);
         memory.resize(name.isEmpty() && messageBytes < Short.MAX_VALUE ? 0 : (long) EXPANSION * messageBytes);
         entries.put(name, new Entry<>(value, memory, nextSerial++));
     }

@@ -52,6 +52,11 @@ public final class MemoryReservation implements AutoCloseable {
         heldBytes = bytes;
     }
 
+    /** Fails if the node could never give one connection so much. */
+    public void requirePossible(long bytes) {
+        ofConnection.requirePossible(bytes);
+    }
+
     /** For columns that are being built: they grow by doubling, and are copied once more into the batch. */
     public void resizeForColumns(long sizeBytes) {
         resize(3 * sizeBytes);
