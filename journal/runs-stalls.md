@@ -21,3 +21,25 @@ The short runs went two at a time, and some beside a build.
 | Merges give way | `down` | 200; 1,100 | | 1.7 | 0; 0 |
 
 The first four runs on `narrow` and `late` wrote 89,000 rows a second, and the next two 73,000. [Followers had copies](bugs/a-new-leader-had-no-copies-of-the-backlog.md) from the first attempt on.
+
+The full runs went three at a time, for 1,200 s with a budget of 400 MiB, and with tests beside them.
+
+| Build | Store | Longest time with no new durable row, s | Slowest lookup, s | Failed lookups, of 2,394 | Missed |
+|---|---|---|---|---|---|
+| Files of over 1 MiB are given up | `narrow` | **111** at the start, and **107** after the restart | 4.2 | 0 | The 90 s |
+| The same | `late` | 81 | 4.6 | 0 | The budget was only 73% full, so the scene now writes more |
+| The same | `down` | | 3.0 | 0 | |
+
+Only separate machines could confirm backlogs of many gigabytes, a replica that is made anew in the outage, and a link that is narrow in the network and not at the store.
+
+## Many producers
+
+| Run | Beside it | Batches not settled | Longest lag of the view in the other partitions, s |
+|---|---|---|---|
+| `check --tight --producers 1500 --rate 1500 --seed 521479`, [letting producers settle](bugs/batches-that-were-never-settled.md) | Tests | 0. It stalled before its first fault, waiting for a read of the view | |
+| `bench/stalls herd`, before the changes above | Nothing | 0 | 5 |
+| `bench/stalls herd` | Three full runs on a slow store | **674** after 90 s | **Over 90** |
+| The same | The same | Stopped by hand after a minute, since it starved those | |
+
+In the bad run each node had about a quarter of a core for 1,000 calls a second, and the lag was there before the crash. No batch was lost or doubled, and none was stored without its producer's knowledge.
+But 83,000 writes reached their timeout of 2 s, 95,000 got `UNAVAILABLE`, and only three `OVERLOADED`. So a starved node does not refuse this load early, and retries keep it up. The cause was not traced.
