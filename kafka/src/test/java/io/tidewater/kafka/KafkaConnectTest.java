@@ -300,6 +300,18 @@ class KafkaConnectTest {
     }
 
     @Test
+    void anEmptyPartitionWithoutAnOwnerGoesOnlyToThePrincipalThatOpenedIt() {
+        client.query("CREATE TABLE opened (id BIGINT)");
+        String claim = KafkaMarkers.claim("kafka:opened:0");
+        try (TidewaterClient sink = stack.client(sinkKey)) {
+            sink.table("opened").producer("kafka:opened:0").close();
+
+            assertThatThrownBy(() -> client.table("opened").producer(claim)).hasMessageContaining("another principal");
+            sink.table("opened").producer(claim).close();
+        }
+    }
+
+    @Test
     void aWrongKeyOrAddressIsRefusedWithTheSettings() {
         Map.of(SinkConfig.KEY, "wrong", SinkConfig.CA_FILE, "missing.pem", SinkConfig.BOOTSTRAP, "no-port")
                 .forEach((name, value) -> assertThat(new TidewaterSinkConnector()

@@ -45,7 +45,7 @@ public final class KafkaOwners {
         int holder = Math.max(1, Checksums.crc32c(UTF_8.encode(access.who())) >>> 1);
         // Whoever has a bookmark doubles nothing by going on from it.
         return writes.latest(table, access.principal(), id, deadline)
-                .thenCompose(own -> (own.written() ? completedFuture(null) : requireUnused(table, id, deadline))
+                .thenCompose(own -> (own.written() ? completedFuture(null) : requireUnused(table, id, own, deadline))
                         .thenCompose(_ -> writes.fence(table, SHARED, id, 0, holder, deadline))
                         .thenApply(owner -> {
                             if (!owner.held() && !own.written()) {
@@ -56,14 +56,14 @@ public final class KafkaOwners {
                         }));
     }
 
-    /** An ID can have rows and no owner, if an earlier release wrote them. */
-    private CompletableFuture<?> requireUnused(TableDefinition table, String id, Deadline deadline) {
+    /** An ID can be in use and have no owner, if a sink of an earlier release opened it. Rows count for more than an opening. */
+    private CompletableFuture<?> requireUnused(TableDefinition table, String id, WriteStatus own, Deadline deadline) {
         return writes.latest(table, SHARED, id, deadline).thenCompose(owner -> {
             CompletableFuture<Void> checked = completedFuture(null);
             for (String principal : owner.generation() == 0 ? principals.get() : Set.<String>of()) {
                 checked = checked.thenCompose(_ -> writes.latest(table, principal, id, deadline))
                         .thenAccept(other -> {
-                            if (other.written()) {
+                            if (other.written() || (other.generation() > 0 && own.generation() == 0)) {
                                 throw taken(id);
                             }
                         });
