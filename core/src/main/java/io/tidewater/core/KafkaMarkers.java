@@ -1,5 +1,8 @@
 package io.tidewater.core;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.UUID;
 import java.util.regex.Pattern;
 
 /**
@@ -9,6 +12,9 @@ import java.util.regex.Pattern;
 public final class KafkaMarkers {
     private static final char CLAIM_MARK = '\u0005';
     private static final Pattern CLAIM = Pattern.compile("(?s).*:[\\w.-]+" + CLAIM_MARK + "\\d+");
+
+    /** A longer one could leave a producer ID no room for the rest of a marker. */
+    private static final int MAX_SPELLED_PREFIX_BYTES = 200;
 
     private KafkaMarkers() {}
 
@@ -38,7 +44,10 @@ public final class KafkaMarkers {
 
     /** A sink takes it once Kafka has lost records that it had read, so that their offsets go to others. */
     public static String truncated(String prefix, String topicId, int partition) {
-        return "kafka-truncated:" + prefix + ":" + topicId + ":" + partition;
+        String marker = "kafka-truncated:" + prefix + ":" + topicId + ":" + partition;
+        return prefix.getBytes(UTF_8).length <= MAX_SPELLED_PREFIX_BYTES
+                ? marker
+                : "kafka-truncated:" + UUID.nameUUIDFromBytes(marker.getBytes(UTF_8));
     }
 
     /**

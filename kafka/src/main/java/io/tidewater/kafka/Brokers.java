@@ -15,8 +15,9 @@ interface Brokers extends AutoCloseable {
      * answer, with its own epoch and end.
      *
      * @param leaderEpoch {@code KafkaBookmark.NO_EPOCH} if the broker tells none
+     * @param replicas how many brokers hold the partition
      */
-    record Log(String topicId, int leaderEpoch, long start, long end) {}
+    record Log(String topicId, int leaderEpoch, long start, long end, int replicas) {}
 
     Map<TopicPartition, CompletableFuture<Log>> describe(Set<TopicPartition> partitions);
 

@@ -19,6 +19,7 @@ import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
@@ -84,7 +85,15 @@ final class KafkaBrokers implements Brokers {
                                                         topic.topicId().toString(),
                                                         end.leaderEpoch().orElse(KafkaBookmark.NO_EPOCH),
                                                         start.offset(),
-                                                        end.offset())))));
+                                                        end.offset(),
+                                                        replicasOf(partition, topic))))));
+    }
+
+    /** 0 if the broker that described the topic has not yet heard of the partition. */
+    private static int replicasOf(TopicPartition partition, TopicDescription topic) {
+        return partition.partition() < topic.partitions().size()
+                ? topic.partitions().get(partition.partition()).replicas().size()
+                : 0;
     }
 
     @Override

@@ -82,7 +82,7 @@ final class LogWatch {
             return true;
         }
         Log log = done.answer().join().orElse(null);
-        if (log == null || offsets.hasNewLeader(log)) {
+        if (log == null || offsets.hasOtherLeader(log)) {
             return false;
         }
         failed = !offsets.onAnswer(done.question(), log);

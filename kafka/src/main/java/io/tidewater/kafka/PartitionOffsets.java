@@ -9,8 +9,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.errors.UnknownLeaderEpochException;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +22,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A new leader may lack the log's tail, and give its offsets to other records. So all answers are of one leader epoch, which
  * is stored with the offsets. Under a later one, reading goes on only if that began at the stored offset or beyond.
+ * Within one epoch the log's end never falls, unless Kafka was put back from a backup.
  */
 final class PartitionOffsets {
     private static final long NONE = Long.MAX_VALUE;
-    private static final String START_OVER =
+    static final String START_OVER =
             "To write the topic from its start, give it a connector of its own with another %s. Under a new prefix, a connector writes all its topics again"
                     .formatted(SinkConfig.PREFIX);
 
@@ -35,6 +34,7 @@ final class PartitionOffsets {
     record Question(long next, long gap) {}
 
     private final TopicPartition partition;
+    private final String truncationMarker;
     private final int earlierEpoch;
     private Checkpoint checkpoint;
     private long next;
@@ -44,7 +44,8 @@ final class PartitionOffsets {
     /** The first gap since the latest question. */
     private long laterGap = NONE;
 
-    private PartitionOffsets(TopicPartition partition, int earlierEpoch, Checkpoint checkpoint) {
+    private PartitionOffsets(TopicPartition partition, String prefix, int earlierEpoch, Checkpoint checkpoint) {
+        this.truncationMarker = KafkaMarkers.truncated(prefix, checkpoint.topicId(), partition.partition());
         this.earlierEpoch = earlierEpoch;
         this.partition = partition;
         this.checkpoint = checkpoint;
@@ -57,7 +58,6 @@ final class PartitionOffsets {
      *
      * @param log as it was after the bookmark was read
      * @param assigned as it was when the task got the partition
-     * @throws RetriableException if the log was described by a leader that has been replaced
      */
     static PartitionOffsets resume(
             TopicPartition partition,
@@ -92,7 +92,10 @@ final class PartitionOffsets {
                 .orElse(fromEnd ? assigned.end() : log.start());
         Optional<Checkpoint> further = earlier.filter(own -> own.written() == written);
         long next = further.map(Checkpoint::next).orElse(bookmark == null ? origin : written);
-        int epoch = further.map(Checkpoint::leaderEpoch).orElse(bookmark == null ? NO_EPOCH : bookmark.leaderEpoch());
+        // An epoch in which nothing was read may be lost without harm.
+        int epoch = further.filter(own -> own.next() > written || own.leaderEpoch() <= log.leaderEpoch())
+                .map(Checkpoint::leaderEpoch)
+                .orElse(bookmark == null ? NO_EPOCH : bookmark.leaderEpoch());
         if (next < log.start()) {
             long lostFrom = next;
             next = chosen.filter(offset -> offset >= log.start()).orElseThrow(() -> lost(partition, lostFrom, log));
@@ -100,16 +103,22 @@ final class PartitionOffsets {
         }
         if (epoch == NO_EPOCH || log.leaderEpoch() == NO_EPOCH) {
             requireEnd(partition, next, log);
-        } else if (log.leaderEpoch() < epoch) {
-            throw new UnknownLeaderEpochException(
-                    "The broker that described " + partition + " is behind what has been read");
         }
         var offsets = new PartitionOffsets(
                 partition,
+                config.getString(SinkConfig.PREFIX),
                 epoch,
                 new Checkpoint(tableId, log.topicId(), log.leaderEpoch(), config.keyChecksum(), origin, written, next));
+        if (log.leaderEpoch() == epoch && log.end() < next) {
+            throw offsets.truncated();
+        }
         offsets.trusted = next;
         return offsets;
+    }
+
+    /** Whether the records before {@link #next} were read in a later epoch than the log's. Reading cannot go on then. */
+    boolean isAheadOfLeader() {
+        return checkpoint.leaderEpoch() != NO_EPOCH && checkpoint.leaderEpoch() < earlierEpoch;
     }
 
     /** The epoch in which the records before {@link #next} were read, if it is over. It must not have ended before that offset. */
@@ -119,10 +128,13 @@ final class PartitionOffsets {
                 : OptionalInt.empty();
     }
 
-    ConnectException truncated(SinkConfig config) {
+    String truncationMarker() {
+        return truncationMarker;
+    }
+
+    ConnectException truncated() {
         return new OffsetsReusedException(
-                KafkaMarkers.truncated(
-                        config.getString(SinkConfig.PREFIX), checkpoint.topicId(), partition.partition()),
+                truncationMarker,
                 partition + " was cut short below offset " + next
                         + ", up to which it had been read. Kafka has lost records, and gives their offsets to others. "
                         + START_OVER);
@@ -168,8 +180,8 @@ final class PartitionOffsets {
         return new Question(next, gap);
     }
 
-    boolean hasNewLeader(Log log) {
-        return log.leaderEpoch() > checkpoint.leaderEpoch();
+    boolean hasOtherLeader(Log log) {
+        return log.topicId().equals(checkpoint.topicId()) && log.leaderEpoch() != checkpoint.leaderEpoch();
     }
 
     /**
@@ -183,7 +195,9 @@ final class PartitionOffsets {
         }
         if (log.leaderEpoch() == NO_EPOCH) {
             requireEnd(partition, question.next(), log);
-        } else if (log.leaderEpoch() < checkpoint.leaderEpoch() || log.end() < question.next()) {
+        } else if (log.end() < trusted) {
+            throw truncated();
+        } else if (log.end() < question.next()) {
             return false;
         }
         if (log.start() > question.gap()) {
@@ -192,11 +206,6 @@ final class PartitionOffsets {
         gap = laterGap;
         trusted = question.next();
         return true;
-    }
-
-    /** For a consumer that has gone back by itself, which bears out a low end. */
-    void requireEnd(Log log) {
-        requireEnd(partition, next, log);
     }
 
     /** Without epochs, a low end is the only sign of a lost tail. */

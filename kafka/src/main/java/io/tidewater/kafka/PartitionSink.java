@@ -78,7 +78,6 @@ final class PartitionSink {
 
     private boolean paused;
     private boolean hasLookedUp;
-    private boolean wentBack;
 
     private long openMillis = Long.MIN_VALUE;
     private @Nullable Change change;
@@ -87,6 +86,7 @@ final class PartitionSink {
     private CompletableFuture<Optional<Writer>> taking = completedFuture(Optional.empty());
     private @Nullable CompletableFuture<Opened> opening;
     private @Nullable Checking checking;
+    private @Nullable EarlierLeader earlierLeader;
 
     /** The log when it was first seen, however long the cluster then took to answer. */
     private @Nullable CompletableFuture<Log> assigned;
@@ -133,7 +133,6 @@ final class PartitionSink {
         long offset = record.originalKafkaOffset();
         if (offset < run.offsets().next()) {
             LOG.warn("{} went back to offset {}, so it is opened again", partition, offset);
-            wentBack = true;
             endRun();
             return;
         }
@@ -351,10 +350,13 @@ final class PartitionSink {
         }
         if (checking.wasTruncated().isDone()) {
             if (checking.wasTruncated().join()) {
-                throw checking.offsets().truncated(config);
+                throw checking.offsets().truncated();
             }
-            if (wentBack) {
-                checking.offsets().requireEnd(opened.log());
+            if (checking.offsets().isAheadOfLeader()) {
+                if (earlierLeader == null || !earlierLeader.gave(opened.log())) {
+                    earlierLeader = new EarlierLeader(partition, opened.log(), nowMillis);
+                }
+                throw earlierLeader.judge(opened.log(), checking.offsets(), nowMillis);
             }
             begin(opened.writer().orElse(null), checking.offsets(), nowMillis);
         }
@@ -407,11 +409,15 @@ final class PartitionSink {
                 opened.assigned(),
                 config);
         OptionalInt epoch = offsets.epochToCheck();
+        long next = offsets.next();
+        // The signs of a loss can pass as the log grows, so one that was seen is remembered.
+        CompletableFuture<Integer> marks =
+                writer == null ? completedFuture(0) : writer.generationOf(offsets.truncationMarker());
         return new Checking(
                 offsets,
-                epoch.isPresent()
-                        ? brokers.wasTruncated(partition, epoch.getAsInt(), offsets.next())
-                        : completedFuture(false));
+                marks.thenCompose(count -> count == 0 && epoch.isPresent()
+                        ? brokers.wasTruncated(partition, epoch.getAsInt(), next)
+                        : completedFuture(count > 0)));
     }
 
     private void begin(@Nullable Writer writer, PartitionOffsets offsets, long nowMillis) {
@@ -426,7 +432,7 @@ final class PartitionSink {
         LOG.info("{} goes into {} from offset {}", partition, table, offsets.next());
         context.offset(partition, offsets.next());
         rewinding = true;
-        wentBack = false;
+        earlierLeader = null;
     }
 
     /** A connector may follow another, but two that took turns would each skip what the other had read. */

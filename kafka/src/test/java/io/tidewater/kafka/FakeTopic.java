@@ -24,6 +24,7 @@ final class FakeTopic implements Brokers {
     final NavigableMap<Long, Object> records = new TreeMap<>();
     String id = "first";
     int leaderEpoch;
+    int replicas = 3;
     long start;
     long end;
     OffsetAndMetadata committed;
@@ -56,6 +57,15 @@ final class FakeTopic implements Brokers {
         epochStarts.put(++leaderEpoch, offset);
     }
 
+    /** All of Kafka is put back from a backup that ends here. */
+    void putBack(int epoch, long offset) {
+        records.tailMap(offset).clear();
+        end = offset;
+        epochStarts.tailMap(epoch, false).clear();
+        leaderEpoch = epoch;
+        committed = null;
+    }
+
     @Override
     public CompletableFuture<Boolean> wasTruncated(TopicPartition partition, int epoch, long offset) {
         return completedFuture(
@@ -76,7 +86,8 @@ final class FakeTopic implements Brokers {
         logs.put(
                 PARTITION,
                 answers
-                        ? completedFuture(Objects.requireNonNullElse(stale, new Log(id, leaderEpoch, start, end)))
+                        ? completedFuture(
+                                Objects.requireNonNullElse(stale, new Log(id, leaderEpoch, start, end, replicas)))
                         : CompletableFuture.failedFuture(new TimeoutException()));
         return logs;
     }

@@ -18,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The task between a fake worker, topic and cluster, on one thread and a fake clock. */
 class SinkTaskTest {
@@ -267,14 +269,77 @@ class SinkTaskTest {
         assertThatThrownBy(this::running).hasMessageContaining("ends at offset 3, but has been read up to 5");
     }
 
-    @Test
-    void aLowEndWithinOneEpochIsAnErrorOnceTheConsumerHasGoneBack() {
-        topic.appendRows(5);
-        FakeWorker worker = running();
-        topic.records.tailMap(3L).clear();
-        topic.end = 3;
+    @ParameterizedTest
+    @CsvSource({"1, 3, false", "1, 3, true", "0, 1, false", "0, 1, true"})
+    void aKafkaThatWasPutBackIsAnErrorAtOnceAndForGood(int epoch, int replicas, boolean restarts) {
+        topic.replicas = replicas;
+        FakeWorker worker = havingReadFiveInEpochOne();
+        topic.putBack(epoch, 3);
 
-        assertThatThrownBy(() -> settle(worker)).hasMessageContaining("ends at offset 3, but has been read up to 5");
+        assertIsCutShortForGood(restarts ? worker(Map.of()) : worker);
+    }
+
+    @Test
+    void aLeaderOfAnEarlierEpochThatTakesRecordsHasNotBeenReplaced() {
+        FakeWorker worker = havingReadFiveInEpochOne();
+        topic.putBack(0, 3);
+        settle(worker);
+        topic.appendRows(10);
+
+        assertIsCutShortForGood(worker);
+    }
+
+    @Test
+    void anEarlierEpochDoesNotStallATaskForEver() {
+        FakeWorker worker = havingReadFiveInEpochOne();
+        topic.stale = new Brokers.Log(topic.id, 0, 0, 3, topic.replicas);
+
+        assertThatThrownBy(() -> range(0, 11).forEach(_ -> settle(worker))).hasMessageContaining("cut off");
+        topic.stale = null;
+        topic.appendRows(1);
+        running();
+        assertThat(cluster.ids()).isEqualTo(range(0, 6));
+    }
+
+    @Test
+    void aTaskGoesOnAfterKafkaWasPutBackWithAllThatWasRead() {
+        topic.replicas = 1;
+        FakeWorker worker = havingReadFiveInEpochOne();
+        topic.elect(5);
+        settle(worker);
+        topic.putBack(1, 5);
+
+        topic.appendRows(1);
+        settle(worker);
+        assertThat(cluster.ids()).isEqualTo(range(0, 6));
+    }
+
+    /** Kafka then tells of the partition just what it would without the loss. */
+    @Test
+    void expectedFailureRecordsAreSkippedIfKafkaRegainsItsEpochAndEndWhileNoTaskRuns() {
+        havingReadFiveInEpochOne().revoke();
+        topic.putBack(1, 3);
+        List.of(103L, 104L, 105L).forEach(id -> topic.append(Map.of("id", id)));
+        running();
+
+        assertThat(cluster.ids()).containsExactly(0L, 1L, 2L, 3L, 4L, 105L);
+    }
+
+    private FakeWorker havingReadFiveInEpochOne() {
+        topic.appendRows(3);
+        topic.elect(3);
+        topic.appendRows(2);
+        return running();
+    }
+
+    private void assertIsCutShortForGood(FakeWorker worker) {
+        assertThatThrownBy(() -> settle(worker)).hasMessageContaining("was cut short below offset 5");
+        topic.appendRows(10);
+        topic.elect(topic.end);
+        topic.committed = null;
+        assertThatThrownBy(this::running).hasMessageContaining("was cut short below offset 5");
+        assertThat(cluster.ids()).isEqualTo(range(0, 5));
+        assertThat(cluster.markers).containsKey(KafkaMarkers.truncated("kafka", topic.id, 0));
     }
 
     @Test
@@ -295,7 +360,7 @@ class SinkTaskTest {
     void aReplacedLeaderThatStillAnswersIsWaitedOut() {
         topic.appendRows(5);
         FakeWorker worker = running();
-        var deposed = new Brokers.Log(topic.id, topic.leaderEpoch, 0, 5);
+        var deposed = new Brokers.Log(topic.id, topic.leaderEpoch, 0, 5, topic.replicas);
         topic.elect(5);
         for (int round = 0; round < 2; round++) {
             topic.stale = deposed;
