@@ -172,6 +172,14 @@ def test_a_follower_resumes_with_each_row_once(client, table):
     assert [first.to_dicts(), second.to_dicts()] == [[{"id": 1}], [{"id": 2}]]
 
 
+def test_an_empty_cut_does_not_send_a_follower_back_to_the_first_row(client, table):
+    client.query(f"CREATE TABLE {table} (id BIGINT)")
+    client.query(f"INSERT INTO {table} VALUES (1)")
+
+    with pytest.raises(TidewaterError, match="INVALID_TOKEN"):
+        next(client.follow(f"SELECT id FROM {table}", since=""))
+
+
 def test_a_forked_process_has_its_own_connections(cluster):
     script = f"""
 import os, socket, tidewater

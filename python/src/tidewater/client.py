@@ -155,7 +155,7 @@ class Client:
         With `changes` it also reads the rows that have gone. Their hidden column `_sign` is -1, and that of others 1.
         """
         while True:
-            result = self.query(sql, params, since=since or (), follow=level, changes=changes)
+            result = self.query(sql, params, since=() if since is None else since, follow=level, changes=changes)
             since = result.cut
             if result.arrow.num_rows:
                 yield result
