@@ -1,6 +1,8 @@
 """Writes that take several batches, through lost answers and restarts."""
 
 import io
+import time
+from datetime import datetime
 
 import numpy
 import pandas
@@ -197,6 +199,70 @@ def test_a_write_is_refused_while_only_some_of_its_earlier_rows_are_left(client,
 
     client.query(f"DELETE FROM {table} WHERE id >= 7")
     producer.write(as_arrow(range(400)))
+    assert stored(client, table) == list(range(400))
+
+
+def die_and_lose_to_retention(client, table, monkeypatch, old_rows):
+    client.query(f"CREATE TABLE {table} (id BIGINT, ts TIMESTAMP) WITH (partitions = 1, time = 'ts')")
+    years = [2020] * old_rows + [2999] * (400 - old_rows)
+    rows = pyarrow.table({"id": range(400), "ts": [datetime(year, 1, 1) for year in years]})
+    fail_once(monkeypatch, 1, arrives=True)
+    with pytest.raises(TidewaterError, match="No answer"):
+        client.producer(table, "job").write(rows, "durable")
+    client.query(f"ALTER TABLE {table} SET (retention = '30 days')")
+    deadline = time.monotonic() + 120
+    while 0 in stored(client, table):
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+    return rows
+
+
+@pytest.mark.parametrize("change", ["RESET (retention)", "SET (retention = '30000 days')"])
+def test_rows_that_an_earlier_retention_took_are_written_again(client, table, monkeypatch, change):
+    rows = die_and_lose_to_retention(client, timed := f"{table}_timed", monkeypatch, 400)
+    client.query(f"ALTER TABLE {timed} {change}")
+
+    client.producer(timed, "job").write(rows)
+
+    assert stored(client, timed) == list(range(400))
+
+
+def test_a_write_goes_on_without_rows_that_retention_would_take_again(client, table, monkeypatch):
+    rows = die_and_lose_to_retention(client, timed := f"{table}_timed", monkeypatch, 7)
+
+    client.producer(timed, "job").write(rows)
+
+    assert stored(client, timed) == list(range(7, 400))
+
+
+@pytest.mark.parametrize("form", [lambda rows: rows, pyarrow.Table.to_pylist])
+@pytest.mark.parametrize(
+    "changes",
+    ["DROP COLUMN kw; ADD COLUMN kw REAL", "RENAME COLUMN kw TO w; ADD COLUMN kw REAL", "ALTER COLUMN kw TYPE DOUBLE"],
+)
+def test_a_write_is_refused_while_its_earlier_rows_lack_their_values(client, table, monkeypatch, changes, form):
+    client.query(f"ALTER TABLE {table} ADD COLUMN kw REAL")
+    rows = form(pyarrow.table({"id": range(400), "kW": [0.5] * 400}))
+    die_within(client, table, monkeypatch, rows)
+    for change in changes.split(";"):
+        client.query(f"ALTER TABLE {table} {change}")
+
+    with pytest.raises(TidewaterError, match="the column kw") as refusal:
+        client.producer(table, "job").write(rows)
+    assert (refusal.value.code, refusal.value.outcome) == ("INVALID_REQUEST", "not_written")
+
+    client.query(f"DELETE FROM {table} WHERE id < 400")
+    client.producer(table, "job").write(rows)
+    assert client.query(f"SELECT kw FROM {table}").arrow["kw"].to_pylist() == [0.5] * 400
+
+
+def test_a_write_goes_on_after_changes_to_other_columns(client, table, monkeypatch):
+    die_at(client, table, monkeypatch, 1, range(400))
+    for change in ("ADD COLUMN kw REAL", "DROP COLUMN kw", "ADD COLUMN kw TEXT"):
+        client.query(f"ALTER TABLE {table} {change}")
+
+    client.producer(table, "job").write(as_arrow(range(400)))
+
     assert stored(client, table) == list(range(400))
 
 

@@ -15,17 +15,19 @@ MAX_PIECES = 20
 class Origin:
     #: A piece's batches are among these.
     batches: range
-    #: The table's `last_removal` before the first was sent.
-    last_removal: int
+    #: The table's `last_removal` and `last_expiry` before the first was sent.
+    last_removal: int = 0
+    last_expiry: int = 0
 
     @staticmethod
     def parse(text: str) -> "Origin | None":
-        found = re.fullmatch(r"0:(\d+)-(\d+)-(\d+)", text)
-        return Origin(range(int(found[1]), int(found[2])), int(found[3])) if found else None
+        found = re.fullmatch(r"0:(\d+)-(\d+)-(\d+)(?:-(\d+))?", text)
+        return Origin(range(int(found[1]), int(found[2])), int(found[3]), int(found[4] or 0)) if found else None
 
     def __str__(self) -> str:
         """It has the form of a piece without rows, so that earlier releases can read the rest."""
-        return f"0:{self.batches.start}-{self.batches.stop}-{self.last_removal}"
+        expiry = f"-{self.last_expiry}" if self.last_expiry else ""
+        return f"0:{self.batches.start}-{self.batches.stop}-{self.last_removal}{expiry}"
 
     def through(self, sequence: int) -> "Origin":
         return replace(self, batches=range(self.batches.start, sequence + 1))

@@ -2,7 +2,8 @@
 
 from typing import Any
 
-from tidewater.bookmark import Bookmark, Piece
+from tidewater.bookmark import Bookmark, Origin, Piece
+from tidewater.encoding import Sliceable
 from tidewater.errors import TidewaterError
 from tidewater.transport import Transport
 
@@ -52,6 +53,27 @@ class EarlierRows:
         return int(self._transport.call("/v1/sql", self._timeout, {"sql": sql})["rows"][0][0])
 
 
+def may_have_lost(table: Any, pieces: tuple[Piece, ...]) -> bool:
+    """A node of an earlier release tells neither of losses nor where a batch's rows are."""
+    return "last_removal" in table and any(
+        table["last_removal"] != origin.last_removal or table.get("last_expiry", 0) > origin.last_expiry
+        for origin in _origins(pieces)
+    )
+
+
+def require_columns(table: Any, pieces: tuple[Piece, ...], rows: Sliceable) -> None:
+    """Fails unless each name that the rows have still means the column that it did."""
+    names = {name for row in rows for name in row} if isinstance(rows, list) else set(rows.schema.names)
+    since = min(origin.last_removal for origin in _origins(pieces))
+    for name, version in table.get("replaced_columns", {}).items():
+        if version > since and name.lower() in map(str.lower, names):
+            raise in_doubt(f"the column {name} has been replaced or widened")
+
+
+def _origins(pieces: tuple[Piece, ...]) -> list[Origin]:
+    return [piece.origin or Origin(range(0)) for piece in pieces]
+
+
 def _rows_of(batches: list[Any]) -> int:
     return sum(batch["rows"] for batch in batches)
 
@@ -59,6 +81,6 @@ def _rows_of(batches: list[Any]) -> int:
 def in_doubt(reason: str) -> TidewaterError:
     return TidewaterError(
         "INVALID_REQUEST",
-        f"An earlier process wrote the first of these rows, but a DELETE or ERASE may have taken some: {reason}. "
+        f"An earlier process wrote the first of these rows, but the table may have lost some: {reason}. "
         "Delete the rest of them, and write the rows again. If this error stays, use another producer ID",
     )

@@ -8,7 +8,7 @@ from types import TracebackType
 from typing import Any, Literal, Self, TypeAlias
 
 from tidewater.bookmark import MAX_PIECES, Bookmark, Origin, Piece
-from tidewater.earlier import EarlierRows, in_doubt
+from tidewater.earlier import EarlierRows, in_doubt, may_have_lost, require_columns
 from tidewater.encoding import Rows, Sliceable, encode_rows, to_sequence
 from tidewater.errors import TidewaterError
 from tidewater.transport import Transport, attempt_seconds, retry
@@ -196,13 +196,14 @@ class Producer:
             while bookmark.inherited and (further := bookmark.repeating(rest := whole[write.rows_written :])):
                 bookmark = further
                 write.skip(rest, bookmark.own[-1].rows)
-            if not write.rows_written or self._may_skip(bookmark.own[len(self._bookmark.own) :]):
+            repeated = bookmark.own[len(self._bookmark.own) :]
+            if not write.rows_written or self._may_skip(repeated, whole[: write.rows_written]):
                 self._bookmark = bookmark
                 return write
             self._bookmark = replace(self._bookmark, inherited=bookmark.inherited)
             self._has_forgotten = True
 
-    def _may_skip(self, pieces: tuple[Piece, ...]) -> bool:
+    def _may_skip(self, pieces: tuple[Piece, ...], rows: Sliceable) -> bool:
         """Whether the pieces can stand for their rows. If not, writing those again doubles none."""
         self.flush()
         try:
@@ -212,11 +213,12 @@ class Producer:
             # Another write may have replaced a keyed row, and its second copy only replaces the first.
             if table.get("has_primary_key"):
                 return False
-            removals = {piece.origin.last_removal if piece.origin else 0 for piece in pieces}
-            # A node of an earlier release tells neither of removals nor where a batch's rows are.
-            if "last_removal" not in table or removals == {table["last_removal"]}:
+            if not may_have_lost(table, pieces):
                 return True
-            return self._earlier.are_live(table, pieces, self._bookmark, self._batches)
+            if not self._earlier.are_live(table, pieces, self._bookmark, self._batches):
+                return False
+            require_columns(table, pieces, rows)
+            return True
         except TidewaterError as error:
             error.outcome = "not_written"
             raise
@@ -303,7 +305,9 @@ class Producer:
         if len(write.parts) > 1:
             after = before
             if not write.extends:
-                after = after.with_new_piece(Origin(range(sequence, sequence), self._describe().get("last_removal", 0)))
+                table = self._describe()
+                origin = Origin(range(sequence, sequence), table.get("last_removal", 0), table.get("last_expiry", 0))
+                after = after.with_new_piece(origin)
             after = after.after_part(rows, sequence, self.next_sequence + self._open_calls - 1)
         else:
             after = before.after_writes(self.next_sequence + 1)

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Floors;
 import io.tidewater.core.Level;
 import io.tidewater.core.PartitionId;
 import io.tidewater.core.TidewaterException;
@@ -20,6 +21,7 @@ import io.tidewater.server.http.Json;
 import io.tidewater.server.http.RequestArguments;
 import io.tidewater.server.service.Services;
 import io.tidewater.server.write.NamedRows;
+import io.tidewater.server.write.RowLosses;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.node.RequestMemory;
@@ -51,13 +53,19 @@ public final class WriteEndpoints {
         TableDefinition table =
                 services.tables().byName(names.getFirst(), deadline).join().definition();
         Stages.requireAnyRight(exchange.access(), table);
+        Floors floors = table.floorCount() == 0
+                ? Floors.NONE
+                : services.lake().catalog().knownFloors(table.withFloors(table.floorCount(), false));
+        RowLosses losses = RowLosses.of(table, floors, System.currentTimeMillis());
         // The ID is a string because JavaScript would round it as a number.
         ObjectNode body = Json.object()
                 .put("name", table.name())
                 .put("table_id", Long.toString(table.id()))
                 .put("partitions", table.partitionCount())
                 .put("has_primary_key", table.primaryKey() != null)
-                .put("last_removal", lastRemovalOf(table));
+                .put("last_removal", losses.lastRemoval())
+                .put("last_expiry", losses.lastExpiry());
+        losses.replacedColumns().forEach(body.putObject("replaced_columns")::put);
         ArrayNode columns = body.putArray("columns");
         table.schema()
                 .columns()
@@ -222,13 +230,6 @@ public final class WriteEndpoints {
                         .put("partition", PartitionId.ofProducer(producer, table.partitionCount()))
                         .put("position", batch.position())
                         .put("rows", batch.rows()));
-    }
-
-    /** The schema version of the latest DELETE or ERASE, or 0. */
-    private static int lastRemovalOf(TableDefinition table) {
-        return Math.max(
-                table.erasures().latest(),
-                table.deletions().isEmpty() ? 0 : table.deletions().getLast().schemaVersion());
     }
 
     private static long incarnationOf(RequestArguments arguments) {
