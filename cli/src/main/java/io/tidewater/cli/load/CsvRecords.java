@@ -38,6 +38,7 @@ final class CsvRecords implements RecordReader {
     /** Whether the replacement character can only be the decoder's, which puts it for bytes that are not in the encoding. */
     private final boolean refusesReplacement;
 
+    private final StrayQuotes strayQuotes;
     private final CsvReader<CsvLine> reader;
     private final Iterator<CsvLine> lines;
     /** The lines that have been read but may be the footer, and how many of them have content. */
@@ -65,6 +66,7 @@ final class CsvRecords implements RecordReader {
         names = header.fields().stream().map(String::strip).toList();
         distinctNames = names.stream().filter(name -> !name.isEmpty()).collect(Collectors.toSet());
         spaced = isHeaderSpaced(file);
+        strayQuotes = new StrayQuotes(layout.delimiter(), spaced);
         reader = CsvLine.read(file, options, layout.delimiter(), spaced);
         lines = reader.iterator();
     }
@@ -110,6 +112,7 @@ final class CsvRecords implements RecordReader {
                 }
                 passOver(line);
             }
+            strayQuotes.verifyEnd();
             return null;
         } catch (CsvParseException e) {
             String cause = (e.getCause() == null ? e : e.getCause()).getMessage();
@@ -147,13 +150,13 @@ final class CsvRecords implements RecordReader {
     }
 
     private void verifyQuotes(CsvLine line) throws IOException {
-        if (options.quotesEnclose() != null || !StrayQuotes.spansLines(line)) {
+        if (options.quotesEnclose() != null) {
             return;
         }
-        StrayQuotes.refuse(line, layout.delimiter(), spaced);
-        if (names.size() == 1) {
+        strayQuotes.verify(line);
+        if (names.size() == 1 && StrayQuotes.spansLines(line)) {
             // Any line could be a row here, so they are named.
-            LongStream.range(1, StrayQuotes.linesOf(line, layout.delimiter()).size())
+            LongStream.range(1, strayQuotes.linesOf(line).size())
                     .forEach(below -> passedOver.accept(line.number() + below));
         }
     }

@@ -3,6 +3,7 @@ package io.tidewater.cli.load;
 import io.tidewater.core.Level;
 import io.tidewater.core.schema.ColumnType;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Set;
@@ -37,16 +38,34 @@ public record LoadOptions(
     private static final Pattern NUMBER = Pattern.compile("-?(\\d+|\\d*\\.\\d+)([eE][-+]?\\d{1,4})?");
 
     /** For a typed value in its standard spelling. A number goes by its value, so {@code -999} is also {@code -999.0}. */
-    boolean meansNull(String literal) {
+    boolean meansNull(String literal, RecordReader.Form form) {
         for (String text : nullTexts) {
             if (text.equals(literal)
                     || (NUMBER.matcher(text).matches()
                             && NUMBER.matcher(literal).matches()
-                            && new BigDecimal(text).compareTo(new BigDecimal(literal)) == 0)) {
+                            && isValueOf(new BigDecimal(text), literal, form))) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** A float's literal is its shortest spelling. Other programs print more of its digits, or all. */
+    private static boolean isValueOf(BigDecimal number, String literal, RecordReader.Form form) {
+        BigDecimal shortest = new BigDecimal(literal);
+        if (number.compareTo(shortest) == 0) {
+            return true;
+        }
+        return switch (form) {
+            case REAL -> number.floatValue() == shortest.floatValue() && hasDigitsOf(number, shortest.floatValue());
+            case DOUBLE ->
+                number.doubleValue() == shortest.doubleValue() && hasDigitsOf(number, shortest.doubleValue());
+            default -> false;
+        };
+    }
+
+    private static boolean hasDigitsOf(BigDecimal number, double value) {
+        return new BigDecimal(value).round(new MathContext(number.precision())).compareTo(number) == 0;
     }
 
     /** Whether a value that a file declares to be of this type could mean null. */

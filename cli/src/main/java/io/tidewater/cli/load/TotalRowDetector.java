@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Notices a spreadsheet's rows of totals, which would double every sum. It sees each row of a file, or of one chunk, and asks about
  *
  * <ol>
- *   <li>rows that add up, if a word or an empty field marks them, or they come last;
+ *   <li>rows that add up, if a word or an empty field marks them, they come last, or chance cannot explain it;
  *   <li>rows that are labelled as totals, unless they stand among the others and are filled like them;
  *   <li>a last row that alone makes a new column TEXT.
  * </ol>
@@ -34,6 +35,9 @@ final class TotalRowDetector {
     private static final int MAX_NOTES = 32;
 
     private static final int SAMPLE_ROWS = 64;
+
+    /** Totals that nothing marks are looked for in so many. */
+    private static final int MAX_FIRST_ROWS = 2_000;
 
     private static final String SUMS_ABOVE = "is the sum of the rows above";
     private static final List<Convention> CONVENTIONS = Convention.of(ColumnType.DOUBLE);
@@ -87,16 +91,21 @@ final class TotalRowDetector {
     /** How the rows of one sort are filled. */
     private static final class Filling {
         final long[] values;
+        /** The values that begin with a digit. */
+        final long[] figures;
+
         long rows;
         long rowsWithAmounts;
         long lastWithAmount;
 
         Filling(int columns) {
             values = new long[columns];
+            figures = new long[columns];
         }
 
         void append(Filling later) {
             Arrays.setAll(values, column -> values[column] + later.values[column]);
+            Arrays.setAll(figures, column -> figures[column] + later.figures[column]);
             rows += later.rows;
             rowsWithAmounts += later.rowsWithAmounts;
             lastWithAmount = Math.max(lastWithAmount, later.lastWithAmount);
@@ -111,9 +120,9 @@ final class TotalRowDetector {
     private final List<List<Sums>> sums;
     private final Filling labelled;
     private final Filling others;
-    private long firstRowNumber = Long.MAX_VALUE;
     private @Nullable FileRow firstLabelled;
     private @Nullable FileRow lastLabelled;
+    private List<FileRow> firstRows = List.of();
     private final List<FileRow> lastRows = new ArrayList<>();
 
     /** The columns before {@code firstColumn} are not the file's own. */
@@ -131,7 +140,9 @@ final class TotalRowDetector {
     }
 
     void see(Chunk chunk) {
-        firstRowNumber = chunk.row(0).number();
+        firstRows = IntStream.range(0, Math.min(chunk.size(), MAX_FIRST_ROWS))
+                .mapToObj(chunk::row)
+                .toList();
         // What every row has marks none.
         int[] worded = IntStream.range(firstColumn, names.size())
                 .filter(column -> !isTrueOfAll(chunk, row -> TotalWords.in(row.value(column)) != TotalWords.NONE))
@@ -195,6 +206,7 @@ final class TotalRowDetector {
             String field = valueOf(row, column);
             if (field != null) {
                 filling.values[column]++;
+                filling.figures[column] += Character.isDigit(field.charAt(0)) ? 1 : 0;
                 for (Sums each : sums.get(column)) {
                     hasAmount |= each.add(field, row, signs);
                 }
@@ -214,7 +226,7 @@ final class TotalRowDetector {
                 sums.get(column).get(index).append(later.sums.get(column).get(index));
             }
         }
-        firstRowNumber = Math.min(firstRowNumber, later.firstRowNumber);
+        firstRows = firstRows.isEmpty() ? later.firstRows : firstRows;
         labelled.append(later.labelled);
         others.append(later.others);
         firstLabelled = firstLabelled == null ? later.firstLabelled : firstLabelled;
@@ -244,7 +256,8 @@ final class TotalRowDetector {
         }
         Stream<Optional<Suspect>> atTheEnd =
                 footerRows == null ? Stream.of(lastLabel(), lastWord(isTextByLastRow), lastSum()) : Stream.empty();
-        Suspect suspect = Stream.concat(Stream.of(markedSums(), oddLabels()), atTheEnd)
+        Suspect suspect = Stream.of(Stream.of(markedSums(), oddLabels()), atTheEnd, Stream.of(unmarkedSums()))
+                .flatMap(each -> each)
                 .flatMap(Optional::stream)
                 .filter(each -> !(isFooter(each.row, each.count) && Objects.equals(footerRows, 0)))
                 .findFirst()
@@ -269,15 +282,24 @@ final class TotalRowDetector {
 
     /** Whether {@code --footer-rows} can answer for so many totals, of which this is the first. */
     private boolean isFooter(FileRow first, long count) {
-        return count == 1 && first.number() >= lastRows.getFirst().number() && first.number() > firstRowNumber;
+        return count == 1
+                && first.number() >= lastRows.getFirst().number()
+                && first.number() > firstRows.getFirst().number();
     }
 
     private Optional<Suspect> markedSums() {
+        return mostOf((_, each) -> each.subtotals.stream().flatMap(marked -> marked.finish().stream()));
+    }
+
+    private Optional<Suspect> unmarkedSums() {
+        return mostOf((column, each) -> UnmarkedTotals.find(firstRows, column, each.convention).stream());
+    }
+
+    private Optional<Suspect> mostOf(BiFunction<Integer, Sums, Stream<Subtotals.Found>> totalsInColumn) {
         return IntStream.of(columns)
                 .boxed()
                 .flatMap(column -> sums.get(column).stream()
-                        .flatMap(each -> each.subtotals.stream())
-                        .flatMap(each -> each.finish().stream())
+                        .flatMap(each -> totalsInColumn.apply(column, each))
                         .map(found -> isFooter(found.first(), found.count())
                                 ? labelIn(found.first(), 1).orElse(new Suspect(found.first(), column, SUMS_ABOVE, 1))
                                 : new Suspect(
@@ -288,7 +310,10 @@ final class TotalRowDetector {
                 .max(Comparator.comparingLong(Suspect::count).thenComparing(each -> !isFooter(each.row, each.count)));
     }
 
-    /** Labelled rows that lack a value which most others have, or whose figures, such as {@code 3:45}, cannot be added up. */
+    /**
+     * Labelled rows that lack a value which most others have, whose label stands where all others have a number or time, or whose
+     * figures, such as {@code 3:45}, cannot be added up.
+     */
     private Optional<Suspect> oddLabels() {
         FileRow row = firstLabelled;
         if (row == null) {
@@ -298,7 +323,10 @@ final class TotalRowDetector {
                 .anyMatch(column -> labelled.values[column] == 0 && 2 * others.values[column] > others.rows);
         boolean isUnreadable = labelled.rowsWithAmounts == 0
                 && IntStream.of(columns).anyMatch(column -> has(row, column, Character::isDigit));
-        return hasGap || isUnreadable ? labelIn(row, labelled.rows) : Optional.empty();
+        boolean isAmongFigures = IntStream.of(columns)
+                .anyMatch(column ->
+                        TotalWords.in(row.value(column)) == TotalWords.LABEL && others.figures[column] == others.rows);
+        return hasGap || isAmongFigures || isUnreadable ? labelIn(row, labelled.rows) : Optional.empty();
     }
 
     /** A labelled row below which no other has an amount. */

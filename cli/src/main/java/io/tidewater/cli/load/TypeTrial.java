@@ -112,7 +112,7 @@ final class TypeTrial {
             return true;
         }
         return form.isLiteral()
-                ? options.meansNull(field)
+                ? options.meansNull(field, form)
                 : form != RecordReader.Form.BYTES
                         && (options.nullTexts().contains(field) || (type.widthBytes() > 0 && isNullWord(field)));
     }

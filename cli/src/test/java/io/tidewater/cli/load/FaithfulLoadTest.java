@@ -107,6 +107,12 @@ class FaithfulLoadTest {
             v,fn¶4,sum¶9,sum¶2,sum¶7,sum                 |                  |             | 4,sum¶9,sum¶2,sum¶7,sum
             v,s¶4.1,Urea¶92.0,Iron¶210.0,Total lipids    |                  |             | 4.1,Urea¶92.0,Iron¶210.0,Total lipids
             s,t¶Shell,UK¶Total,France                    |                  |             | Shell,UK¶Total,France
+            t,n¶"Hi Bob,¶see you at 5",1                 |                  |             | `Hi Bob,↵see you at 5,1`
+            n,s¶1,"Flat B¶2, Rue Haute"¶2,x              |                  |             | `1,Flat B↵2, Rue Haute¶2,x`
+            s,v¶a,10¶b,20¶c,30¶d,20¶e,30¶f,50¶g,5        |                  |             | a,10¶b,20¶c,30¶d,20¶e,30¶f,50¶g,5
+            v¶1001¶233¶1234¶7¶80¶41¶3                    |                  |             | 1001¶233¶1234¶7¶80¶41¶3
+            s,t¶Bo,"Thanks¶Regards,"¶Al,"¶Hi,¶"          |                  |             | `Bo,Thanks↵Regards,¶Al,↵Hi,↵`
+            s,v¶a,9.99¶b,19.99¶c,29.99¶d,4.5             |                  |             | a,9.99¶b,19.99¶c,29.99¶d,4.5
             v¶-nan¶0e-400                                | v DOUBLE         |             | NaN¶0.0
             """)
     void csvIsReadAsItIsMeant(String content, @Nullable String columns, @Nullable String option, String rows)
@@ -190,6 +196,17 @@ class FaithfulLoadTest {
             ,s,v¶0,x,12¶1,y,31¶2,,43¶3,p,7¶4,q,9¶5,,16¶6,r,2 |   | line 4, column v: '43' is a total
             r,s,v¶E,x,12¶E,y,31¶E,,43¶W,p,7¶W,q,9¶W,,16¶N,r,2 |  | line 4, column v: '43' is a total
             n,v¶1,12.5¶2,31.25¶3,7¶4,50.75 |                     | line 5, column v: '50.75' is the sum
+            n,s¶11,Rome¶25,"¶31,"¶48,Oslo  |                     | lines 3 to 4 could be one row
+            s;t¶Al;Rome¶Bo;"¶Cy;"¶Di;Oslo  |                     | lines 3 to 4 could be one row
+            s,t,u¶Al,Rome,x¶Bo,",¶Cy,",y   |                     | lines 3 to 4 could be one row
+            s, t¶Al, Rome¶Bo, "¶Cy, "      |                     | lines 3 to 4 could be one row
+            n,s,t¶11,"hum,¶25,",x          |                     | lines 2 to 3 could be one row
+            n,s¶1,"Great¶2, I love it"¶3,x |                     | lines 2 to 3 could be one row
+            n,s¶1,x¶2,"Great¶3, I love it" |                     | lines 3 to 4 could be one row
+            s,v¶x,12¶y,31¶Yht,43¶p,7¶q,9¶Yht,16¶r,2 |            | line 4, column v: '43' is a total
+            s,v¶x,12.5¶y,31.25¶Yht,43.75¶p,7¶q,9¶r,2 |           | line 4, column v: '43.75' is a total
+            s,v¶East,43¶x,12¶y,31¶West,16¶p,7¶q,9 |              | line 2, column v: '43' is a total
+            age,v¶0-17,4¶18-64,6¶Total,5¶0-17,1¶18-64,7¶65+,9 |  | line 4, column age: 'Total' could head
             v¶1e-60                        | v REAL              | line 2, column v
             """)
     void csvThatCouldLoseSomethingIsRefused(String content, @Nullable String columns, String message) {
@@ -231,6 +248,24 @@ class FaithfulLoadTest {
         for (Path file : List.of(parquet, json)) {
             assertThat(load(file, null, "null-999")).isEqualTo("null,null,null,999");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-3.4028234663852886e+38", "-2147483648", "9.969209968386869e+36", "9.96921e+36", "-999.9"})
+    void aFloatMeansNullInEachSpellingOfItsValue(String mark) throws Exception {
+        Path file = parquet("SELECT unnest(['%s', '1.5'])::REAL AS a".formatted(mark));
+
+        for (String columns : Arrays.asList("a DOUBLE", "a REAL", null)) {
+            assertThat(load(file, columns, "null" + mark)).isEqualTo("null¶1.5");
+        }
+    }
+
+    @Test
+    void aWholeNumberMeansNullOnlyForAFloatOfJustThatValue() throws Exception {
+        Path file = parquet("SELECT -pow(2, 63) AS a, 1e8::REAL AS b");
+
+        assertThat(load(file, null, "null-9223372036854775808")).isEqualTo("null,1.0E8");
+        assertThat(load(file, null, "null99999999")).doesNotContain("null");
     }
 
     @Test
@@ -489,7 +524,7 @@ class FaithfulLoadTest {
                         : null,
                 (option.equals("keep") || option.equals("skip")) ? Boolean.valueOf(option.equals("keep")) : null,
                 given,
-                option.equals("null-999") ? List.of("-999") : List.of(),
+                option.matches("null.+") ? List.of(option.substring("null".length())) : List.of(),
                 option.equals("unnamed") ? List.of("") : List.of(option),
                 "totals".equals(option));
     }
