@@ -21,6 +21,9 @@ final class BatchSearches {
 
     private static final int MAX_WAITING = 4_096;
 
+    private static final long BEFORE_ALL_SEQUENCES = -1;
+    private static final int NO_RECORD = Integer.MAX_VALUE;
+
     /** If the batch has left the log, the position is the log's base, and neither it nor the generation is below the batch's. */
     record Found(long position, int generation, boolean isExact) {}
 
@@ -35,13 +38,30 @@ final class BatchSearches {
 
     /** Unless {@code found} hears of the batch, the call is refused. */
     void find(Leadership leadership, String producer, long sequence, PendingCall<?> call, Consumer<Found> found) {
+        start(new Search(leadership, producer, sequence, 0, Long.MAX_VALUE, call, found));
+    }
+
+    /** Likewise, whether the producer has a record up to this one that is not known to be durable. */
+    void findAny(
+            Leadership leadership, String producer, long lastRecord, PendingCall<?> call, Consumer<Boolean> isAny) {
+        start(new Search(
+                leadership,
+                producer,
+                BEFORE_ALL_SEQUENCES,
+                leadership.lastDurableRecord(),
+                lastRecord,
+                call,
+                found -> isAny.accept(found.generation() != NO_RECORD)));
+    }
+
+    private void start(Search search) {
         if (waiting.size() >= MAX_WAITING) {
-            call.refuse(Problem.of(ErrorCode.OVERLOADED, "Too many status calls for old batches are waiting")
+            search.call.refuse(Problem.of(ErrorCode.OVERLOADED, "Too many status calls for old batches are waiting")
                     .withOutcome(Outcome.NOT_WRITTEN)
                     .withRetryAfterMillis(LogTiming.SILENCE_MILLIS));
             return;
         }
-        waiting.addLast(new Search(leadership, producer, sequence, call, found));
+        waiting.addLast(search);
         advance();
     }
 
@@ -80,12 +100,22 @@ final class BatchSearches {
         private final long sequence;
         private final PendingCall<?> call;
         private final Consumer<Found> found;
+        private final long lastNumber;
         private long number;
 
-        Search(Leadership leadership, String producer, long sequence, PendingCall<?> call, Consumer<Found> found) {
+        Search(
+                Leadership leadership,
+                String producer,
+                long sequence,
+                long afterNumber,
+                long lastNumber,
+                PendingCall<?> call,
+                Consumer<Found> found) {
             this.leadership = leadership;
             this.producer = producer;
             this.sequence = sequence;
+            this.number = afterNumber;
+            this.lastNumber = lastNumber;
             this.call = call;
             this.found = found;
         }
@@ -95,7 +125,7 @@ final class BatchSearches {
                 call.refuse(LogNode.notLeader(
                         context.nodeId(), leadership.partition.id().partition()));
             } else if (context.now() >= call.deadlineMillis()) {
-                call.refuse(Problem.of(ErrorCode.TIMEOUT, "The batch is written, but was not found in time"));
+                call.refuse(Problem.of(ErrorCode.TIMEOUT, "The producer's records were not found in time"));
             }
             return call.answer().isDone();
         }
@@ -104,7 +134,7 @@ final class BatchSearches {
         boolean advance() {
             Replica replica = leadership.partition.replica;
             number = Math.max(number, replica.baseNumber());
-            while (number < replica.lastNumber()) {
+            while (number < Math.min(lastNumber, replica.lastNumber())) {
                 if (!mayRead()) {
                     return false;
                 }
@@ -122,7 +152,7 @@ final class BatchSearches {
                     return true;
                 }
             }
-            found.accept(new Found(replica.basePosition(), Integer.MAX_VALUE, false));
+            found.accept(new Found(replica.basePosition(), NO_RECORD, false));
             return true;
         }
     }

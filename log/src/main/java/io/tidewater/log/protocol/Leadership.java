@@ -51,7 +51,14 @@ final class Leadership {
         /** Once this record is committed, so is everything in {@link #producer}. */
         long lastRecord;
 
-        Writer(ProducerStateEntry producer, BacklogUsage usage) {
+        /** The record that raised the producer to its generation, or 0 if that is among the untracked ones. */
+        long generationRecord;
+
+        /** None of the producer's records from before this writer comes later. */
+        final long lastUntrackedRecord;
+
+        Writer(ProducerStateEntry producer, BacklogUsage usage, long lastUntrackedRecord) {
+            this.lastUntrackedRecord = lastUntrackedRecord;
             this.producer = producer;
             this.usage = usage;
         }
@@ -156,7 +163,8 @@ final class Leadership {
     }
 
     private Writer recall(String name) {
-        Writer writer = new Writer(replica.copyOfProducer(name), name.isEmpty() ? unnamed : new BacklogUsage());
+        Writer writer = new Writer(
+                replica.copyOfProducer(name), name.isEmpty() ? unnamed : new BacklogUsage(), lastUntrackedRecord);
         context.shares().chargeProducer(writer.usage, replica.backlogBytesOf(writer.producer));
         return writer;
     }
@@ -187,10 +195,14 @@ final class Leadership {
         }
     }
 
-    /** Whether a quorum knows that all of a producer's records are durable, fences included. */
+    /** Whether a quorum knows that a producer's generation is durable. */
     boolean isDurable(Writer writer) {
-        long lastRecord = writer.lastRecord == 0 ? lastUntrackedRecord : writer.lastRecord;
-        return lastRecord <= durable.mark().recordNumber();
+        return Math.max(writer.generationRecord, writer.lastUntrackedRecord) <= lastDurableRecord();
+    }
+
+    /** As a quorum knows it. */
+    long lastDurableRecord() {
+        return durable.mark().recordNumber();
     }
 
     /** False if the disk is full. */

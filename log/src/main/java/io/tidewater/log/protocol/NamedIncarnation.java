@@ -11,8 +11,9 @@ import io.tidewater.spi.cluster.History;
  * @param number 0 if the client named none
  * @param isOver whether it is not the present one, so that none of those attempts can land any more
  * @param isForeign whether it is another cluster's, which is no ancestor of this one
+ * @param isAncestor whether this cluster is known to have gone on from it. Releases up to 0.4.0 kept no ancestors
  */
-record NamedIncarnation(long number, boolean isOver, boolean isForeign) {
+record NamedIncarnation(long number, boolean isOver, boolean isForeign, boolean isAncestor) {
     private static final int NUMBER_BITS = 32;
 
     /** The whole stays below 2^53, which every reader of JSON keeps exact. */
@@ -26,7 +27,7 @@ record NamedIncarnation(long number, boolean isOver, boolean isForeign) {
     static NamedIncarnation parse(long name, long present, History history) {
         long number = name & ((1L << NUMBER_BITS) - 1);
         if (name == 0 || name == nameOf(present, history)) {
-            return new NamedIncarnation(number, false, false);
+            return new NamedIncarnation(number, false, false, false);
         }
         long tag = name >>> NUMBER_BITS;
         boolean mayBeAncestors = number < present
@@ -34,7 +35,10 @@ record NamedIncarnation(long number, boolean isOver, boolean isForeign) {
                         || history.ancestors().stream()
                                 .anyMatch(
                                         ancestor -> ancestor.id() == Token.NO_HISTORY || tagOf(ancestor.id()) == tag));
-        return new NamedIncarnation(number, true, !mayBeAncestors);
+        boolean isAncestor = tag == 0
+                ? number + history.ancestors().size() == present
+                : history.ancestors().stream().anyMatch(ancestor -> tagOf(ancestor.id()) == tag);
+        return new NamedIncarnation(number, true, !mayBeAncestors, mayBeAncestors && isAncestor);
     }
 
     /** Whether it is this cluster's incarnation of that number. */

@@ -195,15 +195,17 @@ final class Sequencer {
         // No later incarnation takes the caller's attempts, whatever its generations and holders are.
         boolean followsRestore = named.isReplacedBy(tenure.incarnation());
         boolean isCallers = request.holder() != 0 && tenure.holder() == request.holder() && !followsRestore;
-        // A restore can lose the caller's fence, and its generation may then be given out again.
+        boolean isAnothers = request.holder() != 0 && generation > 0 && !isCallers;
+        boolean isDated = tenure.incarnation() != 0;
+        // A restore can lose the caller's fence, and its generation may then be given out again. Only the tenures of
+        // releases up to 0.4.0 do not tell on which side of their restores they lie.
         boolean mayBeReissued = named.isOver()
-                && !named.is(tenure.incarnation())
-                && request.holder() != 0
-                && generation > 0
-                && !isCallers;
+                && isAnothers
+                && (followsRestore || named.isForeign() || !(isDated || named.isAncestor()));
+        boolean isAnotherClusters = named.isForeign() && isAnothers && (isDated || tenure.generation() == 0);
         if (request.generation() == null) {
             reportWritten(leadership, writer, request, call);
-        } else if (followsRestore && !tenure.mixed()) {
+        } else if ((followsRestore || isAnotherClusters) && !tenure.mixed()) {
             reportFenced(leadership, writer, request, call);
         } else if (tenure.generation() <= generation && !mayBeReissued) {
             reportWritten(leadership, writer, request, call);
@@ -238,10 +240,23 @@ final class Sequencer {
     /** For attempts that need no new fence. */
     private void reportFenced(
             Leadership leadership, Writer writer, StatusRequest request, PendingCall<WriteStatus> call) {
-        if (hasLease(leadership)) {
-            hold(leadership, writer.lastRecord, call, notWritten(leadership, writer, request), null, false);
-        } else {
+        if (!hasLease(leadership)) {
             call.refuse(admission.noQuorum());
+            return;
+        }
+        WriteStatus fenced = notWritten(leadership, writer, request);
+        long record = writer.lastRecord;
+        boolean wouldWait = request.settlesAttempts() && request.needsDurable(false) && fenced.level() != Level.DURABLE;
+        if (wouldWait && writer.generationRecord == 0) {
+            searches.findAny(
+                    leadership,
+                    request.producer(),
+                    writer.lastUntrackedRecord,
+                    call,
+                    isAny -> hold(
+                            leadership, record, call, isAny ? fenced : fenced.withLevel(Level.DURABLE), null, false));
+        } else {
+            hold(leadership, record, call, fenced, null, false);
         }
     }
 
@@ -346,6 +361,9 @@ final class Sequencer {
                 request.batch().bytes())) {
             writer.lastRecord = replica.lastNumber();
             if (request.hasProducer()) {
+                if (origin.generation() > writer.producer.generation()) {
+                    writer.generationRecord = writer.lastRecord;
+                }
                 writer.producer.wrote(origin, context.wal().incarnation(), position, rows);
             }
             rowsWritten.add(rows);
@@ -390,6 +408,7 @@ final class Sequencer {
         }
         writer.producer.fenced(origin, context.wal().incarnation());
         writer.lastRecord = replica.lastNumber();
+        writer.generationRecord = writer.lastRecord;
         return null;
     }
 

@@ -175,6 +175,72 @@ class HoldersTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"0", "1"})
+    void aBatchThatAHolderInheritedStaysWrittenAfterARestore(int generation) {
+        Scene scene = new Scene(1);
+        write(scene, scene.world.promises.newWrite(0, ID, 0, 1), generation, 0);
+        for (int restores = 1; restores <= 2; restores++) {
+            var taking = new StatusRequest(TABLE, ID, StatusRequest.UNUSED_SEQUENCE, restores, restores, 0, null, 700);
+            WriteStatus held = status(scene, taking).value();
+            var asked = new StatusRequest(TABLE, ID, 0, held.generation(), restores, held.incarnation(), null, 700);
+            assertThat(status(scene, asked).value().written()).isTrue();
+
+            restore(scene, restores);
+
+            assertThat(status(scene, asked).problem()).isNull();
+            assertThat(status(scene, asked).value().written()).isTrue();
+        }
+    }
+
+    @Test
+    void aBatchFromBeforeAnotherClustersRestoreIsNotThatOfItsHolder() {
+        Scene scene = new Scene(1);
+        write(
+                scene,
+                scene.world.promises.newWrite(0, ID, 0, 1),
+                status(scene, opening(7)).value().generation(),
+                0);
+        restore(scene, 1);
+        long ofAnotherHistory = status(scene, opening(8)).value().incarnation() ^ (1L << 40);
+
+        var reply = status(scene, new StatusRequest(TABLE, ID, 0, 1, 9, ofAnotherHistory, null, 700));
+
+        assertThat(reply.problem()).isNull();
+        assertThat(reply.value().written()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, false", "true, true"})
+    void aFenceKeepsItsLevelInAnOutage(boolean failsOver, boolean writesAgain) {
+        for (Level level : List.of(Level.DURABLE, Level.REPLICATED)) {
+            Scene scene = new Scene(1);
+            scene.lake.seals = _ -> level == Level.DURABLE;
+            status(scene, 0, 0);
+            writeAsAnother(scene, 0);
+            scene.scheduler.runFor(5_000);
+            scene.lake.seals = _ -> false;
+            writeAsAnother(scene, 1);
+            if (failsOver) {
+                scene.controller.elect(0, "n1");
+                scene.settle();
+            }
+            if (writesAgain) {
+                write(scene, scene.world.promises.newWrite(0, ID, 0, 1), 1, 0);
+            }
+
+            var asked = new StatusRequest(TABLE, ID, 0, 0, 700).at(Level.DURABLE);
+            assertThat(status(scene, asked).value().level()).isEqualTo(level);
+        }
+    }
+
+    private static void writeAsAnother(Scene scene, long sequence) {
+        Write write = scene.world.promises.newWrite(0, "q", sequence, 1);
+        Reply<WriteAck> reply = scene.ask(
+                listener -> scene.requests.write(scene.world.leader(0), write, 0, Level.REPLICATED, listener));
+        assertThat(reply.problem()).isNull();
+    }
+
     @Test
     void whatAnEarlierReleaseDidNotStoreIsUnknownAndAllLaterBatchesAreSettled() {
         Scene scene = new Scene(1);
