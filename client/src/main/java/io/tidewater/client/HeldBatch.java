@@ -30,7 +30,7 @@ record HeldBatch(
     }
 
     void fail(Problem problem) {
-        RuntimeException failure = problem.toException();
+        RuntimeException failure = problem.withRetryHint().toException();
         acknowledged.completeExceptionally(failure);
         safe.completeExceptionally(failure);
     }

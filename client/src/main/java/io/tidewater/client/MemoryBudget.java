@@ -59,6 +59,7 @@ final class MemoryBudget {
     private static TidewaterException refusal(String message) {
         return Problem.of(ErrorCode.OVERLOADED, message)
                 .withOutcome(Outcome.NOT_WRITTEN)
+                .withRetryHint()
                 .toException();
     }
 }

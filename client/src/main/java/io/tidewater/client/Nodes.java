@@ -182,6 +182,11 @@ final class Nodes {
         unanswered.forEach(call -> call.answer.completeExceptionally(closed()));
     }
 
+    static TidewaterException withRetryHint(TidewaterException failure) {
+        Problem hinted = failure.problem().withRetryHint();
+        return hinted.equals(failure.problem()) ? failure : hinted.toException();
+    }
+
     static TidewaterException closed() {
         return new TidewaterException(ErrorCode.INVALID_REQUEST, "The client is closed");
     }
@@ -261,7 +266,7 @@ final class Nodes {
             if (safe && problem.code().isTransient() && NANOSECONDS.toMillis(delayNanos) < deadline.remainingMillis()) {
                 loop().schedule(this::attempt, delayNanos, NANOSECONDS);
             } else {
-                answer.completeExceptionally(failure);
+                answer.completeExceptionally(withRetryHint(failure));
             }
         }
     }

@@ -10,7 +10,6 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
@@ -37,20 +36,30 @@ public final class Producer implements AutoCloseable {
     private final Sender sender;
     private final String bookmark;
     private final int columns;
+    /** Of the ID's latest batch when it was opened. */
+    private final WriteStatus inherited;
 
     // Guarded by this.
     private @Nullable OpenBatch open;
     private long nextSequence;
     private @Nullable CompletableFuture<WriteAck> lastSafe;
+    private @Nullable CompletableFuture<Void> inheritedDurable;
     /** Set by the first call of {@link #close}, and done once every batch has its outcome. */
     private @Nullable CompletableFuture<?> closing;
 
-    Producer(Table table, ProducerOptions options, WriteStatus opened, Session session, Sender sender) {
+    Producer(
+            Table table,
+            ProducerOptions options,
+            WriteStatus opened,
+            WriteStatus inherited,
+            Session session,
+            Sender sender) {
         this.table = table;
         this.options = options;
         this.nextSequence = opened.nextSequence();
         this.bookmark = Objects.requireNonNullElse(opened.bookmark(), "");
         this.columns = table.schema().fingerprint();
+        this.inherited = inherited;
         this.session = session;
         this.sender = sender;
     }
@@ -166,11 +175,7 @@ public final class Producer implements AutoCloseable {
     /** Takes no more rows, and sends what is lingering. */
     synchronized CompletableFuture<?> beginClosing() {
         if (closing == null) {
-            sendOpenBatch();
-            // What it inherited is replicated already.
-            boolean isDone = lastSafe == null && options.level() != Level.DURABLE;
-            closing =
-                    (isDone ? CompletableFuture.completedFuture(null) : flush()).whenComplete((_, _) -> sender.close());
+            closing = flush().whenComplete((_, _) -> sender.close());
         }
         return closing;
     }
@@ -184,28 +189,33 @@ public final class Producer implements AutoCloseable {
 
     /** A resumed job skips the batches of earlier holders, which may have stopped short of the level. */
     private CompletableFuture<Token> coverInherited() {
-        long batches = nextSequence;
-        if (batches == 0) {
+        if (nextSequence == 0) {
             return CompletableFuture.completedFuture(Token.of(List.of()));
         }
-        return table.status(id(), StatusRequest.LATEST_SEQUENCE).thenCompose(latest -> {
-            Token token = latest.token();
-            if (token == null || latest.nextSequence() < batches) {
-                throw new TidewaterException(
-                        ErrorCode.POSITION_LOST, "A restore has lost earlier batches of producer " + id());
-            }
-            return options.level() == Level.DURABLE && latest.level() != Level.DURABLE
-                    ? sender.whenDurable(token).thenApply(_ -> token)
-                    : CompletableFuture.completedFuture(token);
-        });
+        Token token = inherited.token();
+        if (token == null || inherited.nextSequence() < nextSequence) {
+            return CompletableFuture.failedFuture(new TidewaterException(
+                    ErrorCode.POSITION_LOST, "A restore has lost earlier batches of producer " + id()));
+        }
+        if (options.level() != Level.DURABLE || inherited.level() == Level.DURABLE) {
+            return CompletableFuture.completedFuture(token);
+        }
+        if (inheritedDurable == null || inheritedDurable.isCompletedExceptionally()) {
+            inheritedDurable = sender.whenDurable(token);
+        }
+        return inheritedDurable.thenApply(_ -> token);
     }
 
     /** A batch from another lookup, or of another table, goes under its own columns, for the node to judge. */
     private int columnsOf(ColumnBatch batch) {
         List<Column> own = table.schema().columns();
-        return own.equals(batch.builtFor()) || Set.copyOf(own).containsAll(batch.builtFor())
-                ? columns
-                : Schema.fingerprintOf(batch.builtFor());
+        if (own.equals(batch.builtFor()) || Set.copyOf(own).containsAll(batch.builtFor())) {
+            return columns;
+        }
+        // Only a builder for a whole schema stamps. Of any other's columns, the node can tell just those in the batch.
+        return Schema.fingerprintOf(batch.builtFor().stream()
+                .filter(column -> batch.hasStamp() || batch.indexOf(column.fieldId()) >= 0)
+                .toList());
     }
 
     private synchronized void endLinger(long sequence) {
@@ -234,6 +244,7 @@ public final class Producer implements AutoCloseable {
         if (cause != null) {
             throw cause.withCode(cause.code(), "Producer %s has stopped: %s".formatted(id(), cause.message()))
                     .withOutcome(Outcome.NOT_WRITTEN)
+                    .withRetryHint()
                     .toException();
         }
     }

@@ -82,8 +82,10 @@ public final class Table {
             }
             hold = hold.after(taken);
         } while (!taken.held());
+        WriteStatus inherited =
+                taken.nextSequence() == 0 ? taken : Blocking.await(status(options.id(), StatusRequest.LATEST_SEQUENCE));
         Sender sender = new Sender(this, options, hold, session, router);
-        Producer producer = new Producer(this, options, taken, session, sender);
+        Producer producer = new Producer(this, options, taken, inherited, session, sender);
         session.producers().add(producer);
         sender.start();
         return producer;

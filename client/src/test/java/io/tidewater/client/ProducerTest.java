@@ -174,6 +174,43 @@ class ProducerTest {
     }
 
     @Test
+    void aResumedProducerThatSentNothingHasItsTokenAfterTheClientIsClosed() {
+        cluster.durable.complete(Empty.VALUE);
+        for (Level level : Level.values()) {
+            WriteAck earlier;
+            Producer resumed;
+            try (TidewaterClient client = cluster.client().build()) {
+                earlier = client.table("t").producer(OPTIONS).send(batchOf(0)).join();
+                resumed = client.table("t").producer(OPTIONS.level(level));
+            }
+
+            assertThat(resumed.flush().join().marks()).isEqualTo(earlier.token().marks());
+        }
+    }
+
+    @Test
+    void theClientsOwnRefusalsHaveAHintAndAnOutcome() {
+        cluster.overloaded = true;
+        TidewaterClient client =
+                cluster.client().bufferBytes(1).timeout(Duration.ofSeconds(3)).build();
+        Table table = client.table("t");
+        Producer impatient = table.producer(IMPATIENT);
+        table.producer("patient").send(batchOf(0));
+        Problem full = problemOf(() -> impatient.send(batchOf(0)));
+        cluster.overloaded = false;
+        cluster.beforeStatus = () -> {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "No leader answers");
+        };
+        Problem unsettled = problemOf(() -> table.status("p", 0).join());
+        client.close();
+
+        assertThat(List.of(full, unsettled))
+                .extracting(Problem::retryAfterMillis)
+                .doesNotContainNull();
+        assertThat(unsettled.outcome()).isEqualTo(Outcome.UNKNOWN);
+    }
+
+    @Test
     void aFullBufferHoldsTheCallerBackUntilTheClusterDrainsIt() throws InterruptedException {
         cluster.overloaded = true;
         try (TidewaterClient client = cluster.client().bufferBytes(10_000).build()) {

@@ -131,15 +131,23 @@ class AlteredColumnsTest {
         assertThatThrownBy(producer::close).hasMessageContaining("Look the table up again");
     }
 
-    /** A batch names its columns by one fingerprint, and nodes know only those of whole schemas. */
     @Test
-    void expectedFailureABatchOfSomeColumnsFromBeforeARenameIsRefusedByALaterProducer() {
-        BatchBuilder ids = new BatchBuilder(create("subset").schema().columns().subList(0, 1));
+    void aBatchOfSomeColumnsFollowsARenameUntilAnotherColumnTakesTheName() {
+        Table before = create("subset");
+        BatchBuilder ids = new BatchBuilder(before.schema().columns().subList(0, 1));
+        BatchBuilder reversed = new BatchBuilder(before.schema().columns().reversed());
         alter("subset", "RENAME COLUMN id TO meter");
         Producer producer = client.table("subset").producer("p");
 
-        assertIsRefused(producer.send(ids.addRow(1L).build()));
-        assertThatThrownBy(producer::close).hasMessageContaining("another table's");
+        producer.send(ids.addRow(1L).build()).join();
+        producer.send(reversed.addRow("a", 2L).build()).join();
+        producer.send(reversed.addRow(null, 3L).buildForWrite()).join();
+        alter("subset", "ADD COLUMN id BIGINT");
+
+        assertIsRefused(producer.send(ids.addRow(4L).build()));
+        assertThatThrownBy(producer::close).hasMessageContaining("has given its name to another");
+        assertThat(cluster.sql(0, "SELECT meter FROM subset ORDER BY 1").get("rows"))
+                .hasToString("[[1],[2],[3]]");
     }
 
     @Test

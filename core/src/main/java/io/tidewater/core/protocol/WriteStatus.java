@@ -28,7 +28,7 @@ public record WriteStatus(
         @Nullable String bookmark) {
     /** A status call that fails has written nothing itself, but its caller would take {@code NOT_WRITTEN} for the batch's outcome. */
     public static Problem failure(Problem cause) {
-        return cause.outcome() == Outcome.NOT_WRITTEN ? cause.withOutcome(Outcome.UNKNOWN) : cause;
+        return cause.outcome() == Outcome.WRITTEN ? cause : cause.withOutcome(Outcome.UNKNOWN);
     }
 
     public WriteStatus withLevel(Level reached) {

@@ -16,6 +16,7 @@ import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.core.wire.Method;
 import io.tidewater.cuts.ExpiringRows;
@@ -39,6 +40,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks writes, takes them to their leader, and follows them to their level. Every failure has an outcome. */
@@ -118,7 +121,7 @@ public final class WriteGateway implements RowWriter {
                     .withOutcome(Outcome.NOT_WRITTEN)
                     .toException();
         }
-        Schema named = schemaWith(given.columns(), table).orElse(null);
+        Schema named = schemaOf(given, table).orElse(null);
         if (named == null) {
             return refuseColumns(table, given, access);
         }
@@ -258,13 +261,24 @@ public final class WriteGateway implements RowWriter {
         return expiringRows.append(request, logs::append);
     }
 
-    /** The latest with this fingerprint. */
-    private static Optional<Schema> schemaWith(int columns, TableDefinition table) {
-        return table.schema().fingerprint() == columns
+    /** The latest in which all columns, or just those of the batch, have the write's fingerprint. */
+    private static Optional<Schema> schemaOf(WriteRequest request, TableDefinition table) {
+        return table.schema().fingerprint() == request.columns()
                 ? Optional.of(table.schema())
                 : table.schemas().reversed().stream()
-                        .filter(schema -> schema.fingerprint() == columns)
+                        .filter(schema -> schema.fingerprint() == request.columns() || namesFieldsAs(request, schema))
                         .findFirst();
+    }
+
+    private static boolean namesFieldsAs(WriteRequest request, Schema schema) {
+        ColumnBatch batch = request.batch();
+        Map<Integer, Column> byFieldId =
+                schema.columns().stream().collect(Collectors.toMap(Column::fieldId, column -> column));
+        List<Column> named = IntStream.range(0, batch.columnCount())
+                .mapToObj(index -> byFieldId.get(batch.fieldId(index)))
+                .filter(Objects::nonNull)
+                .toList();
+        return named.size() == batch.columnCount() && Schema.fingerprintOf(named) == request.columns();
     }
 
     private static Problem outdated(TableDefinition table, String change) {
@@ -282,12 +296,10 @@ public final class WriteGateway implements RowWriter {
                     access.require(Access.Right.WRITE, table);
                     return cluster.refresh(Deadline.afterMillis(request.timeoutMillis()));
                 })
-                .thenApply(fresh ->
-                        schemaWith(request.columns(), fresh.table(table.id()).definition())
-                                        .isPresent()
-                                ? Problem.of(
-                                        ErrorCode.NOT_LEADER, "This node has only just heard of the table's columns")
-                                : outdated(table, "they are another table's, or a restored backup lacks them"))
+                .thenApply(fresh -> schemaOf(request, fresh.table(table.id()).definition())
+                                .isPresent()
+                        ? Problem.of(ErrorCode.NOT_LEADER, "This node has only just heard of the table's columns")
+                        : outdated(table, "they are another table's, or a restored backup lacks them"))
                 .handle((problem, failure) -> {
                     throw (failure == null
                                     ? problem
