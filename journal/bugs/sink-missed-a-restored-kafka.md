@@ -16,10 +16,12 @@
 
 A loss marks the partition in the table, and every opening now reads that mark. An epoch in which nothing was read may be lost freely.
 
+A partition that regains both its epoch and its end unseen answers just as it would without the loss. So a bookmark also has a *witness*: the offset and timestamp of its last record. Each opening reads that offset again, and a partition is opened again after an outage of Kafka.
+
 **A rejected idea.** After a low answer, require that its epoch ended below the bookmark. A replaced leader's followers may hold more than it had committed, so that would fail sound tasks under load.
 
-**Cost.** One more status call for each opening. An answer of an earlier epoch opens the partition again. A task fails if only a cut-off broker answers it for five minutes, and can then be restarted.
+**Cost.** One more status call and one fetch for each opening, and about 25 bytes in a bookmark, which earlier nodes overlook. An answer of an earlier epoch opens the partition again. A task fails if only a cut-off broker answers it for five minutes, and can then be restarted.
 
-**What is left.** A partition that regains both its epoch and its end while no task looks answers just as it would without the loss. Only a record's content could tell, and [a task cannot store that](sink-skipped-records-after-a-lost-tail.md). Its timestamp will not do, since transforms may change it.
+**What is left.** A transform may change timestamps, so a connector that has one stores no witness. Compaction can remove the record at that offset, and a producer can give it the same timestamp. A loss that only the witness would show is then missed.
 
-**Tests.** `SinkTaskTest.aKafkaThatWasPutBackIsAnErrorAtOnceAndForGood`, and the four after it.
+**Tests.** `SinkTaskTest.aKafkaThatWasPutBackIsAnErrorAtOnceAndForGood`, and the six after it.

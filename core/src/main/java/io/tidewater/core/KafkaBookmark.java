@@ -6,19 +6,29 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the Kafka sink stores with each batch, as {@code kafka:NEXT_OFFSET:TOPIC_ID:CONNECTOR@LEADER_EPOCH}. Nodes of earlier
- * releases take the epoch for a part of the connector.
+ * What the Kafka sink stores with each batch, as {@code kafka:NEXT_OFFSET:TOPIC_ID:CONNECTOR@LEADER_EPOCH@OFFSET=TIME}.
+ * Nodes of earlier releases take all from the first {@code @} on for a part of the connector.
  *
  * @param nextOffset every record below it is in this batch or an earlier one, or gave no row
  * @param topicId Kafka's, which tells a topic from an earlier one of the same name
  * @param connector a checksum of the name of the connector that wrote the batch
  * @param leaderEpoch one of Kafka's in which the partition had all those records, or {@link #NO_EPOCH}
+ * @param witness the batch's last record, if its timestamp is known to be Kafka's
  */
-public record KafkaBookmark(long nextOffset, String topicId, String connector, int leaderEpoch) {
+public record KafkaBookmark(
+        long nextOffset,
+        String topicId,
+        String connector,
+        int leaderEpoch,
+        @Nullable Witness witness) {
     public static final int NO_EPOCH = -1;
     public static final String DEFAULT_PREFIX = "kafka";
 
-    private static final Pattern FORMAT = Pattern.compile("kafka:(\\d{1,19}):([^:]+):([^:]+?)(?:@(-?\\d{1,9}))?");
+    private static final Pattern FORMAT =
+            Pattern.compile("kafka:(\\d{1,19}):([^:]+):([^:]+?)(?:@(-?\\d{1,9}))?(?:@(\\d{1,19})=(\\d{1,19}))?");
+
+    /** A record that was read. If its offset has another timestamp later, Kafka has given it out again. */
+    public record Witness(long offset, long timestamp) {}
 
     /** The ID of the producer that writes a topic partition's records. */
     public static String producerId(String prefix, String topic, int partition) {
@@ -31,7 +41,13 @@ public record KafkaBookmark(long nextOffset, String topicId, String connector, i
                 .map(FORMAT::matcher)
                 .filter(Matcher::matches)
                 .map(parts -> new KafkaBookmark(
-                        Long.parseLong(parts.group(1)), parts.group(2), parts.group(3), parseEpoch(parts.group(4))));
+                        Long.parseLong(parts.group(1)),
+                        parts.group(2),
+                        parts.group(3),
+                        parseEpoch(parts.group(4)),
+                        parts.group(5) == null
+                                ? null
+                                : new Witness(Long.parseLong(parts.group(5)), Long.parseLong(parts.group(6)))));
     }
 
     /** Earlier releases stored none. */
@@ -41,6 +57,7 @@ public record KafkaBookmark(long nextOffset, String topicId, String connector, i
 
     @Override
     public String toString() {
-        return "kafka:" + nextOffset + ":" + topicId + ":" + connector + "@" + leaderEpoch;
+        return "kafka:" + nextOffset + ":" + topicId + ":" + connector + "@" + leaderEpoch
+                + (witness == null ? "" : "@" + witness.offset + "=" + witness.timestamp);
     }
 }

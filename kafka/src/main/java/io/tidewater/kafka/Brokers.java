@@ -1,5 +1,6 @@
 package io.tidewater.kafka;
 
+import io.tidewater.core.KafkaBookmark.Witness;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,6 +28,9 @@ interface Brokers extends AutoCloseable {
 
     /** Whether a later leader than that of this epoch began below the offset, and so gave out offsets again. */
     CompletableFuture<Boolean> wasTruncated(TopicPartition partition, int leaderEpoch, long offset);
+
+    /** Whether another record has its offset. If none has, as after compaction, it is not. */
+    CompletableFuture<Boolean> isReplaced(TopicPartition partition, Witness witness);
 
     /** What the connector's consumer group has committed. */
     CompletableFuture<Optional<OffsetAndMetadata>> committed(TopicPartition partition);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 
 import io.tidewater.core.KafkaBookmark;
+import io.tidewater.core.KafkaBookmark.Witness;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +25,12 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +119,11 @@ final class KafkaBrokers implements Brokers {
     }
 
     @Override
+    public CompletableFuture<Boolean> isReplaced(TopicPartition partition, Witness witness) {
+        return CompletableFuture.supplyAsync(() -> findsAnother(partition, witness), reading);
+    }
+
+    @Override
     public void close() {
         admin.close(Duration.ZERO);
         reading.execute(() -> Optional.ofNullable(reader).ifPresent(KafkaConsumer::close));
@@ -147,6 +155,27 @@ final class KafkaBrokers implements Brokers {
             return records.isEmpty()
                     ? consumer.position(partition)
                     : records.getFirst().offset();
+        } finally {
+            consumer.unsubscribe();
+        }
+    }
+
+    private boolean findsAnother(TopicPartition partition, Witness witness) {
+        KafkaConsumer<byte[], byte[]> consumer = readerOf(partition);
+        try {
+            consumer.seek(partition, witness.offset());
+            for (long polls = VALIDATE_LIMIT.dividedBy(READ_LIMIT); polls > 0; polls--) {
+                List<ConsumerRecord<byte[], byte[]>> records =
+                        consumer.poll(READ_LIMIT).records(partition);
+                if (consumer.position(partition, READ_LIMIT) > witness.offset()) {
+                    return records.stream()
+                            .anyMatch(record ->
+                                    record.offset() == witness.offset() && record.timestamp() != witness.timestamp());
+                }
+            }
+            throw new TimeoutException("Offset %s of %s was not read in time".formatted(witness.offset(), partition));
+        } catch (OffsetOutOfRangeException _) {
+            return false;
         } finally {
             consumer.unsubscribe();
         }

@@ -28,6 +28,8 @@ final class LogWatch {
     private @Nullable Asked asked;
     private long askedMillis;
     private boolean failed;
+    /** Kafka may come back from a backup, with the same epoch and a higher end. */
+    private boolean wasKafkaAway;
 
     private long quietAt;
     private long quietSinceMillis;
@@ -55,7 +57,7 @@ final class LogWatch {
         askedMillis = nowMillis;
     }
 
-    /** False if the table or the partition's leader has changed. What is not yet trusted must then be read again. */
+    /** False if the table or the partition's leader has changed, or Kafka is back. What is not yet trusted must then be read again. */
     boolean advance(boolean paused, long nowMillis) {
         if (paused || quietAt != offsets.next()) {
             quietAt = offsets.next();
@@ -75,6 +77,7 @@ final class LogWatch {
         failed = done.answer().isCompletedExceptionally()
                 && isPassing(done.answer().exceptionNow());
         if (failed) {
+            wasKafkaAway |= done.answer().exceptionNow() instanceof RetriableException;
             LOG.warn(
                     "{} or its table was not described: {}",
                     partition,
@@ -82,7 +85,7 @@ final class LogWatch {
             return true;
         }
         Log log = done.answer().join().orElse(null);
-        if (log == null || offsets.hasOtherLeader(log)) {
+        if (log == null || wasKafkaAway || offsets.hasOtherLeader(log)) {
             return false;
         }
         failed = !offsets.onAnswer(done.question(), log);

@@ -1,6 +1,7 @@
 package io.tidewater.kafka;
 
 import io.tidewater.core.KafkaBookmark;
+import io.tidewater.core.KafkaBookmark.Witness;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.kafka.Destination.Writer;
 import java.util.ArrayDeque;
@@ -10,6 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's rows, from their records until they are replicated. A batch leaves once all that its bookmark passes is
@@ -18,7 +20,8 @@ import org.apache.kafka.connect.sink.SinkRecord;
 final class Outbox {
     private static final int BATCH_BYTES = 256 << 10;
 
-    private record Full(ColumnBatch rows, long nextOffset) {}
+    private record Full(
+            ColumnBatch rows, long nextOffset, @Nullable Witness witness) {}
 
     private record Sent(long sizeBytes, long nextOffset, CompletableFuture<?> replicated) {}
 
@@ -27,16 +30,20 @@ final class Outbox {
     private final Writer writer;
     private final PartitionOffsets offsets;
     private final String connector;
+    private final boolean hasTransforms;
     private final RowBatch open;
     private final Deque<Full> full = new ArrayDeque<>();
     private final Deque<Sent> sent = new ArrayDeque<>();
     private final Deque<Report> reports = new ArrayDeque<>();
     private long heldBytes;
+    private long lastOffset;
+    private @Nullable Long lastTimestamp;
 
     Outbox(Writer writer, PartitionOffsets offsets, SinkConfig config) {
         this.writer = writer;
         this.offsets = offsets;
         this.connector = config.connectorChecksum();
+        this.hasTransforms = config.hasTransforms();
         this.open = new RowBatch(writer.shape().schema(), config);
     }
 
@@ -47,7 +54,9 @@ final class Outbox {
     /** @throws org.apache.kafka.connect.errors.DataException if the record is bad; it is not taken then */
     void add(SinkRecord record) {
         open.add(record);
-        offsets.take(record.originalKafkaOffset());
+        lastOffset = record.originalKafkaOffset();
+        lastTimestamp = record.timestamp();
+        offsets.take(lastOffset);
         if (open.sizeBytes() >= BATCH_BYTES) {
             seal();
         }
@@ -91,7 +100,9 @@ final class Outbox {
 
     private void seal() {
         if (open.sizeBytes() > 0) {
-            full.add(new Full(open.take(), offsets.next()));
+            // A transform may have changed the timestamp.
+            Witness witness = hasTransforms || lastTimestamp == null ? null : new Witness(lastOffset, lastTimestamp);
+            full.add(new Full(open.take(), offsets.next(), witness));
             heldBytes += full.getLast().rows().sizeBytes();
         }
     }
@@ -110,7 +121,8 @@ final class Outbox {
                     batch.nextOffset(),
                     offsets.checkpoint().topicId(),
                     connector,
-                    offsets.checkpoint().leaderEpoch());
+                    offsets.checkpoint().leaderEpoch(),
+                    batch.witness());
             sent.add(new Sent(
                     batch.rows().sizeBytes(), batch.nextOffset(), writer.send(batch.rows(), bookmark.toString())));
         }

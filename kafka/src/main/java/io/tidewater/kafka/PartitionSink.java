@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.KafkaBookmark;
+import io.tidewater.core.KafkaBookmark.Witness;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.kafka.Brokers.Log;
 import io.tidewater.kafka.Destination.Shape;
@@ -400,24 +401,34 @@ final class PartitionSink {
             throw new ConnectException("There is no table %s for the topic %s. Create it, or see %s and %s"
                     .formatted(table, partition.topic(), SinkConfig.TABLES, SinkConfig.CREATE));
         }
+        KafkaBookmark bookmark = writer == null ? null : ownBookmark(writer);
         PartitionOffsets offsets = PartitionOffsets.resume(
                 partition,
                 writer == null ? Checkpoint.NO_TABLE : writer.shape().tableId(),
-                writer == null ? null : ownBookmark(writer),
+                bookmark,
                 opened.committed(),
                 opened.log(),
                 opened.assigned(),
                 config);
+        return new Checking(offsets, wasTruncated(writer, offsets, bookmark == null ? null : bookmark.witness()));
+    }
+
+    /** The signs of a loss can pass as the log grows, so one that was seen is marked in the table. */
+    private CompletableFuture<Boolean> wasTruncated(
+            @Nullable Writer writer, PartitionOffsets offsets, @Nullable Witness witness) {
+        CompletableFuture<Boolean> found = writer == null
+                ? completedFuture(false)
+                : writer.generationOf(offsets.truncationMarker()).thenApply(marks -> marks > 0);
         OptionalInt epoch = offsets.epochToCheck();
         long next = offsets.next();
-        // The signs of a loss can pass as the log grows, so one that was seen is remembered.
-        CompletableFuture<Integer> marks =
-                writer == null ? completedFuture(0) : writer.generationOf(offsets.truncationMarker());
-        return new Checking(
-                offsets,
-                marks.thenCompose(count -> count == 0 && epoch.isPresent()
-                        ? brokers.wasTruncated(partition, epoch.getAsInt(), next)
-                        : completedFuture(count > 0)));
+        if (epoch.isPresent()) {
+            found = found.thenCompose(
+                    is -> is ? completedFuture(true) : brokers.wasTruncated(partition, epoch.getAsInt(), next));
+        }
+        if (witness != null && !offsets.isAheadOfLeader()) {
+            found = found.thenCompose(is -> is ? completedFuture(true) : brokers.isReplaced(partition, witness));
+        }
+        return found;
     }
 
     private void begin(@Nullable Writer writer, PartitionOffsets offsets, long nowMillis) {

@@ -203,6 +203,10 @@ final class SinkConfig extends AbstractConfig {
         return consumerSetting("auto.offset.reset", "earliest").equals("latest");
     }
 
+    boolean hasTransforms() {
+        return !other("transforms").isBlank();
+    }
+
     String connectorChecksum() {
         return checksum(other("name"), 8);
     }

@@ -2,6 +2,7 @@ package io.tidewater.kafka;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tidewater.core.KafkaBookmark.Witness;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -22,6 +23,7 @@ final class FakeTopic implements Brokers {
     static final Object FILTERED = "filtered";
 
     final NavigableMap<Long, Object> records = new TreeMap<>();
+    final Map<Long, Long> timestamps = new HashMap<>();
     String id = "first";
     int leaderEpoch;
     int replicas = 3;
@@ -42,6 +44,7 @@ final class FakeTopic implements Brokers {
     }
 
     void append(Object value) {
+        timestamps.merge(end, 1L, Long::sum);
         records.put(end++, value);
     }
 
@@ -70,6 +73,12 @@ final class FakeTopic implements Brokers {
     public CompletableFuture<Boolean> wasTruncated(TopicPartition partition, int epoch, long offset) {
         return completedFuture(
                 epochStarts.tailMap(epoch, false).values().stream().anyMatch(first -> first < offset));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isReplaced(TopicPartition partition, Witness witness) {
+        return completedFuture(
+                records.containsKey(witness.offset()) && timestamps.get(witness.offset()) != witness.timestamp());
     }
 
     void makeAgain() {

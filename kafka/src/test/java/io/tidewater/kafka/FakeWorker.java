@@ -73,7 +73,8 @@ final class FakeWorker implements SinkTaskContext {
                 if (!entry.getValue().equals(FakeTopic.FILTERED)) {
                     var record =
                             new SinkRecord(PARTITION.topic(), 0, null, null, null, entry.getValue(), entry.getKey());
-                    polled.add(record.newRecord(renamedTo, 0, null, null, null, record.value(), null));
+                    polled.add(record.newRecord(
+                            renamedTo, 0, null, null, null, record.value(), topic.timestamps.get(entry.getKey())));
                 }
             }
             position = topic.records.ceilingKey(position) == null ? topic.end : position;

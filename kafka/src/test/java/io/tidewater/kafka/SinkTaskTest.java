@@ -314,11 +314,25 @@ class SinkTaskTest {
         assertThat(cluster.ids()).isEqualTo(range(0, 6));
     }
 
-    /** Kafka then tells of the partition just what it would without the loss. */
-    @Test
-    void expectedFailureRecordsAreSkippedIfKafkaRegainsItsEpochAndEndWhileNoTaskRuns() {
-        havingReadFiveInEpochOne().revoke();
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aKafkaThatRegainedItsEpochAndEndUnseenIsKnownByItsRecords(boolean restarts) {
+        FakeWorker worker = havingReadFiveInEpochOne();
+        topic.answers = false;
+        settle(worker);
         topic.putBack(1, 3);
+        topic.appendRows(10);
+        topic.answers = true;
+
+        assertIsCutShortForGood(restarts ? worker(Map.of()) : worker);
+    }
+
+    /** Kafka then tells of the partition just what it would without the loss, and the records' own timestamps are not known. */
+    @Test
+    void expectedFailureTransformedRecordsAreSkippedIfKafkaRegainsItsEpochAndEndUnseen() {
+        topic.appendRows(5);
+        settle(worker(Map.of("transforms", "any")));
+        topic.putBack(0, 3);
         List.of(103L, 104L, 105L).forEach(id -> topic.append(Map.of("id", id)));
         running();
 
