@@ -10,6 +10,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
@@ -36,14 +37,15 @@ public final class Producer implements AutoCloseable {
     private final Sender sender;
     private final String bookmark;
     private final int columns;
-    /** Of the ID's latest batch when it was opened. */
-    private final WriteStatus inherited;
 
     // Guarded by this.
     private @Nullable OpenBatch open;
     private long nextSequence;
     private @Nullable CompletableFuture<WriteAck> lastSafe;
-    private @Nullable CompletableFuture<Void> inheritedDurable;
+    /** Covers the batches that the ID had when it was opened. */
+    private CompletableFuture<WriteStatus> inherited;
+
+    private @Nullable CompletableFuture<Token> inheritedSafe;
     /** Set by the first call of {@link #close}, and done once every batch has its outcome. */
     private @Nullable CompletableFuture<?> closing;
 
@@ -51,7 +53,7 @@ public final class Producer implements AutoCloseable {
             Table table,
             ProducerOptions options,
             WriteStatus opened,
-            WriteStatus inherited,
+            CompletableFuture<WriteStatus> inherited,
             Session session,
             Sender sender) {
         this.table = table;
@@ -175,7 +177,11 @@ public final class Producer implements AutoCloseable {
     /** Takes no more rows, and sends what is lingering. */
     synchronized CompletableFuture<?> beginClosing() {
         if (closing == null) {
-            closing = flush().whenComplete((_, _) -> sender.close());
+            sendOpenBatch();
+            // What it inherited is replicated already.
+            boolean isDone = lastSafe == null && options.level() != Level.DURABLE;
+            closing =
+                    (isDone ? CompletableFuture.completedFuture(null) : flush()).whenComplete((_, _) -> sender.close());
         }
         return closing;
     }
@@ -189,21 +195,28 @@ public final class Producer implements AutoCloseable {
 
     /** A resumed job skips the batches of earlier holders, which may have stopped short of the level. */
     private CompletableFuture<Token> coverInherited() {
-        if (nextSequence == 0) {
+        long batches = nextSequence;
+        if (batches == 0) {
             return CompletableFuture.completedFuture(Token.of(List.of()));
         }
-        Token token = inherited.token();
-        if (token == null || inherited.nextSequence() < nextSequence) {
-            return CompletableFuture.failedFuture(new TidewaterException(
-                    ErrorCode.POSITION_LOST, "A restore has lost earlier batches of producer " + id()));
+        if (inherited.isCompletedExceptionally()) {
+            inherited = table.status(id(), StatusRequest.LATEST_SEQUENCE);
         }
-        if (options.level() != Level.DURABLE || inherited.level() == Level.DURABLE) {
-            return CompletableFuture.completedFuture(token);
+        if (inheritedSafe == null || inheritedSafe.isCompletedExceptionally()) {
+            inheritedSafe = inherited.thenCompose(latest -> reachLevel(latest, batches));
         }
-        if (inheritedDurable == null || inheritedDurable.isCompletedExceptionally()) {
-            inheritedDurable = sender.whenDurable(token);
+        return inheritedSafe.copy();
+    }
+
+    private CompletableFuture<Token> reachLevel(WriteStatus latest, long batches) {
+        Token token = latest.token();
+        if (token == null || latest.nextSequence() < batches) {
+            throw new TidewaterException(
+                    ErrorCode.POSITION_LOST, "A restore has lost earlier batches of producer " + id());
         }
-        return inheritedDurable.thenApply(_ -> token);
+        return options.level() == Level.DURABLE && latest.level() != Level.DURABLE
+                ? sender.whenDurable(token).thenApply(_ -> token)
+                : CompletableFuture.completedFuture(token);
     }
 
     /** A batch from another lookup, or of another table, goes under its own columns, for the node to judge. */

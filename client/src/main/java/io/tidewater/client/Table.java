@@ -82,8 +82,11 @@ public final class Table {
             }
             hold = hold.after(taken);
         } while (!taken.held());
-        WriteStatus inherited =
-                taken.nextSequence() == 0 ? taken : Blocking.await(status(options.id(), StatusRequest.LATEST_SEQUENCE));
+        CompletableFuture<WriteStatus> inherited = taken.nextSequence() == 0
+                ? CompletableFuture.completedFuture(taken)
+                : status(options.id(), StatusRequest.LATEST_SEQUENCE);
+        // Nodes of 0.4.0 refuse that call, and only an idle producer's flush needs its answer.
+        Blocking.await(inherited.handle((_, _) -> true));
         Sender sender = new Sender(this, options, hold, session, router);
         Producer producer = new Producer(this, options, taken, inherited, session, sender);
         session.producers().add(producer);
