@@ -57,6 +57,13 @@ class SmallNodeRequestsTest {
     }
 
     @Test
+    void aBodyThatLeavesNoBuffersToReplicateItsRowsIsTooLarge() {
+        assertThat(cluster.write(0, "notes", "", (row(1_000) + " ".repeat(700)).repeat(30_000))
+                        .text())
+                .contains("TOO_LARGE", "not_written");
+    }
+
+    @Test
     void anInsertDoesNotWaitForTheMemoryOfItsOwnParameter() throws SQLException {
         try (Connection connection = beginBlock();
                 PreparedStatement insert = connection.prepareStatement("INSERT INTO notes VALUES (?)")) {

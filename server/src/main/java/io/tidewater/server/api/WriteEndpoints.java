@@ -164,6 +164,8 @@ public final class WriteEndpoints {
                                 small ? Runnable::run : services.workers().decoders())
                         .join());
         memory.shrinkTo(batch.sizeBytes());
+        // Network buffers will hold the body beside a copy of the rows for each other replica.
+        memory.requirePossible(exchange.bodyBytes() + 2L * batch.sizeBytes());
         return batch;
     }
 
