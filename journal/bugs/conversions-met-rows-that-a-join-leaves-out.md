@@ -16,6 +16,6 @@ My first version took a column's type only from `KeyFlow`, which knows no bare n
 
 **Cost.** A block with a join or a subquery whose WHERE converts a text column, by a cast too, is no longer aggregated on each node in a broadcast join. Its filter still runs there.
 
-**What is left.** SQL promises no order of conditions, so others that can fail still may, as in one DuckDB on other data: those in ON, `strptime`, and a text column against a parameter that is a number. A plan serves all values of a parameter, and `key = $1` must stay a lookup.
+Other conditions get [a second plan](conversions-in-on-and-subqueries-met-rows-left-out.md).
 
 **Tests.** `DifferentialSqlTest.aConversionFailsOnlyOnRowsThatReachIt`. The two statements that were expected to fail are now in `tricky-queries.sql`.

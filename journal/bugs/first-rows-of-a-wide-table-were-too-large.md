@@ -11,7 +11,6 @@ and choosing by width beforehand would have made a full sort of queries that fit
 
 **Cost.** A statement with a limit that never fits is refused twice before its client hears of it.
 
-**What is left.** DuckDB's sort has a bound too: it fails when about 120,000 rows, or all if they are fewer, outgrow its memory. On those nodes 30,000 rows of 1,000 columns, about 360 MB, still get `TOO_LARGE`.
-Neither `debug_force_external` nor `preserve_insertion_order` changed that. It would take a sort of our own, or one that fetches the other columns afterwards.
+DuckDB's sort has [a bound too](a-sort-of-many-wide-rows-was-too-large.md).
 
-**Tests.** `EngineProcessTest.theFirstOfFewWideRowsAreFound` fails without the fix, and `expectedFailureOfASortOfManyWideRows` shows what is left.
+**Test.** `EngineProcessTest.theFirstOfFewWideRowsAreFound` fails without the fix.

@@ -1,24 +1,19 @@
 package io.tidewater.server;
 
-import org.junit.jupiter.api.Test;
-import io.tidewater.server.sql.Answer;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import io.tidewater.client.Query;
 import io.tidewater.client.TidewaterClient;
-import io.tidewater.core.ErrorCode;
-import io.tidewater.core.TidewaterException;
+import io.tidewater.server.sql.Answer;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The right side has keys that the left lacks. */
@@ -107,13 +102,17 @@ class OuterAsOfJoinTest {
     void usingMergesColumnsAndEachSideKeepsItsOwn(String items, String type, String rows) {
         String join = "SELECT %s FROM readings l ASOF %s JOIN tariffs t USING (k, t)".formatted(items, type);
 
-        assertThat(client.query("SELECT list_sort(list(row(*COLUMNS(*))))::TEXT FROM (" + join + ")").toList().getFirst().get(0))
+        assertThat(client.query("SELECT list_sort(list(row(*COLUMNS(*))))::TEXT FROM (" + join + ")")
+                        .toList()
+                        .getFirst()
+                        .get(0))
                 .isEqualTo(rows);
     }
 
     @Test
     void ofEqualRightRowsOnlyOneIsTaken() {
-        assertThat(client.query("SELECT l.k FROM readings l ASOF FULL JOIN (VALUES (1), (1)) r(t) ON l.t >= r.t").toList())
+        assertThat(client.query("SELECT l.k FROM readings l ASOF FULL JOIN (VALUES (1), (1)) r(t) ON l.t >= r.t")
+                        .toList())
                 .map(row -> row.get(0))
                 .containsExactlyInAnyOrder(2L, null);
     }

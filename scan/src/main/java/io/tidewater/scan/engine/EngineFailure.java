@@ -48,9 +48,7 @@ record EngineFailure(Cause cause, boolean isHeavy, Company company) {
     TidewaterException toException() {
         if (isForMemory()) {
             return isToBlame()
-                    ? QueryErrors.of(
-                            ErrorCode.TOO_LARGE,
-                            "The query needs more memory than a node has for SQL. Narrow it, or raise node.memory")
+                    ? QueryErrors.noMemory()
                     : QueryErrors.of(ErrorCode.OVERLOADED, "The query needs more memory than others have left free");
         }
         return isToBlame()

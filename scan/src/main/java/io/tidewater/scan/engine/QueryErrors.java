@@ -4,11 +4,14 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 
 /** The ways in which running a query fails, wherever that happens. */
 public final class QueryErrors {
     private static final long RETRY_MILLIS = 500;
     private static final String ENGINE_BUG = "The SQL engine has a bug. ";
+    private static final String NO_MEMORY =
+            "The query needs more memory than a node has for SQL. Narrow it, or raise node.memory";
     static final String NO_SPILL_SPACE = "The query needs more spill space than query.spill_bytes allows";
     private static final String NO_SPILL_SPACE_LEFT = "The query needs more spill space than others have left free";
 
@@ -43,6 +46,22 @@ public final class QueryErrors {
         return failure.code() == ErrorCode.TOO_LARGE
                 || (failure.code() == ErrorCode.OVERLOADED
                         && failure.problem().message().equals(NO_SPILL_SPACE_LEFT));
+    }
+
+    static TidewaterException noMemory() {
+        return of(ErrorCode.TOO_LARGE, NO_MEMORY);
+    }
+
+    public static boolean neverFitsMemory(TidewaterException failure) {
+        return failure.code() == ErrorCode.TOO_LARGE
+                && failure.problem().message().contains(NO_MEMORY);
+    }
+
+    /** Whether an expression has failed on some row. */
+    public static boolean isDueToValue(TidewaterException failure) {
+        return failure.code() == ErrorCode.INVALID_SQL
+                && Stream.of("Conversion Error", "Invalid Input Error", "Out of Range Error")
+                        .anyMatch(failure.problem().message()::startsWith);
     }
 
     public static TidewaterException cancelled() {

@@ -106,16 +106,6 @@ class EngineProcessTest {
                 .containsExactly(List.of(98L, "LIMIT 1", "x98"), List.of(97L, "LIMIT 1", "x97"));
     }
 
-    /** A known issue: a sort should spill, but DuckDB's merge keeps about 120,000 rows in memory, however wide they are. */
-    @Test
-    void expectedFailureOfASortOfManyWideRows() {
-        String sorted =
-                "SELECT min(length(text)) FROM (SELECT repeat('x', %d) || i AS text FROM range(%d) r(i) ORDER BY i DESC OFFSET 1)";
-
-        assertThat(rows(sorted.formatted(40, 4_000_000), Map.of())).containsExactly(List.of(41L));
-        assertThat(failureOf(sorted.formatted(4_000, 40_000), Map.of()).code()).isEqualTo(ErrorCode.TOO_LARGE);
-    }
-
     /** The process may take 192 MiB, and the rows come to more. */
     @Test
     @EnabledOnOs(OS.LINUX)

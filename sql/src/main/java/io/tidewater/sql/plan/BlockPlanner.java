@@ -48,7 +48,7 @@ final class BlockPlanner {
     }
 
     /** More than any table has, and few enough for DuckDB to take as a LIMIT. */
-    private static final long ALL_ROWS = 1L << 61;
+    static final long ALL_ROWS = 1L << 61;
 
     private final Context context;
     private final Filters filters;

@@ -10,7 +10,7 @@ import java.util.Set;
 /** What a {@link KeyFlow} has found in some piece of a statement, and in all that the piece reads. */
 final class KeyFlowFacts {
     /** If all rows of {@code from}'s table meet a condition on that column, the rows of {@code to}'s that fail it can be left out. */
-    private record Link(ColumnOrigin from, ColumnOrigin to) {}
+    record Link(ColumnOrigin from, ColumnOrigin to) {}
 
     /** The generated names of the tables and materialized views. */
     final Set<String> sources = new LinkedHashSet<>();
@@ -64,6 +64,10 @@ final class KeyFlowFacts {
             }
         }
         return reached;
+    }
+
+    List<Link> linksTo(String source) {
+        return links.stream().filter(link -> link.to.source().equals(source)).toList();
     }
 
     List<ColumnOrigin> leaders() {

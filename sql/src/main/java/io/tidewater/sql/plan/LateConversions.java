@@ -16,6 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a condition that converts text, as {@code text = 10} and {@code id = 'x'} do, from failing on rows that a join or a subquery
@@ -45,32 +48,96 @@ final class LateConversions {
         return new LateConversions(statement, sources, binder).delay(statement);
     }
 
+    /**
+     * Delays all conditions of WHERE and ON that may fail, whatever that costs. Only an equality of several columns stays, and only
+     * if the block has no plain one, since a join without a key compares all pairs.
+     */
+    static Query applyToAll(Query statement) {
+        return statement.rewrite(block -> {
+            if (!(block.body() instanceof Select select)) {
+                return block;
+            }
+            List<Relation.Join> joins = select.from().nodes(Relation.Join.class).toList();
+            List<Expr> conditions = Stream.concat(
+                            Stream.of(select.where()), joins.stream().map(Relation.Join::on))
+                    .flatMap(condition -> Exprs.conjuncts(condition).stream())
+                    .toList();
+            boolean hasKey = conditions.stream().anyMatch(LateConversions::isPlainKey)
+                    || joins.stream().anyMatch(join -> !join.using().isEmpty());
+            if (!hasKey && joins.isEmpty() && conditions.stream().allMatch(Functions::isPerRow)) {
+                return block;
+            }
+            Relation from = select.from()
+                    .rewrite(relation -> relation instanceof Relation.Join join
+                                    && join.match() == Relation.Join.Match.REGULAR
+                            ? join.withOn(delay(
+                                    join.on(), plainKeys(join.on()).toList(), condition -> mayFail(condition, true)))
+                            : relation);
+            List<Expr> guards =
+                    Stream.concat(Stream.of(ANCHOR), plainKeys(select.where())).toList();
+            return block.withBody(select.withFrom(from)
+                    .withWhere(delay(select.where(), guards, condition -> mayFail(condition, hasKey))));
+        });
+    }
+
+    /** The condition, except that it passes the rows on which it would fail. */
+    static Expr passingFailures(Expr condition) {
+        Expr passes = Operator.NOT_DISTINCT_FROM.of(Expr.Cast.of(condition, "BOOLEAN"), Expr.Literal.of(true));
+        return Operator.COALESCE.of(Operator.TRY.of(passes), Expr.Literal.of(true));
+    }
+
+    private static Stream<Expr> plainKeys(@Nullable Expr condition) {
+        return Exprs.conjuncts(condition).stream().filter(LateConversions::isPlainKey);
+    }
+
+    private static boolean isPlainKey(Expr condition) {
+        return Exprs.isOperation(condition, Operator.EQUAL)
+                && condition.children().stream().allMatch(Expr.Name.class::isInstance);
+    }
+
+    private static boolean mayFail(Expr condition, boolean hasKey) {
+        return Functions.isPerRow(condition)
+                && !Comparisons.isSimple(condition)
+                && !condition.contains(node -> Exprs.isOperation(node, Operator.TRY))
+                && (hasKey
+                        || !Exprs.isOperation(condition, Operator.EQUAL)
+                        || condition.nodes(Expr.Name.class).distinct().count() < 2);
+    }
+
     private Query delay(Query written) {
         Query block = written.mapQueries(this::delay);
         KeyFlow.Block known = flow.block(written);
         if (known == null || !(block.body() instanceof Select select) || !leavesRowsOutLater(select)) {
             return block;
         }
+        return block.withBody(select.withWhere(delay(
+                select.where(),
+                List.of(ANCHOR),
+                condition -> shouldDelay(condition, known, written.equals(statement)))));
+    }
+
+    /** The chosen conditions run only on rows that meet the guards. */
+    private static @Nullable Expr delay(@Nullable Expr all, List<Expr> guards, Predicate<Expr> isChosen) {
         List<Expr> conditions = new ArrayList<>();
         List<Expr> late = new ArrayList<>();
-        for (Expr condition : Exprs.conjuncts(select.where())) {
-            if (shouldDelay(condition, known, written.equals(statement))) {
-                Expr passes = Operator.NOT_DISTINCT_FROM.of(Expr.Cast.of(condition, "BOOLEAN"), Expr.Literal.of(true));
+        for (Expr condition : Exprs.conjuncts(all)) {
+            if (isChosen.test(condition)) {
                 // DuckDB counts error() as volatile, and so refuses it within TRY.
                 if (!condition.contains(node -> Exprs.isCall(node, "error"))) {
-                    conditions.add(Operator.COALESCE.of(Operator.TRY.of(passes), Expr.Literal.of(true)));
+                    conditions.add(passingFailures(condition));
                 }
                 late.add(condition);
             } else {
                 conditions.add(condition);
             }
         }
+        Expr guard = Exprs.allOf(guards);
         Expr last = Exprs.allOf(late);
-        if (last == null) {
-            return block;
+        if (guard == null || last == null) {
+            return all;
         }
-        conditions.add(Operator.CASE.of(ANCHOR, last, Expr.Literal.NULL));
-        return block.withBody(select.withWhere(Exprs.allOf(conditions)));
+        conditions.add(Operator.CASE.of(guard, last, Expr.Literal.NULL));
+        return Exprs.allOf(conditions);
     }
 
     /**
@@ -113,6 +180,9 @@ final class LateConversions {
     private boolean mayFailToConvert(Expr node, ColumnType column) {
         if (node.children().stream().noneMatch(Expr.Name.class::isInstance)) {
             return false;
+        }
+        if (Exprs.isCall(node, "strptime")) {
+            return true;
         }
         if (node instanceof Expr.Cast cast) {
             return column.equals(ColumnType.TEXT)

@@ -2,10 +2,12 @@ package io.tidewater.sql.plan;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.scan.cache.Memo;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.sql.MetType;
 import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.spi.sql.Untyped;
@@ -43,6 +45,9 @@ public final class Planner {
             Map<String, Source> sources,
             Set<Long> smallTables,
             boolean pushesWork) {}
+
+    /** A valid statement, before any work is pushed down. */
+    private record Bound(Query query, Map<String, Source> sources, List<ResultColumn> columns, Binder binder) {}
 
     private record Translation(
             ParsedSelect statement, Map<String, Source> sources, List<String> targets, boolean isDescribed) {}
@@ -93,13 +98,53 @@ public final class Planner {
             Set<Long> smallTables,
             Arguments arguments,
             Deadline deadline) {
-        Map<Integer, Expr> literals = statement.shapingParameters().stream()
-                .collect(Collectors.toMap(number -> number, number -> arguments.literal(new Expr.Parameter(number))));
+        Map<Integer, Expr> literals = literalsOf(statement, arguments);
         Shape shape =
                 new Shape(inDuckDb(statement, sources, List.of(), deadline), literals, sources, smallTables, true);
         return statement.isRemembered() && literals.toString().length() <= MAX_CACHED_CHARS
                 ? plans.get(shape, deadline, () -> plan(shape, arguments, deadline))
                 : plan(shape, arguments, deadline);
+    }
+
+    /** Empty unless another plan may avoid this failure of the statement's ordinary one. It is not remembered. */
+    public Optional<SecondPlan> planAfter(
+            TidewaterException failure,
+            ParsedSelect statement,
+            Map<String, Source> sources,
+            Arguments arguments,
+            Deadline deadline) {
+        boolean isForMemory = QueryErrors.neverFitsMemory(failure);
+        if (!isForMemory && !QueryErrors.isDueToValue(failure)) {
+            return Optional.empty();
+        }
+        Shape shape = new Shape(
+                inDuckDb(statement, sources, List.of(), deadline),
+                literalsOf(statement, arguments),
+                sources,
+                Set.of(),
+                false);
+        Bound bound = bind(shape, arguments, deadline);
+        Binder binder = bound.binder();
+        BlockPlanner.Context context = new BlockPlanner.Context(
+                bound.sources(), Set.of(), false, binder, new ArrayList<>(), Map.of(), Set.of());
+        if (!isForMemory) {
+            return Optional.of(LateConversions.applyToAll(
+                            JoinedRowsFirst.apply(bound.query(), bound.sources(), arguments)))
+                    .filter(careful -> !careful.equals(bound.query()))
+                    .map(careful ->
+                            new SecondPlan(pushDown(careful, context, bound.columns(), null, List.of()), List.of()));
+        }
+        OwnSorts sorts = new OwnSorts(binder, arguments);
+        Query rest = sorts.apply(
+                forEngine(BlockPlanner.plan(bound.query(), context), context.reads(), bound.columns(), binder));
+        return Optional.of(new SecondPlan(
+                        new Plan(binder.print(rest), context.reads(), bound.columns(), null), sorts.taken()))
+                .filter(plan -> !plan.sorts().isEmpty());
+    }
+
+    private static Map<Integer, Expr> literalsOf(ParsedSelect statement, Arguments arguments) {
+        return statement.shapingParameters().stream()
+                .collect(Collectors.toMap(number -> number, number -> arguments.literal(new Expr.Parameter(number))));
     }
 
     /** Empty if the plan would hold for these values alone, or is not worth keeping. */
@@ -207,7 +252,7 @@ public final class Planner {
         return statement.isRemembered() ? translations.get(wanted, deadline, translate) : translate.get();
     }
 
-    private Plan plan(Shape shape, Arguments arguments, Deadline deadline) {
+    private Bound bind(Shape shape, Arguments arguments, Deadline deadline) {
         Binder binder = new Binder(engine, shape.statement().parameterCount(), arguments.values(), deadline);
         Map<String, Source> sources = new HashMap<>(shape.sources());
         shape.statement()
@@ -227,21 +272,26 @@ public final class Planner {
         shape.statement().clockWords().refuseMade(query, columns, binder);
         Query filtered = InnerFilters.apply(LateConversions.apply(query, sources, binder), sources)
                 .rewriteExpressions(Planner::narrowExists);
+        return new Bound(filtered, sources, columns, binder);
+    }
+
+    private Plan plan(Shape shape, Arguments arguments, Deadline deadline) {
+        Bound bound = bind(shape, arguments, deadline);
         int parameterCount = shape.statement().parameterCount();
         AlternativePlans alternatives = new AlternativePlans(
-                filtered,
-                sources,
+                bound.query(),
+                bound.sources(),
                 shape.smallTables(),
                 (values, limit) -> new Binder(engine, parameterCount, values.values(), limit));
         BlockPlanner.Context context = new BlockPlanner.Context(
-                sources,
+                bound.sources(),
                 shape.smallTables(),
                 shape.pushesWork(),
-                binder,
+                bound.binder(),
                 new ArrayList<>(),
                 alternatives.inferred(),
                 Set.of());
-        return pushDown(filtered, context, columns, shape.pushesWork() ? alternatives : null, List.of());
+        return pushDown(bound.query(), context, bound.columns(), shape.pushesWork() ? alternatives : null, List.of());
     }
 
     static Plan pushDown(

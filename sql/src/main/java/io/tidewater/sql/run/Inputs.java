@@ -105,6 +105,14 @@ final class Inputs {
         this.pruning = new Pruning(engine, arguments, query.deadline());
     }
 
+    /** Ends the reads so far, and gives the inputs for another plan of the statement. */
+    Inputs anew() {
+        opened.values().forEach(BatchStream::close);
+        Inputs fresh = new Inputs(engine, readers, unerased, systemTables, query, snapshot, arguments);
+        fresh.whenFetching(onFetching);
+        return fresh;
+    }
+
     /** For the scans that are opened from now on. */
     void whenFetching(Runnable action) {
         onFetching = action;

@@ -11,6 +11,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.scan.QueryWait;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.DiskSort;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
@@ -35,6 +36,7 @@ import io.tidewater.sql.plan.PlainViewChanges;
 import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Planner;
 import io.tidewater.sql.plan.Read;
+import io.tidewater.sql.plan.SecondPlan;
 import io.tidewater.sql.plan.Source;
 import io.tidewater.sql.plan.StateKind;
 import io.tidewater.sql.plan.TextParameters;
@@ -57,6 +59,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
@@ -116,8 +119,8 @@ final class Selects {
         private final Map<String, Source> sources;
         private final UnerasedReaders unerased;
         private final LiveScans scans;
-        private final Inputs inputs;
 
+        private Inputs inputs;
         private Plan plan;
 
         private Planned(
@@ -332,8 +335,32 @@ final class Selects {
 
         /** Waits for the query's turn and starts it. */
         BatchStream start() {
-            prepare();
-            return unerased.guard(open());
+            Supplier<BatchStream> first = () -> {
+                prepare();
+                return open();
+            };
+            return unerased.guard(new SecondTry(first, failure -> openAfter(failure, this::run)));
+        }
+
+        private Optional<BatchStream> openAfter(
+                TidewaterException failure, BiFunction<String, Map<String, Input>, BatchStream> run) {
+            return planner.planAfter(failure, statement, sources, arguments, query.deadline())
+                    .map(second -> {
+                        plan = second.plan();
+                        inputs = inputs.anew();
+                        Map<String, Input> named = inputs.of(plan, plan.reads().size() > 1);
+                        for (SecondPlan.Sort sort : second.sorts()) {
+                            EngineStatement keyed =
+                                    new EngineStatement(sort.sql(), arguments.values(), Map.copyOf(named));
+                            named.put(
+                                    sort.input(),
+                                    new Input.Reopened(
+                                            sort.columns(),
+                                            () -> new DiskSort(
+                                                    engine, engine.run(keyed, query.deadline()), sort.wanted())));
+                        }
+                        return run.apply(plan.sql(), named);
+                    });
         }
 
         private BatchStream open() {
@@ -348,10 +375,15 @@ final class Selects {
 
         /** Like {@link #start}, but for a write. {@code enclose} may put the coordinator's SQL inside more. */
         BatchStream startWithin(UnaryOperator<String> enclose) {
-            prepare();
-            EngineStatement enclosed = new EngineStatement(
-                    enclose.apply(plan.sql()), arguments.values(), inputs.of(plan, statement.hasJoins()));
-            return unerased.guard(query.hold(engine.runForWrite(enclosed, query.deadline()), BatchStream::close));
+            BiFunction<String, Map<String, Input>, BatchStream> run = (sql, named) -> query.hold(
+                    engine.runForWrite(
+                            new EngineStatement(enclose.apply(sql), arguments.values(), named), query.deadline()),
+                    BatchStream::close);
+            Supplier<BatchStream> first = () -> {
+                prepare();
+                return run.apply(plan.sql(), inputs.of(plan, statement.hasJoins()));
+            };
+            return unerased.guard(new SecondTry(first, failure -> openAfter(failure, run)));
         }
 
         private void prepare() {
