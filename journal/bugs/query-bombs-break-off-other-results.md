@@ -17,10 +17,12 @@ Skipping the given rows in any order needs a hash of each, and would give a grou
 
 **What was tried and failed.** `RLIMIT_DATA` on the process, 250 MiB above its use, on a real node. Three queries that never fit then failed alone, and the process lived.
 But eight ordinary queries at once ended it, since each thread's stack of 64 MiB counts and none could be started. One of the three also left the allocator with 240 MiB more reserved, which that limit counts although it is not in use.
-A limit that follows the use would still refuse memory to whoever asks next, and a refusal in a call from Java aborts the process.
+
+**A second fix.** That limit now follows the use (`MemoryCeiling`), and only while a client's result is under way beside another statement. It is lifted to start a thread. Six kinds of query that never fit broke off a result of `random()` 12 times in 12 without it, and twice in 24 with it.
+At first the allocator kept what a refused query had filled, and the next ordinary one was killed, so it is now emptied. Refusing only what could never fit stopped one kind in six. With jemalloc's `retain:false`, tried before that emptying, innocent statements were refused.
 
 **Cost, and what is left.** Every result from DuckDB is checksummed; that was not measured. An innocent heavy statement can be delayed by 5 s after a restart.
-A result whose rows come in another order the second time is still broken off by a query's first offence, by its second if it could not be blamed, and by queries that differ each time.
+Within 24 MiB of the limit, memory is refused to whoever asks next. Memory that was reserved earlier can still carry the process over it, and a result whose rows come otherwise the second time is then broken off.
 
-**Tests.** `EngineProcessTest.aResultGoesOnBesideAQueryThatNeverFits` and `aQueryThatHasEndedTheProcessIsKeptAwayFromResultsUnderWay` fail without the fix, as does `StoppedCursorsTest.aSortGoesOnWhenTheSqlProcessIsLost`. `SuspectsTest` and `GivenRowsTest` cover the rules.
+**Tests.** `EngineProcessTest.aResultGoesOnWhenTheProcessIsLost`, `aQueryThatNeverFitsFailsAloneWhileAResultIsUnderWay` and `aQueryThatHasEndedTheProcessIsKeptAwayFromResultsUnderWay` fail without the fix, as does `StoppedCursorsTest.aSortGoesOnWhenTheSqlProcessIsLost`. `SuspectsTest` and `GivenRowsTest` cover the rules.
 `EngineProcessTest.expectedFailureOfAResultWhoseRowsComeOtherwiseTheSecondTime` shows what is left.

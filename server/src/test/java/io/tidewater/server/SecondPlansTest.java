@@ -101,9 +101,8 @@ class SecondPlansTest {
     /** A known issue: a result that has begun gets no second plan. */
     @Test
     void expectedFailureOfAConversionAfterTheFirstRows() {
-        String sql =
-                "SELECT 1 FROM range(3000000) UNION ALL SELECT 1 FROM (SELECT 2 AS k, 'red' || i AS s FROM range(9) r(i) "
-                        + "UNION ALL SELECT 1, '1') c JOIN numeric_families f ON k = family AND s::INTEGER > 0";
+        String sql = "SELECT 1 FROM range(3000000) UNION ALL "
+                + "SELECT v FROM (SELECT kind, s::INTEGER AS v FROM cells) JOIN numeric_families ON kind = family";
         AtomicInteger given = new AtomicInteger();
 
         assertThatThrownBy(() -> client.query(sql).forEach(_ -> given.incrementAndGet()))

@@ -43,7 +43,7 @@ final class Bindings {
         });
     }
 
-    EngineRequest request(boolean describes, EngineStatement statement) {
+    EngineRequest request(boolean describes, EngineStatement statement, boolean isForClient) {
         return new EngineRequest(
                 describes,
                 statement.sql(),
@@ -55,7 +55,8 @@ final class Bindings {
                         .toList(),
                 ranges,
                 readsFiles,
-                statement.isLong());
+                statement.isLong(),
+                isForClient);
     }
 
     RowSource source(int slot) {

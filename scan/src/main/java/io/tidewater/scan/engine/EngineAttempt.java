@@ -22,6 +22,7 @@ final class EngineAttempt {
     /** The engine has several copies of the rows that come and go. */
     private static final long HEAVY_BYTES = 8 << 20;
 
+    private final StatementOrigin origin;
     private final boolean isSuspect;
     private final AtomicLong movedBytes = new AtomicLong();
     private final AtomicInteger busyTicks = new AtomicInteger();
@@ -35,7 +36,8 @@ final class EngineAttempt {
         T run() throws IOException;
     }
 
-    EngineAttempt(boolean isSuspect) {
+    EngineAttempt(StatementOrigin origin, boolean isSuspect) {
+        this.origin = origin;
         this.isSuspect = isSuspect;
     }
 
@@ -43,6 +45,10 @@ final class EngineAttempt {
     static boolean areHeavy(List<EngineAttempt> attempts) {
         return attempts.stream().anyMatch(each -> each.isHeavy() && !each.awaitsFirstRows())
                 || attempts.stream().mapToLong(each -> each.movedBytes.get()).sum() >= HEAVY_BYTES;
+    }
+
+    boolean goesWith(EngineAttempt other) {
+        return origin.goesWith(other.origin);
     }
 
     boolean isSuspect() {

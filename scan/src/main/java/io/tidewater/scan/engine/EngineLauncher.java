@@ -63,7 +63,8 @@ public record EngineLauncher(Path directory, long memoryBytes, long maxBytes, in
                         spill,
                         memoryBytes,
                         threads,
-                        spillBytes)
+                        spillBytes,
+                        maxBytes)
                 .forEach(argument -> builder.command().add(argument.toString()));
         // It needs neither the node's secrets nor the options of its JVM.
         builder.environment().keySet().removeIf(name -> name.matches("(AWS|TIDEWATER)_.*|.*JAVA.*_OPTIONS"));

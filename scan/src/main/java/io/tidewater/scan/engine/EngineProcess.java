@@ -176,16 +176,8 @@ final class EngineProcess {
         }
     }
 
-    /** Its memory in use or swapped out, but for mapped files. Only Linux says. */
     long residentBytes() {
-        try {
-            return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
-                    .filter(line -> line.startsWith("RssAnon:") || line.startsWith("VmSwap:"))
-                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
-                    .sum();
-        } catch (IOException _) {
-            return 0;
-        }
+        return ProcessMemory.of(process.pid()).residentBytes();
     }
 
     long pid() {
@@ -193,8 +185,9 @@ final class EngineProcess {
     }
 
     private EngineFailure lossOf(EngineAttempt attempt, EngineFailure.Cause cause) {
-        List<EngineAttempt> others =
-                attempts.stream().filter(other -> !other.equals(attempt)).toList();
+        List<EngineAttempt> others = attempts.stream()
+                .filter(other -> !other.equals(attempt) && !other.goesWith(attempt))
+                .toList();
         EngineFailure.Company company;
         if (others.stream().anyMatch(EngineAttempt::isSuspect) && cause != EngineFailure.Cause.REFUSED) {
             company = EngineFailure.Company.SUSPECT;

@@ -28,6 +28,7 @@ final class Execution implements BatchStream {
     private final CompletableFuture<List<ResultColumn>> parameterTypes = new CompletableFuture<>();
     private final CompletableFuture<List<ResultColumn>> columns = new CompletableFuture<>();
     private volatile @Nullable EngineAttempt current;
+    private final StatementOrigin origin;
     private final long fingerprint;
     private final long heldBytes;
     private DeliveredRows given = new DeliveredRows();
@@ -37,10 +38,11 @@ final class Execution implements BatchStream {
     Execution(EngineStatement statement, boolean describes, OutputBuffer batches, long heldBytes, Deadline deadline) {
         this.heldBytes = heldBytes;
         this.bindings = new Bindings(statement.inputs());
-        this.request = bindings.request(describes, statement);
+        this.request = bindings.request(describes, statement, batches.isForClient());
         this.deadline = deadline;
         this.batches = batches;
         this.held = new RetryBuffer(OutputBuffer.MAX_AHEAD_BYTES, batches::put);
+        this.origin = StatementOrigin.of(statement, deadline);
         this.fingerprint = statement.fingerprint() + (describes ? 1 : 0);
     }
 
@@ -164,7 +166,7 @@ final class Execution implements BatchStream {
     /** Null if the statement has come to its end. */
     private @Nullable EngineFailure attempt(
             EngineProcess process, EngineRequest statement, CrashQuarantine.Permit seat) {
-        EngineAttempt attempt = new EngineAttempt(seat.hasTurn());
+        EngineAttempt attempt = new EngineAttempt(origin, seat.hasTurn());
         EngineReply last;
         try (EngineSocket socket = process.connect(attempt)) {
             current = attempt;

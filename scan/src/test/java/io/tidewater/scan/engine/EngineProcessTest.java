@@ -142,21 +142,19 @@ class EngineProcessTest {
     }
 
     @Test
-    @EnabledOnOs(OS.LINUX)
-    void aResultGoesOnBesideAQueryThatNeverFits() {
+    void aResultGoesOnWhenTheProcessIsLost() {
         ProcessHandle shared = process();
         BatchStream innocent = engine.runForClient(EngineStatement.of("FROM range(3000000)"), soon());
         ColumnBatch first = innocent.next();
 
-        TidewaterException ofCulprit = failureOf("SELECT len(repeat(repeat('y', 40000), 40000))", Map.of());
+        shared.destroyForcibly();
 
-        assertThat(ofCulprit.code()).isIn(ErrorCode.TOO_LARGE, ErrorCode.OVERLOADED);
-        assertThat(process().pid()).isNotEqualTo(shared.pid());
         assertThat(Stream.concat(Stream.of(first), innocent.drain().stream())
                         .flatMapToLong(
                                 batch -> IntStream.range(0, batch.rowCount()).mapToLong(batch.column(0)::longAt))
                         .toArray())
                 .isEqualTo(LongStream.range(0, 3_000_000).toArray());
+        assertThat(process().pid()).isNotEqualTo(shared.pid());
     }
 
     /** This result could not be run again. */
@@ -186,9 +184,46 @@ class EngineProcessTest {
     }
 
     @Test
+    void aStatementIsNotExcusedByTheOneThatFeedsIt() {
+        Deadline ofQuery = soon();
+        Input scanned = new Input.Reopened(
+                List.of(ResultColumn.of("id", ColumnType.BIGINT)),
+                () -> engine.run(EngineStatement.of("FROM range(1000000000)"), ofQuery));
+        EngineStatement last = new EngineStatement("SELECT len(list(id)) FROM t", List.of(), Map.of("t", scanned));
+
+        assertThat(catchThrowableOfType(
+                                TidewaterException.class,
+                                () -> engine.run(last, ofQuery).drain())
+                        .code())
+                .isEqualTo(ErrorCode.TOO_LARGE);
+    }
+
+    /** This result could not be run again. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aQueryThatNeverFitsFailsAloneWhileAResultIsUnderWay() {
+        ProcessHandle shared = process();
+        BatchStream innocent = engine.runForClient(EngineStatement.of("SELECT random() FROM range(3000000)"), soon());
+        int rows = 0;
+        while (rows < 20_000) {
+            rows += innocent.next().rowCount();
+        }
+
+        TidewaterException ofCulprit = failureOf("SELECT len(repeat(repeat('w', 40000), 40000))", Map.of());
+
+        assertThat(ofCulprit.code()).isIn(ErrorCode.TOO_LARGE, ErrorCode.OVERLOADED);
+        assertThat(rows
+                        + innocent.drain().stream()
+                                .mapToInt(ColumnBatch::rowCount)
+                                .sum())
+                .isEqualTo(3_000_000);
+        assertThat(shared.isAlive()).isTrue();
+    }
+
+    @Test
     void manyLightStatementsWithLargeRowsAreRivalsToo() {
         List<EngineAttempt> light =
-                Stream.generate(() -> new EngineAttempt(false)).limit(20).toList();
+                Stream.generate(EngineProcessTest::newAttempt).limit(20).toList();
         assertThat(EngineAttempt.areHeavy(light)).isFalse();
 
         light.forEach(attempt -> attempt.count(textRow("x".repeat(1 << 20))));
@@ -198,7 +233,7 @@ class EngineProcessTest {
 
     @Test
     void aStatementThatWasSlowToPlanIsNoRivalWhileItWaitsForItsFirstRows() throws IOException {
-        EngineAttempt slow = new EngineAttempt(false);
+        EngineAttempt slow = newAttempt();
         slow.await(() -> {
             while (!slow.isHeavy()) {
                 slow.tick();
@@ -265,6 +300,10 @@ class EngineProcessTest {
                 .isFalse();
         assertThat(new EngineFailure(EngineFailure.Cause.MEMORY, false, EngineFailure.Company.HEAVY).deservesRerun())
                 .isTrue();
+    }
+
+    private static EngineAttempt newAttempt() {
+        return new EngineAttempt(new StatementOrigin(soon(), null, false), false);
     }
 
     private static ErrorCode codeOf(boolean isHeavy, EngineFailure.Company company) {

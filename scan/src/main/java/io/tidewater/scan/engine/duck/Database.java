@@ -27,8 +27,10 @@ final class Database {
     private final Arena callbacks = Arena.ofShared();
     private final long database;
     private final ExtraThreads extraThreads;
+    private long limitBytes;
 
     Database(Path spill, long memoryBytes, int width, long spillBytes, Executor threads) {
+        limitBytes = memoryBytes;
         database = open(options(memoryBytes, width, spill));
         extraThreads = new ExtraThreads(database, width - 1, threads);
         withSession(session -> {
@@ -67,12 +69,18 @@ final class Database {
         return sum.getFirst().column(0).longAt(0);
     }
 
-    void limitMemory(long bytes) {
+    synchronized void limitMemory(long bytes) {
         try {
             withSession(session -> session.command("SET GLOBAL memory_limit = '" + bytes + "B'"));
+            limitBytes = bytes;
         } catch (TidewaterException _) {
             // Its statements cannot do with so little just now, and the limit stays as it was.
         }
+    }
+
+    /** The allocator would keep what a refused statement has filled. DuckDB empties it whenever its limit is set. */
+    synchronized void returnFreedMemory() {
+        limitMemory(limitBytes);
     }
 
     /** No statement may be running. DuckDB deletes its spill files. */

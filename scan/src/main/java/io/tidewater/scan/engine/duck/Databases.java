@@ -1,5 +1,7 @@
 package io.tidewater.scan.engine.duck;
 
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,6 +38,11 @@ final class Databases {
         running.put(Thread.currentThread(), ended);
         try {
             current.withSession(work);
+        } catch (TidewaterException e) {
+            if (e.code() == ErrorCode.OVERLOADED) {
+                current.returnFreedMemory();
+            }
+            throw e;
         } finally {
             running.remove(Thread.currentThread());
             ended.complete(true);

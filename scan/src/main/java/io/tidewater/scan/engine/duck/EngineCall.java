@@ -1,6 +1,7 @@
 package io.tidewater.scan.engine.duck;
 
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.ParameterRow;
 import io.tidewater.scan.engine.QueryErrors;
@@ -28,23 +29,32 @@ final class EngineCall {
     /** A query can make an error of any length. */
     private static final int MAX_MESSAGE_CHARS = 64 << 10;
 
+    /** A smaller result fits in the socket, and so never waits for its reader. */
+    private static final int UNDER_WAY_BYTES = 64 << 10;
+
+    private final MemoryCeiling ceiling;
     private final EngineSocket socket;
     private final EngineRequest request;
     private final AtomicInteger scans = new AtomicInteger();
     private final Map<Integer, CompletableFuture<InputChunk>> awaited = new ConcurrentHashMap<>();
     private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
     private volatile boolean cancelled;
+    private long sentBytes;
+    private boolean isUnderWay;
     private @Nullable DuckSession running;
 
-    private EngineCall(EngineSocket socket, EngineRequest request) {
+    private EngineCall(EngineSocket socket, EngineRequest request, MemoryCeiling ceiling) {
+        this.ceiling = ceiling;
         this.socket = socket;
         this.request = request;
     }
 
-    static void serve(EngineSocket socket, Databases database, Executor threads, Executor yielding) throws IOException {
+    static void serve(
+            EngineSocket socket, Databases database, MemoryCeiling ceiling, Executor threads, Executor yielding)
+            throws IOException {
         EngineCall call;
         try {
-            call = new EngineCall(socket, socket.readRequest());
+            call = new EngineCall(socket, socket.readRequest(), ceiling);
         } catch (IOException _) {
             socket.close();
             return;
@@ -91,6 +101,7 @@ final class EngineCall {
 
     private void run(DuckSession session) {
         setRunning(session);
+        ceiling.add(1, 0);
         try {
             session.with(new Relations(request, this), () -> {
                 if (request.describes()) {
@@ -104,12 +115,22 @@ final class EngineCall {
                             request.parameters(),
                             () -> send(new EngineReply.Bound()),
                             columns -> send(new EngineReply.Columns(columns)),
-                            batch -> send(new EngineReply.Rows(batch)));
+                            this::sendRows);
                 }
             });
         } finally {
             setRunning(null);
+            ceiling.add(-1, isUnderWay ? -1 : 0);
         }
+    }
+
+    private void sendRows(ColumnBatch batch) {
+        sentBytes += batch.sizeBytes();
+        if (!isUnderWay && request.isForClient() && sentBytes > UNDER_WAY_BYTES) {
+            isUnderWay = true;
+            ceiling.add(0, 1);
+        }
+        send(new EngineReply.Rows(batch));
     }
 
     private void send(EngineReply reply) {

@@ -26,17 +26,23 @@ public final class EngineMain {
 
     private static final int BACKLOG = 4096;
 
+    private final MemoryCeiling ceiling;
+
     /** The node bounds the statements, and so the threads. */
-    private final Executor threads = Executors.newCachedThreadPool(
-            Thread.ofPlatform().name("engine-", 0).stackSize(STACK_BYTES).factory());
+    private final Executor threads;
 
     /** For long queries, and for the threads that any large statement is lent. */
-    private final Executor yielding = Executors.newCachedThreadPool(LowPriority.threadsOf(
-            Thread.ofPlatform().name("long-", 0).stackSize(STACK_BYTES).factory()));
+    private final Executor yielding;
 
     private final CompletableFuture<Databases> opened = new CompletableFuture<>();
 
-    private EngineMain() {}
+    private EngineMain(long maxBytes) {
+        ceiling = new MemoryCeiling(maxBytes);
+        threads = ceiling.sparing(Executors.newCachedThreadPool(
+                Thread.ofPlatform().name("engine-", 0).stackSize(STACK_BYTES).factory()));
+        yielding = ceiling.sparing(Executors.newCachedThreadPool(LowPriority.threadsOf(
+                Thread.ofPlatform().name("long-", 0).stackSize(STACK_BYTES).factory())));
+    }
 
     public static void main(String[] arguments) throws IOException {
         Locale.setDefault(Locale.ROOT);
@@ -46,7 +52,7 @@ public final class EngineMain {
         });
         volunteerForOomKiller();
         Path socket = Path.of(arguments[0]);
-        EngineMain main = new EngineMain();
+        EngineMain main = new EngineMain(Long.parseLong(arguments[6]));
         main.start(socket, arguments);
         while (System.in.read() >= 0) {
             main.opened.join().renewOn(main.threads);
@@ -84,7 +90,7 @@ public final class EngineMain {
         try {
             EngineSocket socket = new EngineSocket(server.accept());
             threads.execute(() -> serveOne(server, database));
-            EngineCall.serve(socket, database, threads, yielding);
+            EngineCall.serve(socket, database, ceiling, threads, yielding);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

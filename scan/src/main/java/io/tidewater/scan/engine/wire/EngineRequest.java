@@ -11,6 +11,7 @@ import java.util.List;
  * @param describes whether only its types are wanted
  * @param readsFiles whether its relations name files, which will not come again
  * @param isLong whether it runs at a low priority
+ * @param isForClient whether its reader cannot take its rows a second time
  */
 public record EngineRequest(
         boolean describes,
@@ -20,7 +21,8 @@ public record EngineRequest(
         List<Source> sources,
         List<Ranges> ranges,
         boolean readsFiles,
-        boolean isLong) {
+        boolean isLong,
+        boolean isForClient) {
     /** The SQL function {@code (slot)} that scans a source. */
     public static final String ROWS_FUNCTION = "tidewater_rows";
 
@@ -30,7 +32,8 @@ public record EngineRequest(
     public static final String POSITION_SET_FUNCTION = "tidewater_in_position_set";
 
     public EngineRequest withSql(String other) {
-        return new EngineRequest(describes, other, parameters, relations, sources, ranges, readsFiles, isLong);
+        return new EngineRequest(
+                describes, other, parameters, relations, sources, ranges, readsFiles, isLong, isForClient);
     }
 
     /**

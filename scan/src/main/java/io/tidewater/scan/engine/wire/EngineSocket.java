@@ -76,6 +76,7 @@ public final class EngineSocket implements Closeable {
         });
         out.writeBoolean(request.readsFiles());
         out.writeBoolean(request.isLong());
+        out.writeBoolean(request.isForClient());
         out.flush();
     }
 
@@ -87,6 +88,7 @@ public final class EngineSocket implements Closeable {
                 readList(() -> new EngineRequest.Relation(readText(), readText(), in.readInt())),
                 readList(() -> new EngineRequest.Source(readList(this::readColumn), in.readLong(), in.readBoolean())),
                 readList(() -> new EngineRequest.Ranges(in.readLong(), readRanges())),
+                in.readBoolean(),
                 in.readBoolean(),
                 in.readBoolean());
     }
