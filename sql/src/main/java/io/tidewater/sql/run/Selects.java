@@ -18,6 +18,7 @@ import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.sql.Access;
@@ -178,6 +179,7 @@ final class Selects {
             DeadLists lists = readers.deadLists();
             if (lists != null) {
                 query.hold(lists.keep(scans::doubtLists), Runnable::run);
+                query.hold(scans.countLists(), HeapBudget.Claim::close);
             }
             if (!query.request().since().isEmpty() || query.request().follow() != null) {
                 PlainViewChanges.check(parsed, sources, table -> scans.mayLoseRows(snapshot.cut(table.id())));
