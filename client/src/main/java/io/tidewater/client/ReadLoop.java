@@ -277,7 +277,7 @@ final class ReadLoop {
                     || !failure.code().isTransient()
                     || NANOSECONDS.toMillis(delayNanos) >= deadline.remainingMillis()) {
                 end(false);
-                result.completeExceptionally(reasonAfter(failure));
+                result.completeExceptionally(Nodes.withRetryHint(reasonAfter(failure)));
                 return;
             }
             lastRefusal = failure.problem().retryAfterMillis() == null ? lastRefusal : failure;
