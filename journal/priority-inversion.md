@@ -1,6 +1,6 @@
 # Real-time threads can freeze a small machine
 
-**This is not mended.** The cause is known, and one of two ways to it is closed.
+**The fix is not yet confirmed on running nodes.** A developer (a model) found the fault.
 
 **Problem.** In each of two [runs on 300 nodes](runs-300-nodes.md), one log node that nobody had touched was declared down for a tenth of a second. Its writes stalled for over 1 s.
 
@@ -52,7 +52,11 @@ It follows the compiler's work, so a warm-up shows it soonest. A probe of that k
 | The same, with the other queues | 18 | 4 |
 | Short slices | 0 | 0 |
 
-## What to try next
+## The fix
 
-The second row, with the new queues. If real-time threads may not use one of the cores, the thread that they wait for can always run, whatever the spin.
-They then share one core of two, and a thread that one of them starts inherits that limit. `node.real_time=false` should avoid the freezes too, but also gives up the niceness, and was not run on these machines.
+At most one thread fewer than the node has cores is real-time at once, and the reviewer is not. So whatever they spin for can always run. Heartbeats and the log get the places first. `ThreadPriorityPolicyTest` shows the count.
+
+Keeping them all off one core was only reasoned about: each thread that they start would inherit that limit.
+
+On two cores, all threads but one now have only their niceness, which the second table suggests costs some milliseconds at p99. `bench/floods freeze` is the probe, but has [no valid run](runs-floods.md#the-other-scenes).
+Only many machines can show that no sound node is declared down any more.

@@ -1,0 +1,45 @@
+# Floods and restarts on 24 small nodes
+
+A developer (a model) ran `bench/floods` while [mending the collapse of reads](bugs/a-flood-collapsed-reads-for-good.md). **Neither the flood nor the restart met all its limits in any run on 24 nodes.** No answer was wrong in a run that reached its end.
+
+The nodes shared three cores of a busy machine, with heaps of 256 MB, only the quick compiler, 12 log nodes and 3 hubs. Calls had 10 s, and went equally through the Java client, HTTP and the PostgreSQL port, with one write for four reads.
+A node has an eighth of a core there, and refusing the flood takes a third of that. Only many machines can say how the burst fares now.
+
+## Floods
+
+Each row is one run, and has the changes of those above it. The peak was 200 to 290 reads a second. It was searched for in runs 3 and 6, and given in the later ones. Run 1 found none, and took 60. Nearly all writes were answered in every flood.
+
+| Run | Build | Reads answered, of the peak | No hint; late | Taken for down | Normal 15 s later |
+|---|---|---|---|---|---|
+| 1 | Before | 2% | 4,008; 525 | 1 | No |
+| 2 | Rounds of cuts, their hedges, the probes' thread | Stopped: it never carried its first 40 reads a second | | | |
+| 3, of 60 s | Late reads, relays, the mirror's cut | 0% | 9,696; 3,253 | 5 | No |
+| 4 | The same | Stopped after a profile: the log's threads waited 140 ms for each turn | | | |
+| 5, of 50 s | The gate, the log's reconnect | 5% | 21; 33 | 0 | Yes |
+| 6 | A refused caller takes no dearer path | 3% | 10; 3 | 2 | Yes |
+| 7 | With `node.real_time`, and a niceness of -10 | 0% | 97; 1,206 | 0, and 4 for slow | **No** |
+| 8 | Without those again; the longer proof | 4% | 8; 42 | 0 | Yes |
+| 9 | Fewer spare carriers | 10% | 2; 60 | 0 | Yes |
+
+Up to run 7, the script did not count verdicts of slowness. That run showed full collections of up to 1.5 s for the code cache, which the nodes' flags now avoid. They may explain run 6's verdicts.
+The flood was not run with the final build and `node.real_time`, which is the default. Run 7 is a warning about that: threads without a larger share waited 300 ms for each turn.
+
+Short trials on two more clusters: at 660 reads and 165 writes a second, 54 and then 172 reads a second were answered. With the log's and the mirrors' threads given a niceness of -10 by hand, 440 were, but writes took 7 s.
+At 870, on run 8's build, the mirrors' rounds stood for 30 s.
+
+## Restarts at half the peak
+
+| Nodes | Outcome of three restarts |
+|---|---|
+| 24, after run 5 | 185 of about 10,000 reads were not answered |
+| 24, after run 9 | 96 of about 17,000 were not. Two nodes were taken for down just after they had returned |
+| 3, at 300 reads a second, without a search for the peak | All 18,000 reads were answered, on all three ports, while a build shared the cores |
+
+On 24 nodes, all failures came soon after a node had returned. These nodes are too small for a warm-up, so the likely cause is cold code on an eighth of a core. That was not shown.
+`bench/scenes restart`, which once failed 11,914 reads, was not run again.
+
+## The other scenes
+
+`lopsided` held once, after run 8. But the node answered all 870 reads a second, so it was no flood.
+
+`freeze` has no valid run. Nodes that were left over from run 9 kept the earlier build's cluster from starting, and shared the cores with the new build's, whose longest freeze was 14 ms.
