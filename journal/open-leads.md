@@ -53,7 +53,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Warm-up | It could replay peers' recent statements. The Python client does not prefer nodes that are ready | Reading |
 | Loading | One file goes to one partition, and one thread splits a CSV file into fields | Seen |
 | Lake | Durable acknowledgments still miss 1 s at p99, mostly through the commit's round trips. New mirrors and saved pieces are not paced. `HandoffSimulation` makes only seals of one file, and only its first node hurries a whole table | Seen; reading |
-| Split queries | Recursive statements are not split, though their hang is mended. `FROM c, c PIVOT (...) p` is refused as ambiguous | Seen |
+| Split queries | Recursive statements are not split, though their hang is mended. | Seen |
 | PostgreSQL | A quotient of a subquery's average is refused unless rounded: beside `*`, as a GROUP BY key, and over a materialized view, UNION or DISTINCT | Seen |
 | Warm-up | A node that is killed in it and restarts with `node.warm_up=never` keeps its folder. Its private controller writes to the real node's log. A node that goes on duty takes leaderships, reads and hot files all at once | Seen |
 | DELETE | Of 48 sent twelve at a time, five got `UNAVAILABLE` with `not_written`. Writes' tokens could carry their count of DELETEs, so that `at` need not refuse them | Seen |
@@ -76,18 +76,10 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Store | A copy from the middle of an ERASE's rewrite passes if it is put in place before that ERASE has reached `erased` | Reading |
 | ERASE | A node that went from 0.4.0 through the preview scrubs tables that 0.4.0 purged only when someone waits for one. | Reading |
 | Outside readers | Those of a plain table see rows that retention hides until their files are rewritten. polars skips a file without bounds on a wide decimal, as beyond the 32nd column. A publication uses an earlier delete file without looking for it | Reading |
-| Kafka | Until a sink has seen that Kafka lost a tail, the reused offsets get tokens. A Kafka that is put back can repeat an epoch. A stale broker can give an earlier topic's ID | Reading |
 | Kafka | A second principal's connector is not stopped if the rows are an earlier release's and their principal has no key. A principal that never wrote may keep a producer ID for good | Reading |
-| Python | A repeated split write to a keyed table overwrites a later correction, and may bring back erased keys. Lost batches are sent again under names that may have changed. `follow(since="")` starts from the first row. A polars `Object` column is stored as pointers | Reading; the last two seen |
-| Producers | After a restore, a status call without `generation` may fence below a generation that was lost. A fenced producer gets an acknowledgment if its batch equals its successor's. A status call that reaches no leader has no `outcome`, and the Java client's own refusals have no hint | Reading; the last two seen |
-| Java | A batch of only some columns is refused after a harmless rename. `flush` on a resumed, idle producer fails once the client is closed | Seen once |
-| Loading | Amid a file, a full row under an unlisted word, or labelled but far from the sum, is data. Quotes around two lines of prose join them. The Parquet reader holds 2,048 rows whatever their size | Seen; reading |
-| SQL | A conversion in ON, `strptime`, or text against a numeric parameter can fail on rows that a join leaves out. DuckDB 2.0.1's outer ASOF join may lose rows, so upgrade only to a release with its commit `fe9ee98b391` | Reading |
-| Memory | No share counts the lists of dead rows that travel with scans, or `ConditionTester`'s 16 MiB. With every share full the collector has no room. Two caches in `lake` still follow the heap | Reading |
+| Python | A repeated split write to a keyed table overwrites a later correction, and may bring back erased keys. Lost batches are sent again under names that may have changed. A polars `Object` column is stored as pointers, since its Arrow form is plain bytes | Reading; the last seen |
 | Start | A node froze for 52 s as it started, with all spare carriers taken, until Lucene had chosen its vectorization | Seen once |
 | Tokens | A `TokenSet` with a write from before a restore may fail every wait for `erased`. Leaders of the preview do not hold back expiring rows, so retention can revive a row while two builds run | Reading |
-| Producers | After a failover, or once its producer has written again, a status call can wait for the store though its fence is durable. Beyond about 15 unfinished split writes, Python's oldest may be refused after any DELETE | Reading |
-| SQL | On a table with a DELETE, a lone query that can never fit sometimes gets `OVERLOADED`, since its own scans count as others | Seen |
 | Log | A leader with a full disk that lacks many records cannot fetch them | Reading |
 | Views | A resting cursor can outlive a replaced piece. After a restart in an outage, `resolved` waits if the table's files are in no cache. A view that does not compile stops DROP COLUMN | Reading |
 | Controller | A voter tells a full disk from damage by English error text. Syncs of 2 s on the leader in an outage cost a sound node its lease. A voter that is given five names in place of three does not vote, and a moved one does not say why it waits | Reading; seen once |
@@ -104,3 +96,13 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Views | `follow` with `changes` on a plain view is refused even without `since`, once its table has had a DELETE | Seen |
 | Outside readers | A filter on `REAL = inf` misses rows in pyiceberg and polars, perhaps by their own fault | Seen |
 | Controller | With three voters, moving one to a new address fails writes while the next restarts | Seen once |
+| Kafka | Until a sink has seen that Kafka lost a tail, the reused offsets get tokens: one partition confirms a whole topic. A stale broker can give an earlier topic's ID | Reading |
+| Producers | After a restore, a status call without `generation` may fence below a generation that was lost. One can wait for the store though its fence is durable, if its producer wrote again in an outage and the leader then changed. Beyond about 15 unfinished split writes, Python's oldest may be refused after any DELETE | Reading |
+| Loading | Amid a file, a total under an unlisted word is data if it is rounded, or alone and short. So is a `Total` among other names that is far from the sum. Quotes join two lines of prose in which no number counts up. The Parquet reader holds 2,048 rows whatever their size | Seen; reading |
+| Memory | Loans from `Overdraft` are checked against the free heap only as they grow, so other shares can fill beside one that stays | Reading |
+| Memory | Buffers between nodes have no share, and the JVM caps all direct buffers at the heap's size. Writes of 30 MB beside a slow replica could stop the log of a node of 384 MiB | Seen with large bodies, which are now refused; otherwise reading |
+| Memory | Fixed caps in no share: `Committer` (128 MiB), `BatchExecution` (48), `Hub` (32), `FoundRows` (32), `TokenChecks` and `MirrorCopySource` (16 each). Waits for a stage are bounded by count. Lists of dead rows in a join that runs in place, or in a conversion, are not counted where they run | Reading |
+| Views | Each different dead row on which a view fails still takes one small statement | Reading |
+| Memory | With every share full the collector has no room. `DiskSort` takes about 8 MiB outside the pools, and calls a spill space that others have filled `TOO_LARGE`. `MemoryCeiling` may refuse a statement that reserves much and touches little | Reading |
+| SQL | `OuterAsOfJoins` can go with a DuckDB that has its commit `fe9ee98b391` | Reading |
+| Tokens | `/v1/progress` can say `waiting` for `resolved` if the watermark's own token names a DELETE that is not yet listed | Reading |
