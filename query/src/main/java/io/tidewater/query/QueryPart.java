@@ -42,7 +42,6 @@ import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.run.BatchedReads;
 import io.tidewater.sql.run.ConditionConverter;
 import io.tidewater.sql.run.Coordinator;
-import io.tidewater.sql.run.LateRows;
 import io.tidewater.sql.run.QueryReaders;
 import io.tidewater.sql.run.RewriteCheck;
 import io.tidewater.sql.run.ShortReadRouter;
@@ -194,11 +193,6 @@ public final class QueryPart implements AutoCloseable {
 
     public Conversions conversions() {
         return new ConditionConverter(engine, readers);
-    }
-
-    /** See {@link LateRows}. */
-    public Erasure withLateRows(Erasure erasure, TableDefinition table, Erasures.Fence fence, Deadline deadline) {
-        return new LateRows(engine, readers).addTo(erasure, table, fence, deadline);
     }
 
     /** See {@link RewriteCheck}. */

@@ -4,7 +4,6 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.cluster.Member;
-import io.tidewater.spi.lake.ErasureCondition;
 import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.TableDefinition;
@@ -20,7 +19,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +49,6 @@ final class Eraser implements AutoCloseable {
     private final NodeParts parts;
     private final long tableId;
     private final long term;
-    private final Task closing;
     private final Task rewriting;
     private final Task scrubbing;
     private final TableConverter converter;
@@ -68,7 +65,6 @@ final class Eraser implements AutoCloseable {
         this.tableId = tableId;
         this.term = term;
         this.converter = converter;
-        this.closing = parts.node().background().task("Bringing an ERASE in force", tableId, threads, this::closeNext);
         this.rewriting = parts.node()
                 .background()
                 .task(
@@ -86,7 +82,6 @@ final class Eraser implements AutoCloseable {
     }
 
     void wake() {
-        closing.wake();
         converter.wake();
         rewriting.wake();
         scrubbing.wake();
@@ -122,40 +117,21 @@ final class Eraser implements AutoCloseable {
                 return ScrubProtocol.describe(waiting);
             }
             if (erasures.fence().schemaVersion() < draining) {
-                if (canBeOpen(table)) {
-                    return "the ERASE to come in force";
-                }
-                Erasures.Fence fence = newFence(draining);
-                alter(latest -> latest.withErasures(fenced(latest, fence)));
+                noteFence();
             }
             alter(latest -> latest.withErasures(latest.erasures()
                     .rewritingThrough(Math.max(draining, latest.erasures().rewriting()))));
         } else if (parts.lake().scrubbing().rewrittenErasure(tableId) == erasures.rewriting()) {
             erasures.inRewrite().forEach(erasure -> requireNoRowLeft(table, erasure));
-            List<Long> boundary = boundaryOf(table);
+            List<Long> boundary = parts.lake()
+                    .catalog()
+                    .conditionOf(erasures.inRewrite().getLast(), NodeParts.soon())
+                    .boundary();
             // Later ERASEs and other changes may have come during the scan.
             alter(latest -> (latest.erasures().inRewrite().equals(erasures.inRewrite()) ? latest : table)
                     .afterRewrite(boundary));
         }
         return "the table's files to be rewritten";
-    }
-
-    /** The highest of all, since an ERASE's late rows can lie beyond the boundary of the next. */
-    private List<Long> boundaryOf(TableDefinition table) {
-        List<List<Long>> all = Stream.concat(
-                        Stream.of(table.erasures().boundary()).filter(earlier -> !earlier.isEmpty()),
-                        table.erasures().inRewrite().stream()
-                                .map(erasure -> parts.lake()
-                                        .catalog()
-                                        .conditionOf(erasure, NodeParts.soon())
-                                        .boundary()))
-                .toList();
-        return IntStream.range(0, table.partitionCount())
-                .mapToObj(partition -> all.stream()
-                        .mapToLong(each -> each.get(partition))
-                        .max()
-                        .orElseThrow())
-                .toList();
     }
 
     /** Reads are about to stop testing for the rows, so any that the rewrite has missed would come back. */
@@ -170,39 +146,13 @@ final class Eraser implements AutoCloseable {
         }
     }
 
-    /** Reads wait for this. Where no ERASE can be open, the statement notes the fence itself, unless it is cut short. */
-    private long closeNext() {
-        parts.definitionOf(tableId)
-                .filter(this::canBeOpen)
-                .flatMap(table -> table.erasures().unfenced().stream().findFirst())
-                .ifPresent(this::closeErasure);
-        return Task.SLEEP;
-    }
-
-    private void closeErasure(Erasure open) {
-        Erasures.Fence fence = newFence(open.schemaVersion());
-        Deadline deadline = NodeParts.soon();
-        TableDefinition table =
-                deadline.await(parts.cluster().refresh(deadline)).table(tableId).definition();
-        Erasure closed = parts.query().withLateRows(open, table, fence, deadline);
-        alter(latest -> latest.withErasures(
-                latest.erasures().unfenced().contains(open)
-                        ? fenced(latest.withConverted(closed), fence)
-                        : latest.erasures()));
-    }
-
-    private boolean canBeOpen(TableDefinition table) {
-        return ErasureCondition.canBeOpenIn(table, parts.cluster().featureLevel());
-    }
-
-    private Erasures.Fence newFence(int erasure) {
+    /** The statement does so itself, unless it is cut short. */
+    private void noteFence() {
         Deadline deadline = NodeParts.soon();
         deadline.await(parts.cluster().whenSettled(parts.cluster().state().version(), deadline));
-        return deadline.await(parts.query().fenceAfter(tableId, erasure, deadline));
-    }
-
-    private Erasures fenced(TableDefinition table, Erasures.Fence fence) {
-        return table.erasures().fencedBy(fence, parts.cluster().featureLevel());
+        Erasures.Fence fence = deadline.await(parts.query().fenceAfter(tableId, draining, deadline));
+        alter(latest -> latest.withErasures(
+                latest.erasures().fencedBy(fence, parts.cluster().featureLevel())));
     }
 
     private String scrub(TableDefinition table) {
@@ -272,7 +222,6 @@ final class Eraser implements AutoCloseable {
 
     @Override
     public void close() {
-        closing.close();
         converter.close();
         rewriting.close();
         scrubbing.close();

@@ -3,7 +3,6 @@ package io.tidewater.spi.lake;
 import io.tidewater.core.Since;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.table.Deletion;
-import io.tidewater.spi.table.PrimaryKey;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,10 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param predicate as in a {@link Deletion}, but it holds for no row beyond the ERASE's boundary
  * @param filters every row that meets the predicate passes them
  * @param boundary by partition, the position of the last row that the ERASE saw. All are durable
- * @param positions if not null, the bytes of a {@code PositionSet} that stands for the predicate
+ * @param positions if not null, the bytes of a {@code PositionSet} that stands for the predicate, which is then empty
  * @param isPlain true if the predicate was kept since it can neither fail nor change
- * @param lateRows if not null, the ERASE also takes the rows that are written until its fence, and has found this many. It is
- *     <i>open</i> until then, and keeps its predicate for that
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record ErasureCondition(
@@ -29,13 +26,12 @@ public record ErasureCondition(
         List<ColumnFilter> filters,
         List<Long> boundary,
         @Since(6) byte @Nullable [] positions,
-        @Since(6) @Nullable Boolean isPlain,
-        @Since(6) @Nullable Long lateRows) {
+        @Since(6) @Nullable Boolean isPlain) {
     private static final String END = " END";
 
     /** As feature level 5 has it, with any predicate. */
     public ErasureCondition(String predicate, List<Integer> fieldIds, List<ColumnFilter> filters, List<Long> boundary) {
-        this(predicate, fieldIds, filters, boundary, null, null, null);
+        this(predicate, fieldIds, filters, boundary, null, null);
     }
 
     /** The condition for the rows up to the boundary that meet the predicate. */
@@ -53,27 +49,15 @@ public record ErasureCondition(
     }
 
     public ErasureCondition withPositions(byte[] found) {
-        return lateRows == null
-                ? new ErasureCondition("", List.of(), filters, boundary, found, null, null)
-                : new ErasureCondition(predicate, fieldIds, filters, boundary, found, null, lateRows);
+        return new ErasureCondition("", List.of(), filters, boundary, found, null);
     }
 
     public ErasureCondition asPlain() {
-        return new ErasureCondition(predicate, fieldIds, filters, boundary, null, true, lateRows);
+        return new ErasureCondition(predicate, fieldIds, filters, boundary, null, true);
     }
 
     public ErasureCondition withFilters(List<ColumnFilter> others) {
-        return new ErasureCondition(predicate, fieldIds, others, boundary, positions, isPlain, lateRows);
-    }
-
-    public ErasureCondition withLateRows(long count) {
-        return new ErasureCondition(predicate, fieldIds, filters, boundary, positions, isPlain, count);
-    }
-
-    /** Only a version lets a row lose to an earlier one. The committer notes all fences of such a table. */
-    public static boolean canBeOpenIn(TableDefinition table, int featureLevel) {
-        PrimaryKey key = table.primaryKey();
-        return featureLevel >= 6 && key != null && key.versionFieldId() != TableDefinition.NO_FIELD;
+        return new ErasureCondition(predicate, fieldIds, others, boundary, positions, isPlain);
     }
 
     /** Whether it is as feature level 5 has it. */

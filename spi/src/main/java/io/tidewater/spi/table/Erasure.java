@@ -19,7 +19,7 @@ public record Erasure(String conditionKey, int conditionBytes, int checksum, Foo
      */
     public record Footprint(int schemaVersion, PositionRanges rows, long firstTime, long lastTime) {
         /** One that covers both. */
-        public Footprint plus(Footprint later) {
+        Footprint plus(Footprint later) {
             PositionRanges both = rows.plus(later.rows.minus(rows));
             PositionRanges.Builder hull = new PositionRanges.Builder();
             for (int range = 0; range < both.size(); range++) {

@@ -79,14 +79,6 @@ public record Erasures(
                 .toList();
     }
 
-    public List<Erasure> unfenced() {
-        return latest() <= fence.schemaVersion
-                ? List.of()
-                : pending.stream()
-                        .filter(erasure -> erasure.schemaVersion() > fence.schemaVersion)
-                        .toList();
-    }
-
     public Stream<Erasure.Footprint> allFootprints() {
         return Stream.concat(footprints.stream(), pending.stream().map(Erasure::footprint));
     }

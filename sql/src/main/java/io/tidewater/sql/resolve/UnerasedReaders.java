@@ -32,7 +32,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -258,32 +257,6 @@ public final class UnerasedReaders implements Scans, Views, Searches {
         };
     }
 
-    /**
-     * By table ID, the latest ERASE that is {@linkplain ErasureCondition#lateRows open} and may yet take rows that are read.
-     *
-     * @param reads the filters of each read of a table
-     */
-    public Map<Long, Integer> openErasures(LongFunction<Stream<List<ColumnFilter>>> reads, Deadline deadline) {
-        Map<Long, Integer> open = new HashMap<>();
-        tables.forEach((id, table) -> {
-            for (Erasure erasure : table.newest.erasures().unfenced()) {
-                if (table.newest.primaryKey() == null
-                        || erasure.footprint().rows().isEmpty()) {
-                    continue;
-                }
-                ErasureCondition condition = catalog.conditionOf(erasure, deadline);
-                if (condition.lateRows() != null && reads.apply(id).anyMatch(filters -> mayMeet(condition, filters))) {
-                    open.put(id, erasure.schemaVersion());
-                }
-            }
-        });
-        return open;
-    }
-
-    private static boolean mayMeet(ErasureCondition condition, List<ColumnFilter> filters) {
-        return condition.filters().stream().noneMatch(own -> filters.stream().anyMatch(own::excludes));
-    }
-
     /** Fails if a read at these tokens could have given rows that have been erased since. */
     public void requireNoneSince(List<Token> at, Cut cut, PositionRanges wanted, List<ColumnFilter> filters) {
         TableDefinition table = tableOf(cut).newest;
@@ -329,7 +302,8 @@ public final class UnerasedReaders implements Scans, Views, Searches {
         return table.pending.stream()
                 .filter(erasure -> Footprints.mayMeet(erasure.footprint(), table.newest, wanted, filters))
                 .map(erasure -> catalog.conditionOf(erasure, deadline))
-                .filter(condition -> mayMeet(condition, filters))
+                .filter(condition -> condition.filters().stream()
+                        .noneMatch(own -> filters.stream().anyMatch(own::excludes)))
                 .toList();
     }
 

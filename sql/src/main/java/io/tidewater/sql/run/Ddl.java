@@ -8,7 +8,6 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
-import io.tidewater.spi.lake.ErasureCondition;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.sql.Access;
@@ -79,7 +78,7 @@ final class Ddl {
             QueryLog log,
             Settings settings) {
         this.deletes = new Deletes(selects, log, readers, cluster);
-        this.erases = new Erases(deletes, selects, readers.catalog(), cluster);
+        this.erases = new Erases(deletes, selects, readers.catalog());
         this.selects = selects;
         this.undropMillis = settings.get(UNDROP_TIME);
         this.cluster = cluster;
@@ -137,33 +136,22 @@ final class Ddl {
     }
 
     Deletes.Done delete(ParsedCommand.Delete command, RunningQuery query) {
-        if (!command.erases()) {
-            return remove(command, () -> applyDelete(command, query), query);
-        }
-        Erases.Prepared defined = remove(command, () -> applyErase(command, query), query);
-        Cut erased = defined.done().token().cuts().getFirst();
-        if (!defined.isOpen()) {
-            fenceErasures(erased, query);
-            return defined.done();
-        }
-        try {
-            return erases.awaitClosed(defined, erased.tableId(), query);
-        } catch (TidewaterException e) {
-            throw ofUnknownOutcome(e);
-        }
-    }
-
-    private <T> T remove(ParsedCommand.Delete command, Supplier<T> attempt, RunningQuery query) {
-        List<T> done = new ArrayList<>();
+        List<Deletes.Done> done = new ArrayList<>();
         // Its condition can name whose rows go, and a log outlasts their ERASE.
         AuditLog.run(
                 query.access(),
                 command.tag() + " FROM " + command.table(),
-                () -> runInTurn(command, () -> done.add(attempt.get()), query));
+                () -> runInTurn(
+                        command,
+                        () -> done.add(command.erases() ? applyErase(command, query) : applyDelete(command, query)),
+                        query));
+        if (command.erases()) {
+            fenceErasures(done.getLast().token().cuts().getFirst(), query);
+        }
         return done.getLast();
     }
 
-    private Erases.Prepared applyErase(ParsedCommand.Delete command, RunningQuery query) {
+    private Deletes.Done applyErase(ParsedCommand.Delete command, RunningQuery query) {
         TableDefinition table = names.require(command.table(), query.access(), Access.Right.ERASE, query.deadline())
                 .require(ObjectKind.TABLE)
                 .table();
@@ -176,7 +164,7 @@ final class Ddl {
                                 table.name(),
                                 prepared.erasure().schemaVersion()),
                 () -> replace(latestLike(table).withErasure(prepared.erasure()), query));
-        return prepared;
+        return prepared.done();
     }
 
     /** The table's latest revision if a scan of this one holds for it, as when only earlier ERASEs have taken steps. Else this one. */
@@ -193,10 +181,6 @@ final class Ddl {
     /** Notes which writes come after the ERASE that made this cut. If that fails it still holds, and the rewrite begins by noting them. */
     private void fenceErasures(Cut erased, RunningQuery query) {
         try {
-            if (ErasureCondition.canBeOpenIn(
-                    cluster.state().table(erased.tableId()).definition(), cluster.featureLevel())) {
-                return;
-            }
             Erasures.Fence fence = query.await(fenceAfter(erased.tableId(), erased.schemaVersion(), query.deadline()));
             runUntilJudged(
                     () -> {

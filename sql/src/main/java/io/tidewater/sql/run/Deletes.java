@@ -180,19 +180,15 @@ final class Deletes {
         ParsedSelect doomed = selects.parse(query.sql(), delete.start(), query.deadline());
         Selects.Planned fresh = asPartOf(query, List.of(), part -> selects.plan(doomed, part));
         Token at = fresh.snapshot().token();
-        requireLastRows(at);
+        if (!at.hasAllLastRows()) {
+            throw QueryErrors.of(ErrorCode.UNAVAILABLE, "Some partitions cannot name their last row now");
+        }
         return new Begun(
                 delete,
                 table,
                 fresh.asDelete(subqueriesAt(at, query)),
                 at,
                 fresh.snapshot().cut(table.id()));
-    }
-
-    static void requireLastRows(Token at) {
-        if (!at.hasAllLastRows()) {
-            throw QueryErrors.of(ErrorCode.UNAVAILABLE, "Some partitions cannot name their last row now");
-        }
     }
 
     Survey survey(Begun begun, RunningQuery query) {

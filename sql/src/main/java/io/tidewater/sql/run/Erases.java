@@ -4,7 +4,6 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.scan.engine.QueryErrors;
-import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.ErasureCondition;
 import io.tidewater.spi.table.Erasure;
@@ -16,7 +15,6 @@ import io.tidewater.sql.plan.DeletePlan;
 import io.tidewater.sql.statement.ParsedCommand;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Works out the {@link Erasure} that an ERASE stands for, and stores which rows it takes. */
@@ -33,7 +31,7 @@ final class Erases {
     private static final String SEES_DELETED = "The subqueries of an ERASE see deleted rows too";
     private static final String FOR_LIVE_ROWS = "To go by live rows alone, write WHERE (condition) IS TRUE";
 
-    record Prepared(Erasure erasure, Deletes.Done done, boolean isOpen) {}
+    record Prepared(Erasure erasure, Deletes.Done done) {}
 
     /** The stored rows that meet a condition, with those that are replaced, deleted or expired. */
     private record Matches(ClosedCondition closed, ErasureCondition condition, FoundRows rows) {
@@ -45,10 +43,8 @@ final class Erases {
     private final Deletes deletes;
     private final Selects selects;
     private final Catalog catalog;
-    private final Cluster cluster;
 
-    Erases(Deletes deletes, Selects selects, Catalog catalog, Cluster cluster) {
-        this.cluster = cluster;
+    Erases(Deletes deletes, Selects selects, Catalog catalog) {
         this.deletes = deletes;
         this.selects = selects;
         this.catalog = catalog;
@@ -84,10 +80,7 @@ final class Erases {
                         query, List.of(begun.at()), part -> match(meaning, begun, next, maxBytes, part)))
                 .toList();
         Matches taken = all.size() == 1 ? all.getFirst() : widestOf(all, begun, survey, query);
-        boolean isOpen = storesPositions
-                && taken.rows.count() > 0
-                && ErasureCondition.canBeOpenIn(table, cluster.featureLevel());
-        ErasureCondition stored = isOpen ? taken.condition.withLateRows(0) : taken.condition;
+        ErasureCondition stored = taken.condition;
         if (storesPositions) {
             // Its text is scrubbed with the rows, so it may name a person.
             stored = taken.closed.form() != ConditionForm.OTHER
@@ -98,28 +91,7 @@ final class Erases {
         return new Prepared(
                 catalog.prepareErasure(
                         table.id(), stored, taken.rows.footprint(next.schemaVersion()), query.deadline()),
-                new Deletes.Done(taken.rows.count(), deletes.tokenOf(next, query)),
-                isOpen);
-    }
-
-    /** Waits until an open ERASE that has been defined takes no more rows. */
-    Deletes.Done awaitClosed(Prepared prepared, long tableId, RunningQuery query) {
-        int version = prepared.erasure.schemaVersion();
-        TableDefinition table = new FenceWaits(cluster).await(tableId, version, query);
-        return table.erasures().pending().stream()
-                .filter(closed -> closed.schemaVersion() == version
-                        && !closed.conditionKey().equals(prepared.erasure.conditionKey()))
-                .map(closed -> catalog.conditionOf(closed, query.deadline()))
-                .map(closed -> new Deletes.Done(
-                        prepared.done.rows() + Objects.requireNonNull(closed.lateRows()),
-                        deletes.tokenOf(
-                                ConditionConverter.cutAt(
-                                        table,
-                                        closed.boundary(),
-                                        Math.max(version, table.schemaToWrite().version())),
-                                query)))
-                .findFirst()
-                .orElse(prepared.done);
+                new Deletes.Done(taken.rows.count(), deletes.tokenOf(next, query)));
     }
 
     private static List<ClosedCondition> withDeleted(DeletePlan plan) {

@@ -88,7 +88,6 @@ final class Selects {
     private final Planner planner;
     private final PlanCache planCache;
     private final QueryAdmission admission;
-    private final FenceWaits fences;
     private final long smallRows;
 
     Selects(
@@ -107,7 +106,6 @@ final class Selects {
         this.planner = new Planner(engine);
         this.planCache = new PlanCache(cluster, this::planForCache, Threads.platform("short-plan", 1));
         this.admission = new QueryAdmission(node, cluster);
-        this.fences = new FenceWaits(cluster);
         this.smallRows = node.settings().get(SMALL_TABLE_ROWS);
     }
 
@@ -210,23 +208,6 @@ final class Selects {
                     new LiveSearches(unerased, scans),
                     readers.splits(),
                     readers.deadLists());
-        }
-
-        /** False if there is none to wait for. */
-        private boolean awaitOpenErasure() {
-            Map<Long, Integer> open = unerased.openErasures(this::filtersByRead, query.deadline());
-            open.forEach((tableId, version) -> fences.await(tableId, version, query));
-            return !open.isEmpty();
-        }
-
-        /** Those that surely hold for all rows which each read may take of the table. */
-        private Stream<List<ColumnFilter>> filtersByRead(long tableId) {
-            return plan.reads().stream()
-                    .flatMap(read -> Stream.concat(Stream.of(read), Inputs.broadcastOf(read)))
-                    .filter(read ->
-                            !(read instanceof Read.Scan scan) || scan.table().id() == tableId)
-                    .map(read ->
-                            read instanceof Read.Scan ? inputs.filters(read).filters() : List.of());
         }
 
         DeletePlan asDelete(DeletePlan.Subqueries subqueries) {
@@ -438,12 +419,12 @@ final class Selects {
     }
 
     Planned plan(ParsedSelect statement, RunningQuery query) {
-        return untilClosed(() -> new Planned(statement, query.request().params(), query, null));
+        return new Planned(statement, query.request().params(), query, null);
     }
 
     /** For a SELECT that sees the rows which DELETEs have hidden in the tables with these IDs. */
     Planned planWithDeleted(ParsedSelect statement, Set<Long> tableIds, RunningQuery query) {
-        return untilClosed(() -> new Planned(statement, query.request().params(), query, null, tableIds));
+        return new Planned(statement, query.request().params(), query, null, tableIds);
     }
 
     /** Plans the query's SELECT, which starts at this index. It may share a plan with others that differ in their literals. */
@@ -454,8 +435,7 @@ final class Selects {
         CachedPlan cached = shape == null ? null : planCache.find(shape.sql());
         try {
             if (shape != null && cached != null && cached.standsFor(shape.params())) {
-                Planned planned = untilClosed(
-                        () -> new Planned(parse(shape.sql(), start, query.deadline()), shape.params(), query, null));
+                Planned planned = new Planned(parse(shape.sql(), start, query.deadline()), shape.params(), query, null);
                 // Its cut may have another schema than the one that was judged.
                 if (planned.sources.equals(cached.sources)) {
                     return planned;
@@ -470,15 +450,6 @@ final class Selects {
         return plan(parse(query.sql(), start, query.deadline()), query);
     }
 
-    /** Plans again once no ERASE is open that may take rows which the statement reads. */
-    private Planned untilClosed(Supplier<Planned> planning) {
-        Planned planned = planning.get();
-        while (planned.awaitOpenErasure()) {
-            planned = planning.get();
-        }
-        return planned;
-    }
-
     QueryAdmission admission() {
         return admission;
     }
@@ -489,7 +460,7 @@ final class Selects {
 
     /** For a SELECT whose columns are converted before anyone sees them. */
     Planned planSource(ParsedSelect statement, Target target, RunningQuery query) {
-        return untilClosed(() -> new Planned(statement, query.request().params(), query, target));
+        return new Planned(statement, query.request().params(), query, target);
     }
 
     /** Empty unless it is a SELECT of one table or materialized view. */
