@@ -68,3 +68,13 @@ SELECT third::numeric FROM thirds
 SELECT cube::float8 FROM cubes ORDER BY id
 CREATE VIEW summed AS SELECT sum(s * s * s) FROM (SELECT extract(epoch FROM ts - '2020-01-01') s FROM orders) q
 SELECT sum::float8 FROM summed
+
+-- Keys that DuckDB would read as patterns or paths
+SELECT {{'{"*":1.50,"**":2,"a\\\\b":3,"a\\":4,"a\"/~0":5,"0":6}'|'{"a":1}'|'[1,2]'|'{"*":1,"*":2}'}}::json {{->|->>}} {{'*'|'**'|'a\\b'|'a\'|'a"/~0'|'0'}}{{|::text}} AS v
+SELECT {{json_extract_path|json_extract_path_text}}('{"*":1,"a":2}'{{|::json}}, '*'{{|::text}}) AS v
+
+-- Rounding to more places
+SELECT {{round|trunc}}({{qty|qty * 0.5|amount|coalesce(amount, 0)|extract(year FROM day)|sum(id) OVER ()}}, {{0|1|4|30|2 + 2}})::text FROM orders ORDER BY id
+
+-- What DuckDB folds to a null keeps its type
+SELECT raw || NULL FROM orders

@@ -10,3 +10,8 @@ SELECT {{status LIKE $1|coalesce(status, $1)|position($1 IN status)|doc::json ->
 SELECT {{extract(hour FROM tz AT TIME ZONE $1)|date_trunc('day', tz, $1)}} FROM orders ORDER BY id <- Europe/Paris
 SELECT {{qty = ANY($1)|qty > ANY($1)|array_position($1, qty)|cardinality($1::int[])|ARRAY[qty] && $1}} FROM orders ORDER BY id <- {{{3,7}|{}|NULL}}
 SELECT * FROM generate_series({{$1::date, $2::date|$1::timestamp, $2|$1, $2::timestamptz}}, '1 day') <- 2027-01-05; 2027-01-07
+SELECT {{round|trunc}}({{qty|amount}}, $1)::text FROM orders ORDER BY id <- {{-1|1|4}}
+SELECT doc::json {{->|->>}} $1 FROM orders ORDER BY id <- {{*|k}}
+SELECT {{length($1) > $2|octet_length($1) = $2|nullif($1, status) = $2|nullif($1, encode(raw, 'hex')) >= $2}} FROM orders ORDER BY id <- {{new|012}}; 2
+SELECT {{round(amount, $1)|round(amount, $1) = ANY(ARRAY[round(amount, $1), 1])|coalesce(round(amount, $1), 0)|sum(round(amount, $1)) OVER ()}} FROM orders ORDER BY id <- {{1|NULL}}
+SELECT round(amount, $1), count(*) FROM orders GROUP BY {{1|round(amount, $1)}} ORDER BY 1 <- 1

@@ -682,9 +682,42 @@ def orders(real: psycopg.Connection, port: psycopg.Connection) -> None:
 
 
 @pytest.mark.usefixtures("orders")
-@pytest.mark.parametrize("file", ["postgres_clauses.sql", "postgres_parameters.sql"])
+@pytest.mark.parametrize("file", ["postgres_clauses.sql", "postgres_parameters.sql", "postgres_intervals.sql"])
 def test_statements_on_orders(real: psycopg.Connection, port: psycopg.Connection, file: str) -> None:
     require_alike(real, port, statements(file))
+
+
+@pytest.mark.usefixtures("orders")
+def test_what_is_computed_from_a_parameter_keeps_its_fraction(
+    real: psycopg.Connection, port: psycopg.Connection
+) -> None:
+    values = ["amount * ?", "1.0 - ?", "id + ?", "coalesce(?, id)", "abs(?)", "CASE WHEN paid THEN qty * ? ELSE 0 END"]
+    items = [
+        "X * rate",
+        "coalesce(X, rate)",
+        "(ARRAY[X])[1]",
+        "(ARRAY[amount] || X)[2]",
+        "(ARRAY[X]::numeric[])[1]",
+        "lag(X, 1, 0) OVER (ORDER BY id)",
+        "X::numeric",
+        "X::text",
+        "(sum(X) OVER ())::numeric",
+        "sum(X) OVER () % 0.7",
+        "greatest(sum(X) OVER (), sum(-amount) OVER ())",
+    ]
+    queries = [
+        *(f"SELECT {item} FROM orders ORDER BY id" for item in items),
+        "SELECT (array_agg(X ORDER BY day, id))[1] FROM orders",
+        "SELECT X FROM orders UNION SELECT rate FROM orders ORDER BY 1",
+        "SELECT sum(X) FROM orders UNION SELECT sum(amount) FROM orders ORDER BY 1",
+        "SELECT generate_series(X, 15) FROM orders WHERE id = 1",
+    ]
+    wrong = []
+    for query, value in itertools.product(queries, values):
+        sql = query.replace("%", "%%").replace("X", f"({value})").replace("?", "%(n)s")
+        want, got = (each.execute(sql, {"n": Decimal("0.125")}).fetchall() for each in (real, port))
+        wrong += [f"{sql}: {want} but {got}"] if want != got else []
+    assert not wrong, "\n".join(wrong)
 
 
 @pytest.mark.usefixtures("orders")

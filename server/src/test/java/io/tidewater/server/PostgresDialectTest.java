@@ -1,6 +1,7 @@
 package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.StringWriter;
@@ -57,6 +58,39 @@ class PostgresDialectTest extends PostgresFixture {
                         + " FROM here a, there b, kept_here c, kept_there d, over_there e";
         assertThat(run(all)).containsExactly("3 3.5 4 1.5 3.5 0 3 1");
         assertThat(cluster.sql(1, all).at("/rows/0/0").asText()).isEqualTo("3 3.5 4 1.5 3.5 0 3 1.5");
+    }
+
+    @Test
+    void averagesAndExtremesOfIntervalsAreRightInDuckDbsDialectToo() throws SQLException {
+        run("SET tidewater.dialect = duckdb");
+        run("CREATE TABLE spans (id INTEGER, a TIMESTAMP, b TIMESTAMP)");
+        run(
+                "CREATE MATERIALIZED VIEW longest AS SELECT id, max(b) - min(a) AS span, max(epoch(least(b - a, INTERVAL 48 HOUR))) AS capped FROM spans GROUP BY id");
+        run("CREATE VIEW lengths AS SELECT id, b - a AS span FROM spans");
+        run(
+                "INSERT INTO spans SELECT n, '2027-01-01', TIMESTAMP '2027-01-02 06:00' + to_microseconds((n < 3)::INTEGER) FROM range(10) r(n)");
+
+        for (String query : List.of(
+                "SELECT avg(b - a) FROM spans",
+                "SELECT DISTINCT mean(b - a) OVER () FROM spans",
+                "SELECT avg(span) FROM lengths",
+                "SELECT avg(span) FROM longest",
+                "SELECT least(span, '48 hours', NULL) FROM lengths WHERE id = 9",
+                "SELECT min(b - a) FROM spans WHERE greatest(b - a, INTERVAL 48 HOUR) = INTERVAL 2 DAY")) {
+            assertThat(run(query)).as(query).containsExactly("1 day 06:00:00");
+        }
+        assertThat(run("SELECT \"avg(span)\" FROM (SELECT avg(span) FROM lengths)"))
+                .hasSize(1);
+        assertThat(run("SELECT capped / 3600 FROM longest WHERE id = 9")).containsExactly("30");
+        run("DELETE FROM spans WHERE least(b - a, INTERVAL 48 HOUR) > INTERVAL 40 HOUR");
+        assertThat(run("SELECT count(*) FROM spans")).containsExactly("10");
+    }
+
+    /** The average is made of four aggregates, and a PIVOT takes one. */
+    @Test
+    void expectedFailureAPivotRefusesAnAverageOfIntervals() {
+        String pivot = "SELECT * FROM (SELECT 1 AS k, INTERVAL '1 day' AS span) PIVOT (avg(span) FOR k IN (1))";
+        assertThatThrownBy(() -> run(pivot)).hasMessageContaining("exactly one aggregate");
     }
 
     @Test

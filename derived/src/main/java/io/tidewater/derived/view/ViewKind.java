@@ -24,7 +24,6 @@ import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.node.MemoryPool;
-import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.plan.ViewPlan;
@@ -94,7 +93,7 @@ public final class ViewKind implements PieceKind {
     public static long storageId(ViewDefinition view) {
         String sql = view.sql().toLowerCase(Locale.ROOT);
         long first = ARG_EXTREMES.stream().anyMatch(sql::contains) ? FIRST_LAYOUT_OF_ARG_EXTREMES : FIRST_LAYOUT;
-        long edition = SqlDialect.of(view.sql()) == SqlDialect.POSTGRES ? Translator.EDITION : 0;
+        long edition = Translator.editionOf(view.sql());
         return view.id() ^ ((first + view.layoutChanges()) << 40) ^ (edition << 32);
     }
 

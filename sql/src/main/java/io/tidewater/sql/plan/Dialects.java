@@ -86,12 +86,16 @@ final class Dialects {
 
     /** A materialized view's SELECT, confined. */
     Query definition(TableDefinition table, ViewDefinition view, Deadline deadline) {
-        if (SqlDialect.of(view.sql()) == SqlDialect.DUCKDB) {
-            return FunctionAllowlist.apply(parser.parse(view.sql(), deadline), SqlDialect.DUCKDB);
+        SqlDialect dialect = SqlDialect.of(view.sql());
+        if (dialect == SqlDialect.DUCKDB) {
+            Query written = FunctionAllowlist.apply(parser.parse(view.sql(), deadline), dialect);
+            if (!IntervalCalls.in(written).arePossible(List.of())) {
+                return written;
+            }
         }
         Translator.Defined defined = defined(table, view, deadline);
         return translator
-                .translate(defined.query(), SqlDialect.POSTGRES, defined.catalog(), List.of(), deadline)
+                .translate(defined.query(), dialect, defined.catalog(), List.of(), deadline)
                 .query();
     }
 
@@ -106,7 +110,7 @@ final class Dialects {
     }
 
     private Translator.Defined defined(TableDefinition table, ViewDefinition view, Deadline deadline) {
-        Query written = FunctionAllowlist.apply(parser.parse(view.sql(), deadline), SqlDialect.POSTGRES);
+        Query written = FunctionAllowlist.apply(parser.parse(view.sql(), deadline), SqlDialect.of(view.sql()));
         Relation.Table named = ViewCompiler.tableOf(written);
         Relation rows =
                 Relation.Table.of(INPUT, named.alias().orNamed(named.name()).name());

@@ -11,6 +11,7 @@ import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -49,6 +50,7 @@ public final class ParsedSelect {
     private final boolean joins;
     private final boolean makesDates;
     private final boolean makesRows;
+    private final IntervalCalls intervalCalls;
     private final boolean remembered;
     private final List<String> postgresTypes;
     private final Map<Integer, String> parameterTypes = new HashMap<>();
@@ -85,6 +87,7 @@ public final class ParsedSelect {
                 .anyMatch(block -> block.body() instanceof Select select && select.from() instanceof Relation.Join);
         makesDates = query.allNodes().anyMatch(TextParameters::makesDate);
         makesRows = query.allNodes().anyMatch(TextParameters::makesRow);
+        intervalCalls = IntervalCalls.in(query);
         query.blocks().forEach(this::findShapingParameters);
     }
 
@@ -101,6 +104,7 @@ public final class ParsedSelect {
         joins = original.joins;
         makesDates = original.makesDates;
         makesRows = original.makesRows;
+        intervalCalls = IntervalCalls.NONE;
         this.remembered = remembered;
     }
 
@@ -163,9 +167,11 @@ public final class ParsedSelect {
         return plainViews;
     }
 
-    /** Whether it or any of its plain views is in PostgreSQL's dialect. */
-    boolean needsTranslation() {
-        return dialect == SqlDialect.POSTGRES || viewDialects.containsValue(SqlDialect.POSTGRES);
+    /** Whether it or any of its plain views is in PostgreSQL's dialect, or may have {@link IntervalCalls}. */
+    boolean needsTranslation(Collection<Source> sources) {
+        return dialect == SqlDialect.POSTGRES
+                || viewDialects.containsValue(SqlDialect.POSTGRES)
+                || intervalCalls.arePossible(sources);
     }
 
     /** The same statement in DuckDB's dialect. */
@@ -183,6 +189,9 @@ public final class ParsedSelect {
             if (type != null
                     && (type.endsWith("]") || found.get(index).sqlType().equals(ResultColumn.UNKNOWN_TYPE))) {
                 parameters.set(index, new ResultColumn(found.get(index).name(), type, ColumnType.TEXT, false));
+            }
+            if ("TEXT".equals(type)) {
+                parameters.set(index, parameters.get(index).withPostgresType(type));
             }
         }
         return parameters;

@@ -236,7 +236,7 @@ public final class Planner {
     private ParsedSelect inDuckDb(Translation wanted, Deadline deadline) {
         ParsedSelect statement = wanted.statement();
         Map<String, Source> sources = wanted.sources();
-        if (!statement.needsTranslation()) {
+        if (!statement.needsTranslation(sources.values())) {
             return statement;
         }
         Supplier<ParsedSelect> translate = () -> statement.translatedAs(dialects.translate(

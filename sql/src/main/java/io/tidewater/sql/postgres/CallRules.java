@@ -21,7 +21,6 @@ final class CallRules {
     /** With more places, a product of DECIMALs would soon overflow. */
     private static final int MAX_PRODUCT_SCALE = 24;
 
-    private static final List<String> ROUNDS = List.of("round", "trunc", "floor", "ceil", "ceiling");
     private static final Pattern STATISTIC = Pattern.compile("avg|stddev(_pop|_samp)?|variance|var_(pop|samp)");
     private static final Pattern SPECIFIER = Pattern.compile("%(?:([1-9]\\d?)\\$)?(.?)");
 
@@ -31,6 +30,7 @@ final class CallRules {
     private final MixedScales scales;
     private final JsonNumbers json;
     private final OrderedAggregates ordered;
+    private final Intervals intervals;
 
     CallRules(Terms terms) {
         this.terms = terms;
@@ -39,6 +39,7 @@ final class CallRules {
         scales = new MixedScales(terms);
         json = new JsonNumbers(terms);
         ordered = new OrderedAggregates(terms);
+        intervals = new Intervals(terms);
     }
 
     /** The operands are the call's children: its arguments, then its sort keys and its filter. */
@@ -63,10 +64,7 @@ final class CallRules {
                 call(call, conversions.elements(operands)).mixedIf(() -> MixedScales.differInArray(operands));
             case "+", "-", "*", "/", "%", "mod" -> arithmetic(call, operands);
             case "row" -> plain.asRowOf(operands);
-            case "greatest", "least" ->
-                Numerics.varyAsChoices(operands)
-                        ? numerics.extreme(call.name().equals("greatest"), operands, texts -> call(call, texts))
-                        : extreme(call, conversions.describedAlike(conversions.withCommonScale(operands)), operands);
+            case "greatest", "least" -> extreme(call, operands);
             case "abs", "@" ->
                 operands.isEmpty() ? plain : scales.like(terms.asNumberOf(plain, operands), operands.getFirst());
             case "nullif" ->
@@ -94,20 +92,17 @@ final class CallRules {
             case "||" -> operands.size() == 2 ? joined(call, operands) : plain;
             case "format" -> operands.isEmpty() ? plain : format(operands);
             case "generate_series" ->
-                NumericSeries.isAskedBy(operands)
-                        ? new NumericSeries(terms).values(operands)
-                        : terms.asNumberOf(terms.fill("unnest($1)", call(call, seriesBounds(operands))), operands);
+                listedSeries(operands)
+                        .orElseGet(() -> terms.asNumberOf(
+                                terms.fill("unnest($1)", call(call, seriesBounds(operands))), operands));
             case "unnest" -> call(call, ofRowSource("unnest", operands));
             case "date_trunc" ->
                 withUnitChecked(Overloads.apply(call.name(), operands, terms).orElse(plain), operands);
+            case "round", "trunc", "floor", "ceil", "ceiling" ->
+                operands.size() == 2 ? rounded(call, operands.getFirst(), operands.getLast()) : rounded(call, operands);
             case "score" -> plain.neverNull();
             default -> {
-                List<Term> typed = ROUNDS.contains(call.name()) && operands.size() == 2
-                        ? List.of(
-                                operands.getFirst(),
-                                terms.withStandIn(terms.describedAs(operands.getLast(), "INTEGER")))
-                        : operands;
-                Term found = Overloads.apply(call.name(), typed, terms).orElse(plain);
+                Term found = Overloads.apply(call.name(), operands, terms).orElse(plain);
                 if (found.equals(plain) && !Functions.exists(call.name())) {
                     throw SqlErrors.invalid("The function %s does not exist for arguments of these types", call.name());
                 }
@@ -121,9 +116,30 @@ final class CallRules {
                         && operands.getLast().kind() == TypeKind.INTERVAL) {
                     yield found.ofDurations(() -> 1);
                 }
-                yield ROUNDS.contains(call.name()) ? found.withKind(found::kind).mixedIf(() -> false) : found;
+                yield found;
             }
         };
+    }
+
+    private Term rounded(Expr.Call call, List<Term> operands) {
+        Term found = Overloads.apply(call.name(), operands, terms).orElseGet(() -> call(call, operands));
+        return found.withKind(found::kind).mixedIf(() -> false);
+    }
+
+    private Term rounded(Expr.Call call, Term value, Term given) {
+        Term places = terms.describedAs(given, "INTEGER");
+        Term result = rounded(call, List.of(value, terms.withStandIn(places)));
+        if (result.kind() != TypeKind.NUMERIC) {
+            return result;
+        }
+        if (!places.traits().isConstant() && !TypeKind.of(value.sqlType()).isWhole()) {
+            // DuckDB takes no null for a decimal's places, and tells no type before it has their value.
+            Term guarded = terms.fill(
+                    "CASE WHEN $2 IS NOT NULL THEN %s($1, coalesce($2, 0)) END".formatted(call.name()), value, places);
+            result =
+                    guarded.withType(value.sqlType()).withKind(TypeKind.NUMERIC).openIf(() -> true);
+        }
+        return numerics.withPlaces(result, places);
     }
 
     /** DuckDB starts centuries a year early. {@link Overloads} can refuse them only in a unit that is written out. */
@@ -139,7 +155,14 @@ final class CallRules {
                 truncated);
     }
 
-    private Term extreme(Expr.Call call, List<Term> values, List<Term> given) {
+    private Term extreme(Expr.Call call, List<Term> given) {
+        if (Intervals.areAmong(given)) {
+            return intervals.extreme(call.name(), given);
+        }
+        if (Numerics.varyAsChoices(given)) {
+            return numerics.extreme(call.name().equals("greatest"), given, texts -> call(call, texts));
+        }
+        List<Term> values = conversions.describedAlike(conversions.withCommonScale(given));
         Term chosen = terms.asNumberOf(call(call, values), given);
         return scales.firstOf(chosen, given, index -> terms.fill("$1 = $2", chosen, values.get(index)));
     }
@@ -223,8 +246,11 @@ final class CallRules {
                             name, List.of(Item.of(argument.expr())), call.distinct(), call.orderBy(), call.filter())),
                     Stream.concat(Stream.of(argument), operands.stream().skip(1))
                             .toList());
-            if (call.name().equals("sum") && !call.distinct() && value.kind() == TypeKind.INTERVAL) {
-                return sumOfIntervals(value, over);
+            if (call.name().equals("sum") && value.kind() == TypeKind.INTERVAL) {
+                return intervals.sum(value, call.distinct(), over);
+            }
+            if (call.name().equals("avg") && intervals.canAverage(call, value)) {
+                return intervals.average(value, call.distinct(), over);
             }
             if (numerics.outgrowsDecimal(call.name(), value, value)) {
                 return own.withKind(TypeKind.NUMERIC);
@@ -254,20 +280,6 @@ final class CallRules {
                         "CASE WHEN $2 <> 0 THEN coalesce($1, CAST('NaN' AS DOUBLE)) END", own, named.apply("regr_sxx"));
             default -> withKindOf(call, own, operands);
         };
-    }
-
-    /** DuckDB has none. Months, days and time are added each by themselves. */
-    private Term sumOfIntervals(Term value, BiFunction<String, Term, Term> over) {
-        Term months = terms.fill("12 * date_part('year', $1) + date_part('month', $1)", value);
-        Term days = terms.fill("date_part('day', $1)", value);
-        Term micros = terms.fill(
-                "(60 * date_part('hour', $1) + date_part('minute', $1)) * 60000000 + date_part('microseconds', $1)",
-                value);
-        return terms.fill(
-                "to_months(CAST($1 AS INTEGER)) + to_days(CAST($2 AS INTEGER)) + to_microseconds(CAST($3 AS BIGINT))",
-                Stream.of(months, days, micros)
-                        .map(part -> over.apply("sum", part))
-                        .toList());
     }
 
     /** Without the keys and the filter, which only choose rows. WITHIN GROUP takes its values from its keys. */
@@ -356,7 +368,9 @@ final class CallRules {
                                 && !numerics.outgrowsDecimal("*", left, right)
                                 && Conversions.scaleOf(left) + Conversions.scaleOf(right) <= MAX_PRODUCT_SCALE;
                     case "%", "mod" ->
-                        !left.sqlType().equals(Term.NO_TYPE)
+                        !left.hasOpenScale()
+                                && !right.hasOpenScale()
+                                && !left.sqlType().equals(Term.NO_TYPE)
                                 && !right.sqlType().equals(Term.NO_TYPE)
                                 && !call(call, List.of(left, right)).sqlType().equals("DOUBLE");
                     default -> areTyped;
@@ -377,6 +391,9 @@ final class CallRules {
                 ? call(call, operands)
                 : terms.fill("CASE WHEN $2 = $3 THEN NULL ELSE $1 END", first, compared.getFirst(), compared.getLast());
         TypeKind common = Terms.common(operands);
+        if (common == TypeKind.TEXT) {
+            return chosen.withKind(common);
+        }
         boolean meetsFloat = common == TypeKind.FLOAT4 || common == TypeKind.FLOAT8;
         if (meetsFloat && first.kind().compareTo(TypeKind.NUMERIC) <= 0) {
             return terms.cast(chosen, "DOUBLE");
@@ -398,6 +415,13 @@ final class CallRules {
         return name.equals("generate_series") ? seriesBounds(operands) : operands;
     }
 
+    /** A call of {@code unnest}, for a series that DuckDB's own function does not give. */
+    Optional<Term> listedSeries(List<Term> operands) {
+        return NumericSeries.isAskedBy(operands)
+                ? Optional.of(new NumericSeries(terms).values(operands))
+                : intervals.series(operands);
+    }
+
     /** A series of dates is one of instants. */
     private List<Term> seriesBounds(List<Term> operands) {
         boolean isLocal = operands.stream().anyMatch(operand -> operand.kind() == TypeKind.TIMESTAMP);
@@ -415,10 +439,11 @@ final class CallRules {
         }
         return kinds.contains(TypeKind.BYTEA) && !kinds.contains(TypeKind.TEXT)
                 ? call(
-                        call,
-                        operands.stream()
-                                .map(operand -> Signatures.as(operand, TypeKind.BYTEA, terms))
-                                .toList())
+                                call,
+                                operands.stream()
+                                        .map(operand -> Signatures.as(operand, TypeKind.BYTEA, terms))
+                                        .toList())
+                        .withKind(TypeKind.BYTEA)
                 : call(
                                 call,
                                 operands.stream()

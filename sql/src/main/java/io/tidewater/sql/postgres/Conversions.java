@@ -186,7 +186,9 @@ final class Conversions {
                 terms.fill("regexp_replace(CAST($1 AS TEXT), ' \\(BC\\)(.*)', '\\1 BC')", value);
             case INTERVAL -> terms.fill("pg_interval_text(CAST($1 AS TEXT))", value);
             case NUMERIC ->
-                value.isPadded() || value.hasMixedScales() || lacksLeadingZero(value) ? numerics.text(value) : value;
+                value.isPadded() || value.hasMixedScales() || lacksLeadingZero(value) || value.spelling() != null
+                        ? numerics.text(value)
+                        : value;
             case ARRAY -> throw SqlErrors.notAsInPostgres("An array as text", "use array_to_string");
             case OTHER -> {
                 if (value.sqlType().isEmpty() || value.sqlType().matches("(STRUCT|TUPLE).*")) {

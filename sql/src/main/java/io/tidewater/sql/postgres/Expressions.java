@@ -26,7 +26,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** Translates expressions, the operands first. In DuckDB's dialect it changes nothing, and only finds their types. */
+/** Translates expressions, the operands first. In DuckDB's dialect it finds their types, and changes only {@link Intervals#corrected}. */
 final class Expressions {
     private static final Pattern TAKES_LIST = Pattern.compile("unnest|len|(list|array)_.*");
 
@@ -300,7 +300,8 @@ final class Expressions {
                 .map(child -> translate(child, names))
                 .toList();
         Query query = block.query();
-        if (values.size() == 1
+        if (rewrites
+                && values.size() == 1
                 && subquery.query().body() instanceof Select select
                 && Exprs.isCall(select.items().getFirst().value(), "any_element")
                 && select.items().getFirst().value().children().getFirst() instanceof Expr.Parameter(int number)
@@ -368,8 +369,11 @@ final class Expressions {
         if (isRewritten && Exprs.isOperation(expr, Operator.IN) && filters.contains(expr)) {
             return operations.among(Operator.IN, operands, true);
         }
-        if (!isRewritten || expr.children().stream().anyMatch(Expressions::isLambda)) {
+        if (expr.children().stream().anyMatch(Expressions::isLambda)) {
             return terms.over(rebuilt, operands);
+        }
+        if (!isRewritten) {
+            return new Intervals(terms).corrected(rebuilt, operands).orElseGet(() -> terms.over(rebuilt, operands));
         }
         boolean isLastSubscript = Exprs.isOperation(expr, Operator.SLICE)
                 || (Exprs.isOperation(expr, Operator.ELEMENT) && !subscripted.contains(expr));

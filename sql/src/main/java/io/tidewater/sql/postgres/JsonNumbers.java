@@ -126,7 +126,9 @@ final class JsonNumbers {
         return terms.fill(
                 key.kind().isWhole()
                         ? element
-                        : key.string() != null ? member : "coalesce(%s, %s)".formatted(member, element),
+                        : key.string() != null || key.kind() == TypeKind.TEXT
+                                ? member
+                                : "coalesce(%s, %s)".formatted(member, element),
                 document,
                 key);
     }

@@ -239,6 +239,21 @@ final class Numerics {
         return WholeQuotients.rounded(terms, name, value, places, general);
     }
 
+    /** A value that DuckDB has rounded to these places, with the zeros that it never adds. */
+    Term withPlaces(Term rounded, Term places) {
+        if (!(places.expr() instanceof Expr.Literal(Expr.Literal.Kind _, String text))
+                || !text.matches("-\\d\\d?|1?\\d")) {
+            return rounded.spelledBy(() -> Optional.of(
+                    compute("round", terms.cast(rounded, "TEXT"), terms.cast(terms.cast(places, "INTEGER"), "TEXT"))));
+        }
+        int scale = Integer.parseInt(text);
+        if (Conversions.scaleOf(rounded) >= scale) {
+            return rounded;
+        }
+        int precision = rounded.hasOpenScale() ? 38 : Math.clamp(Conversions.wholeDigitsOf(rounded) + scale, 19, 38);
+        return terms.cast(rounded, "DECIMAL(%s,%s)".formatted(precision, scale));
+    }
+
     /** An aggregate, from others that can be pushed down. {@code over} aggregates the same rows. */
     Term aggregate(String name, boolean isDistinct, Term value, BiFunction<String, Term, Term> over) {
         if (name.equals("min") || name.equals("max")) {
@@ -250,7 +265,8 @@ final class Numerics {
         }
         Term count = digits(over.apply("count", isDistinct ? value : value.orDigits()));
         if (name.equals("avg")) {
-            boolean isLarge = !value.isPadded() && Conversions.wholeDigitsOf(value) > 38 - SCALE;
+            boolean isLarge =
+                    !value.isPadded() && (value.hasOpenScale() || Conversions.wholeDigitsOf(value) > 38 - SCALE);
             return of(compute("/", sum, count), isLarge ? SCALE_OF_LARGE : SCALE);
         }
         if (isDistinct) {

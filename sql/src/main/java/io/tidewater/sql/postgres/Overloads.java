@@ -82,6 +82,7 @@ final class Overloads {
                 .<BiPredicate<Term, Terms>>map(word -> switch (word) {
                     case "any" -> (_, _) -> true;
                     case "computed" -> (term, _) -> term.namesColumn();
+                    case "compound" -> (term, _) -> Intervals.isCompound(term);
                     case "natural" -> (term, _) -> isNatural(term);
                     case "positive" ->
                         (term, _) -> isNatural(term) && !term.expr().equals(Expr.Literal.of(0));

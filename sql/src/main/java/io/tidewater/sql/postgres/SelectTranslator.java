@@ -18,6 +18,7 @@ import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import io.tidewater.sql.tree.SqlErrors;
+import io.tidewater.sql.tree.SqlPrinter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -185,8 +186,7 @@ final class SelectTranslator {
         for (Item item : select.items()) {
             Term value = expressions.item(item.value(), names);
             values.add(value);
-            boolean losesName = item.value() instanceof Expr.Name && !(value.expr() instanceof Expr.Name);
-            items.add(new Item(value.expr(), losesName ? item.columnName() : item.name()));
+            items.add(new Item(value.expr(), nameOf(item, value.expr())));
             if (!item.name().isEmpty()) {
                 names.addAlias(item.name(), value);
             }
@@ -206,6 +206,19 @@ final class SelectTranslator {
                 new Query(List.of(), translated, keys, query.limit().map(translate)),
                 new Columns(() -> outputs(translated, values, names)),
                 values);
+    }
+
+    /** An item keeps the name that it would have had as it was written. */
+    private String nameOf(Item item, Expr translated) {
+        if (item.value() instanceof Expr.Name && !(translated instanceof Expr.Name)) {
+            return item.columnName();
+        }
+        return dialect == SqlDialect.DUCKDB
+                        && item.name().isEmpty()
+                        && !hasStar(translated)
+                        && !translated.equals(item.value())
+                ? SqlPrinter.display(item.value())
+                : item.name();
     }
 
     private Select withNamesAsMeant(Query query, Select written, Namespace names) {
@@ -445,21 +458,19 @@ final class SelectTranslator {
         List<Term> given = dialect == SqlDialect.POSTGRES ? Signatures.typed(function.call(), written, terms) : written;
         String name = function.call().name();
         boolean isSeries = name.equals("generate_series") || name.equals("range");
-        Term numeric =
-                dialect == SqlDialect.POSTGRES && name.equals("generate_series") && NumericSeries.isAskedBy(given)
-                        ? new NumericSeries(terms).values(given)
-                        : null;
+        Term listed = dialect == SqlDialect.POSTGRES && name.equals("generate_series")
+                ? new CallRules(terms).listedSeries(given).orElse(null)
+                : null;
         List<Term> operands = dialect == SqlDialect.POSTGRES ? new CallRules(terms).ofRowSource(name, given) : given;
-        Expr.Call call =
-                numeric == null ? CallRules.withOperands(function.call(), operands) : (Expr.Call) numeric.expr();
-        Relation.Alias alias = numeric == null || !function.alias().columns().isEmpty()
+        Expr.Call call = listed == null ? CallRules.withOperands(function.call(), operands) : (Expr.Call) listed.expr();
+        Relation.Alias alias = listed == null || !function.alias().columns().isEmpty()
                 ? function.alias()
                 : new Relation.Alias(
                         function.aliasName(), List.of(name), function.alias().sample());
         Columns columns = new Columns(() -> {
             List<Column> own = new ArrayList<>();
-            if (numeric != null) {
-                own.add(new Column(name, numeric));
+            if (listed != null) {
+                own.add(new Column(name, listed));
             } else if (isSeries || name.equals("unnest")) {
                 Term value = terms.over(isSeries ? Expr.Call.of("unnest", call) : call, operands);
                 own.add(new Column(name, name.equals("generate_series") ? terms.asNumberOf(value, operands) : value));

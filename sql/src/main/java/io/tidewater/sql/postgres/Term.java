@@ -102,7 +102,7 @@ final class Term {
         return digits;
     }
 
-    /** Its digits, or those that a subquery gives beside its DECIMAL. Only a rule that needs the scale asks for the latter. */
+    /** Its digits, or those that go beside its DECIMAL, as from a subquery. Only a rule that needs the scale asks for the latter. */
     @Nullable
     Term spelling() {
         return digits == null ? findSpelling.get().orElse(null) : digits;

@@ -31,6 +31,9 @@ final class Terms {
     private static final long MAX_NODES = 2_000_000;
     private static final int LONG_DIGITS = 18;
 
+    /** Stands for a {@code numeric} parameter, so that what is computed from one never looks whole. See {@link Term#hasOpenScale}. */
+    private static final String ANY_DECIMAL = "DECIMAL(1,0)";
+
     private final Function<Query, List<ResultColumn>> binder;
     private final Function<String, Expr> templates;
     private final boolean isDescribed;
@@ -130,7 +133,10 @@ final class Terms {
     /** The number in a type that tells its kind, for a place that keeps no other, such as an array. */
     Term settled(Term value) {
         TypeKind own = TypeKind.of(value.sqlType());
-        if (!value.kind().isNumber() || value.kind() == own || !value.sqlType().matches(".*INT|INTEGER")) {
+        if (!value.kind().isNumber()
+                || value.kind() == own
+                || !value.sqlType().matches(".*INT|INTEGER")
+                || (value.kind() == TypeKind.NUMERIC && value.hasOpenScale())) {
             return value;
         }
         return cast(
@@ -251,6 +257,7 @@ final class Terms {
                 && operands.stream().anyMatch(Term::hasOpenScale)
                 && (term.kind() == TypeKind.NUMERIC
                         || term.kind() == TypeKind.UNKNOWN
+                        || term.sqlType().startsWith("DECIMAL")
                         || common(operands) == TypeKind.NUMERIC));
         term.mixedIf(
                 () -> !(term.expr() instanceof Expr.Cast) && operands.stream().anyMatch(Term::hasMixedScales));
@@ -317,10 +324,12 @@ final class Terms {
                 if (operand.traits().isConstant()) {
                     return node;
                 }
-                if (operand.sqlType().equals(Term.NO_TYPE)) {
+                boolean isOpen = operand.sqlType().equals(Term.NO_TYPE);
+                if (isOpen && operand.kind() != TypeKind.NUMERIC) {
                     return Expr.Literal.NULL;
                 }
-                columns.add(new Item(Expr.Cast.of(Expr.Literal.NULL, operand.sqlType()), "operand " + columns.size()));
+                String type = isOpen ? ANY_DECIMAL : operand.sqlType();
+                columns.add(new Item(Expr.Cast.of(Expr.Literal.NULL, type), "operand " + columns.size()));
                 return Expr.Name.of(columns.getLast().name());
             }
         };
@@ -329,12 +338,25 @@ final class Terms {
                         !operand.traits().isConstant() && operand.sqlType().isEmpty())) {
             return "";
         }
-        Item probe = Item.of(stub.apply(expr));
-        List<ResultColumn> found = bind(Query.of(Select.of(List.of(probe), row(columns, ""), null)));
-        if (found.size() == 1) {
-            return found.getFirst().sqlType();
+        Expr probe = stub.apply(expr);
+        String found = typeOver(probe, columns);
+        if (found.isEmpty()) {
+            return operands.stream().anyMatch(operand -> operand.sqlType().equals(Term.NO_TYPE)) ? Term.NO_TYPE : "";
         }
-        return operands.stream().anyMatch(operand -> operand.sqlType().equals(Term.NO_TYPE)) ? Term.NO_TYPE : "";
+        // DuckDB calls a result without a type an INTEGER. Unlike a true one, it yields to a narrower type.
+        boolean isUntyped = found.equals("INTEGER")
+                && operands.stream()
+                        .anyMatch(operand -> !operand.traits().isConstant()
+                                && operand.sqlType().equals(Term.NO_TYPE))
+                && typeOver(Operator.COALESCE.of(probe, Expr.Cast.of(Expr.Literal.NULL, "TINYINT")), columns)
+                        .equals("TINYINT");
+        return isUntyped ? Term.NO_TYPE : found;
+    }
+
+    /** Empty if it does not bind. */
+    private String typeOver(Expr probe, List<Item> columns) {
+        List<ResultColumn> found = bind(Query.of(Select.of(List.of(Item.of(probe)), row(columns, ""), null)));
+        return found.size() == 1 ? found.getFirst().sqlType() : "";
     }
 
     static Relation row(List<Item> columns, String alias) {

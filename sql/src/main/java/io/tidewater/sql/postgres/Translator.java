@@ -20,14 +20,20 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Turns a confined query in PostgreSQL's dialect into one that means the same to DuckDB. Any thread may call, and calls block. */
 public final class Translator {
     /** Names the pieces of materialized views in this dialect. Raise it in any release that changes what a rule computes. */
-    public static final long EDITION = 2;
+    private static final long EDITION = 2;
+
+    private static final Pattern EXTREME = Pattern.compile("(?i)\\b(least|greatest)\\b");
+    private static final Pattern INTERVAL = Pattern.compile("(?i)-|interval|\\b(age\\b|subtract|to_)");
 
     private static final int CACHED = 4_096;
     private static final int MAX_CACHED_CHARS = 1 << 10;
+    private static final Pattern KEY = Pattern.compile("pg_key\\((\\$\\d)\\)");
 
     /** What a query's names stand for. */
     public interface Catalog {
@@ -82,6 +88,15 @@ public final class Translator {
     public Translator(Engine engine) {
         this.engine = engine;
         this.parser = new Parser(engine);
+    }
+
+    /** 0 for a view in DuckDB's dialect, unless {@link Intervals#corrected} may change its pieces. It does not block. */
+    public static long editionOf(String view) {
+        return SqlDialect.of(view) == SqlDialect.POSTGRES
+                        || (EXTREME.matcher(view).find()
+                                && INTERVAL.matcher(view).find())
+                ? EDITION
+                : 0;
     }
 
     /** Whether this dialect has a rule for the function, be it one that DuckDB lacks. */
@@ -145,15 +160,26 @@ public final class Translator {
                 : node);
     }
 
+    /**
+     * In a template, {@code pg_key($n)} is a JSON key. DuckDB puts a key into a path without escaping it, so one with a special
+     * character becomes a JSON pointer. Not all do, since a pointer takes digits for a place in an array.
+     */
+    private static String withKeys(String template) {
+        return KEY.matcher(template)
+                .replaceAll(key -> Matcher.quoteReplacement(
+                        "CASE WHEN regexp_matches(KEY, '(?s)^([^$/].*)?[*\"\\\\]') THEN '/' || replace(replace(KEY, '~', '~0'), '/', '~1') ELSE KEY END"
+                                .replace("KEY", key.group(1))));
+    }
+
     private Expr parse(String template, Deadline deadline) {
         return templates.get(
                 template,
                 deadline,
-                () -> withFailures(
-                        ((Select) parser.parse("SELECT " + template, deadline).body())
-                                .items()
-                                .getFirst()
-                                .value()));
+                () -> withFailures(((Select) parser.parse("SELECT " + withKeys(template), deadline)
+                                .body())
+                        .items()
+                        .getFirst()
+                        .value()));
     }
 
     private List<ResultColumn> bind(Query probe, Deadline deadline) {

@@ -160,6 +160,7 @@ final class UntypedValues {
         types.forEach((index, type) -> {
             if (index < parameters.size()
                     && (!isPostgres || BindParameters.oidOf(parameters.get(index)) == PostgresType.TEXT.oid())
+                    && (rows != null || parameters.get(index).postgresType() == null)
                     && PostgresType.withSqlName(type) != PostgresType.TEXT) {
                 parameters.set(index, new ResultColumn(parameters.get(index).name(), type, ColumnType.TEXT, false));
             }
