@@ -51,11 +51,6 @@ final class Subtotals {
             largest = Math.max(largest, later.largest);
         }
 
-        /** Whether it is their exact sum, and larger than each. */
-        boolean isSummedBy(double total) {
-            return largest < Math.abs(total) && Math.abs(sum - total) <= addends * Math.ulp(total);
-        }
-
         /** How many of its numbers add up to this one: all or none. Without a sign, whole numbers must do so exactly. */
         long addendsOf(double total, @Nullable Sign sign) {
             double error = Math.abs(sum - total);

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Notices a spreadsheet's rows of totals, which would double every sum. It sees each row of a file, or of one chunk, and asks about
  *
  * <ol>
- *   <li>rows that add up, if a word or an empty field marks them, they come last, or chance cannot explain it;
+ *   <li>rows that add up, if a word or an empty field marks them, or they come last;
  *   <li>rows that are labelled as totals, unless they stand among the others and are filled like them;
  *   <li>a last row that alone makes a new column TEXT.
  * </ol>
@@ -35,9 +34,6 @@ final class TotalRowDetector {
     private static final int MAX_NOTES = 32;
 
     private static final int SAMPLE_ROWS = 64;
-
-    /** Totals that nothing marks are looked for in so many. */
-    private static final int MAX_FIRST_ROWS = 2_000;
 
     private static final String SUMS_ABOVE = "is the sum of the rows above";
     private static final List<Convention> CONVENTIONS = Convention.of(ColumnType.DOUBLE);
@@ -122,7 +118,7 @@ final class TotalRowDetector {
     private final Filling others;
     private @Nullable FileRow firstLabelled;
     private @Nullable FileRow lastLabelled;
-    private List<FileRow> firstRows = List.of();
+    private long firstRowNumber = Long.MAX_VALUE;
     private final List<FileRow> lastRows = new ArrayList<>();
 
     /** The columns before {@code firstColumn} are not the file's own. */
@@ -140,9 +136,7 @@ final class TotalRowDetector {
     }
 
     void see(Chunk chunk) {
-        firstRows = IntStream.range(0, Math.min(chunk.size(), MAX_FIRST_ROWS))
-                .mapToObj(chunk::row)
-                .toList();
+        firstRowNumber = chunk.row(0).number();
         // What every row has marks none.
         int[] worded = IntStream.range(firstColumn, names.size())
                 .filter(column -> !isTrueOfAll(chunk, row -> TotalWords.in(row.value(column)) != TotalWords.NONE))
@@ -226,7 +220,7 @@ final class TotalRowDetector {
                 sums.get(column).get(index).append(later.sums.get(column).get(index));
             }
         }
-        firstRows = firstRows.isEmpty() ? later.firstRows : firstRows;
+        firstRowNumber = Math.min(firstRowNumber, later.firstRowNumber);
         labelled.append(later.labelled);
         others.append(later.others);
         firstLabelled = firstLabelled == null ? later.firstLabelled : firstLabelled;
@@ -256,8 +250,7 @@ final class TotalRowDetector {
         }
         Stream<Optional<Suspect>> atTheEnd =
                 footerRows == null ? Stream.of(lastLabel(), lastWord(isTextByLastRow), lastSum()) : Stream.empty();
-        Suspect suspect = Stream.of(Stream.of(markedSums(), oddLabels()), atTheEnd, Stream.of(unmarkedSums()))
-                .flatMap(each -> each)
+        Suspect suspect = Stream.concat(Stream.of(markedSums(), oddLabels()), atTheEnd)
                 .flatMap(Optional::stream)
                 .filter(each -> !(isFooter(each.row, each.count) && Objects.equals(footerRows, 0)))
                 .findFirst()
@@ -282,24 +275,15 @@ final class TotalRowDetector {
 
     /** Whether {@code --footer-rows} can answer for so many totals, of which this is the first. */
     private boolean isFooter(FileRow first, long count) {
-        return count == 1
-                && first.number() >= lastRows.getFirst().number()
-                && first.number() > firstRows.getFirst().number();
+        return count == 1 && first.number() >= lastRows.getFirst().number() && first.number() > firstRowNumber;
     }
 
     private Optional<Suspect> markedSums() {
-        return mostOf((_, each) -> each.subtotals.stream().flatMap(marked -> marked.finish().stream()));
-    }
-
-    private Optional<Suspect> unmarkedSums() {
-        return mostOf((column, each) -> UnmarkedTotals.find(firstRows, column, each.convention).stream());
-    }
-
-    private Optional<Suspect> mostOf(BiFunction<Integer, Sums, Stream<Subtotals.Found>> totalsInColumn) {
         return IntStream.of(columns)
                 .boxed()
                 .flatMap(column -> sums.get(column).stream()
-                        .flatMap(each -> totalsInColumn.apply(column, each))
+                        .flatMap(each -> each.subtotals.stream())
+                        .flatMap(each -> each.finish().stream())
                         .map(found -> isFooter(found.first(), found.count())
                                 ? labelIn(found.first(), 1).orElse(new Suspect(found.first(), column, SUMS_ABOVE, 1))
                                 : new Suspect(
