@@ -10,12 +10,14 @@
 |---|---|
 | Leave the views behind with the former table | Breaks the promise that a view is dropped with the table that it reads |
 | Park them with any other table | Rights on that table would show them |
-| Refuse each such drop | Renaming a table and later dropping it is plain use |
-| Bring them back at any `CREATE TABLE` too | A script that makes a table and its views afresh would find the names taken |
-| **Bring them back at the rename, from the table that is kept for UNDROP** | Chosen |
+| Bring them back at any `CREATE TABLE` | A script that makes a table and its views afresh would find the names taken |
+| Bring them back at any rename, from a table that is kept for UNDROP | Built, and undone. A tester (a model) showed that it revived views that had been dropped on purpose days before, with their old SQL |
+| **Give them back only to a table that they read before, and refuse the drop between the renames** | Chosen |
 
-**Fix.** A rename takes the views that read the new name from a dropped table, if that had given the name up, or had got them from the renamed table. A purge keeps nothing, so it is refused while the table holds views of its former name, unless it says `CASCADE`.
+**Fix.** A rename notes its table in the views that read it. They return to such a table when it takes the name back, or at once if their new table is purged. A table that holds views of its former name is dropped only with `CASCADE`, as in PostgreSQL.
 
-**Cost.** At feature level 6 a view notes the table that it left. A purge after a rename can need `CASCADE`. Purging the new table to undo a swap still removes the views, which read it then.
+The first version also refused a purge for a view whose source view had been dropped, and remembered only one former table. The same tester found both.
+
+**Cost.** The note needs feature level 6, so both faults remain until that is raised. A drop after a rename can need `CASCADE`. `PURGE TABLE` of a new table that was only dropped still removes the views.
 
 **Test.** `PlainViewHomesTest`.

@@ -79,7 +79,7 @@ class PlainViewHomesTest {
 
     @Test
     void viewsThatComeBackGoToTheTableThatHasTheNameByThen() {
-        run("DROP TABLE old", "ALTER TABLE keyed RENAME TO readings", "UNDROP TABLE old");
+        run("DROP TABLE old CASCADE", "ALTER TABLE keyed RENAME TO readings", "UNDROP TABLE old");
 
         assertThat(homes()).isEqualTo("[[archive, old], [charges, readings], [dues, readings]]");
     }
@@ -98,7 +98,7 @@ class PlainViewHomesTest {
     void aTableThatHasNoRoomForViewsCanBeDropped() {
         swapWithoutRoomForTheViews();
 
-        run("DROP TABLE readings", "ALTER TABLE old RENAME TO readings");
+        run("DROP TABLE readings CASCADE", "ALTER TABLE old RENAME TO readings");
 
         assertThat(rows("FROM dues")).isEqualTo("[[0]]");
     }
@@ -126,42 +126,52 @@ class PlainViewHomesTest {
         assertThat(rows("FROM dues")).isEqualTo("[[0]]");
     }
 
-    @Test
-    void viewsOutliveATableThatIsDroppedBetweenTheRenamesOfASwap() {
-        run("DROP TABLE old", "ALTER TABLE keyed RENAME TO readings");
+    @ParameterizedTest
+    @ValueSource(strings = {"", "PURGE"})
+    void aDropBetweenTheRenamesNeedsCascade(String how) {
+        assertThatThrownBy(() -> run("DROP TABLE old " + how)).hasMessageContainingAll("charges, dues", "CASCADE");
 
-        assertThat(homes()).isEqualTo("[[charges, readings], [dues, readings]]");
-        run("UNDROP TABLE old");
-        assertThat(homes()).isEqualTo("[[archive, old], [charges, readings], [dues, readings]]");
-    }
-
-    @Test
-    void aPurgeBetweenTheRenamesNeedsCascade() {
-        assertThatThrownBy(() -> run("DROP TABLE old PURGE")).hasMessageContainingAll("charges, dues", "CASCADE");
-
-        run("DROP TABLE old CASCADE PURGE", "ALTER TABLE keyed RENAME TO readings");
+        run("DROP TABLE old CASCADE " + how, "ALTER TABLE keyed RENAME TO readings");
         assertThat(homes()).isEqualTo("[]");
     }
 
-    @Test
-    void undoingASwapGivesTheViewsBack() {
-        run("ALTER TABLE keyed RENAME TO readings", "DROP TABLE readings", "ALTER TABLE old RENAME TO readings");
+    @ParameterizedTest
+    @ValueSource(strings = {"", "PURGE"})
+    void undoingASwapGivesTheViewsBack(String how) {
+        run("ALTER TABLE keyed RENAME TO readings", "DROP TABLE readings " + how, "ALTER TABLE old RENAME TO readings");
 
         assertThat(rows("FROM dues")).isEqualTo("[[0]]");
     }
 
     @Test
-    void aViewComesBackOnlyOnce() {
-        run("DROP TABLE old", "ALTER TABLE keyed RENAME TO readings", "DROP VIEW dues", "DROP VIEW charges");
+    void undoingTwoSwapsGivesTheViewsBack() {
+        run("ALTER TABLE keyed RENAME TO readings", "ALTER TABLE readings RENAME TO keyed");
+        run(
+                "CREATE TABLE readings (wh BIGINT) WITH (partitions = 1)",
+                "DROP TABLE readings",
+                "ALTER TABLE old RENAME TO readings");
 
-        run("ALTER TABLE readings RENAME TO keyed", "ALTER TABLE keyed RENAME TO readings");
+        assertThat(rows("FROM dues")).isEqualTo("[[0]]");
+    }
+
+    @Test
+    void aViewOfADroppedViewHoldsUpNoDrop() {
+        run(
+                "ALTER TABLE old RENAME TO readings",
+                "DROP VIEW charges",
+                "DROP VIEW archive",
+                "DROP TABLE readings PURGE");
 
         assertThat(homes()).isEqualTo("[]");
     }
 
     @Test
     void aTablesOwnViewsStayDroppedWhenAnotherTakesItsName() {
-        run("ALTER TABLE old RENAME TO readings", "DROP TABLE readings", "ALTER TABLE keyed RENAME TO readings");
+        run(
+                "DROP VIEW archive",
+                "ALTER TABLE old RENAME TO readings",
+                "DROP TABLE readings",
+                "ALTER TABLE keyed RENAME TO readings");
 
         assertThat(homes()).isEqualTo("[]");
     }

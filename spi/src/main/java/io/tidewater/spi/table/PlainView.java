@@ -9,19 +9,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id positive, drawn at random, and never used again
  * @param sources in lower case, the tables and views that it names. They are looked up at each read
- * @param formerTableId the table that it has left because that one's name passed to another, if any
+ * @param formerTables the IDs of the tables that were renamed while it read them, the latest last
  */
 public record PlainView(
         long id,
         String name,
         String sql,
         List<String> sources,
-        @Since(6) @Nullable Long formerTableId) {
+        @Since(6) @Nullable List<Long> formerTables) {
     public PlainView(long id, String name, String sql, List<String> sources) {
         this(id, name, sql, sources, null);
     }
 
-    public PlainView withFormerTable(@Nullable Long tableId) {
-        return new PlainView(id, name, sql, sources, tableId);
+    public PlainView withFormerTables(@Nullable List<Long> tableIds) {
+        return new PlainView(id, name, sql, sources, tableIds);
     }
 }

@@ -396,10 +396,14 @@ public record TableDefinition(
     }
 
     public TableDefinition withPlainViews(List<PlainView> value) {
+        return withPlainViews(revision + 1, value);
+    }
+
+    public TableDefinition withPlainViews(long revision, List<PlainView> value) {
         return new TableDefinition(
                 id,
                 name,
-                revision + 1,
+                revision,
                 partitionCount,
                 schemas,
                 timeFieldId,

@@ -106,7 +106,13 @@ final class Ddl {
         PlainViewHomes homes = homes();
         return command instanceof ParsedCommand.AlterTable alter
                         && alter.change() instanceof ParsedCommand.RenameTable(String name)
-                ? Stream.concat(homes.moves(), names.dropped(access).flatMap(dropped -> homes.returnsTo(name, dropped)))
+                ? Stream.concat(
+                        homes.moves(),
+                        names.dropped(access)
+                                .filter(dropped -> dropped.name().equalsIgnoreCase(name))
+                                .limit(1)
+                                .flatMap(dropped -> homes.returns(
+                                        dropped, former -> former.name().equalsIgnoreCase(name))))
                 : homes.moves();
     }
 
@@ -132,7 +138,7 @@ final class Ddl {
     }
 
     private PlainViewHomes homes() {
-        return new PlainViewHomes(names.all(Access.ALL), cluster.featureLevel());
+        return new PlainViewHomes(names.all(Access.ALL));
     }
 
     Deletes.Done delete(ParsedCommand.Delete command, RunningQuery query) {
@@ -332,12 +338,13 @@ final class Ddl {
             case ParsedCommand.Drop drop -> {
                 if (drop.kind() == ObjectKind.TABLE) {
                     find(drop.name(), drop.ifExists(), query)
-                            .map(entry -> entry.table().id())
-                            .ifPresent(id -> movePlainViews(
-                                    () -> homes().moves()
-                                            .filter(move -> move.from().id() == id
-                                                    || move.to().id() == id),
-                                    query));
+                            .ifPresent(_ ->
+                                    movePlainViews(
+                                            () -> find(drop.name(), true, query)
+                                                    .filter(entry -> entry.kind() == ObjectKind.TABLE)
+                                                    .stream()
+                                                    .flatMap(entry -> movesBefore(drop, entry.table())),
+                                            query));
                 }
                 find(drop.name(), drop.ifExists(), query).ifPresent(entry -> drop(drop, entry, query));
             }
@@ -424,6 +431,9 @@ final class Ddl {
                 table,
                 alter.change(),
                 view -> views.compile(table, view, deadline).tableColumns());
+        if (!altered.name().equalsIgnoreCase(table.name()) && cluster.featureLevel() >= 6) {
+            altered = altered.withPlainViews(altered.revision(), homes().leftBy(table));
+        }
         if (altered.revision() != table.revision()) {
             replace(altered, query);
         }
@@ -444,14 +454,28 @@ final class Ddl {
         }
     }
 
+    private boolean isForGood(ParsedCommand.Drop drop) {
+        return drop.purge() || undropMillis == 0;
+    }
+
+    private Stream<TableDefinitions.Move> movesBefore(ParsedCommand.Drop drop, TableDefinition table) {
+        PlainViewHomes homes = homes();
+        // Views that pass to a table that is about to go for good would only have to return.
+        Stream<TableDefinitions.Move> due = homes.moves()
+                .filter(move -> move.from().id() == table.id()
+                        || (move.to().id() == table.id() && (drop.restrict() || !isForGood(drop))));
+        return isForGood(drop) && !drop.cascade() && !drop.restrict()
+                ? Stream.concat(due, homes.returns(table, _ -> true))
+                : due;
+    }
+
     private void dropTable(ParsedCommand.Drop drop, TableDefinition table, RunningQuery query) {
-        boolean forGood = drop.purge() || undropMillis == 0;
-        List<String> guests = homes().guestsOf(table, forGood);
+        List<String> guests = homes().guestsOf(table);
         if (!guests.isEmpty() && !drop.cascade()) {
             throw SqlErrors.invalid(
                     "%s still holds the views %s, which read its former name. Give that name to a table with room for them, or drop them too with CASCADE",
                     table.name(), String.join(", ", guests));
-        } else if (forGood) {
+        } else if (isForGood(drop)) {
             erase(table, query);
         } else {
             OptionalLong agreed = clock.get();

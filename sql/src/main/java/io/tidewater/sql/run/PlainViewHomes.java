@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.spi.table.PlainView;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.run.NameResolver.Entry;
 import io.tidewater.sql.statement.ParsedCommand.ObjectKind;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -19,11 +21,8 @@ import java.util.stream.Stream;
 final class PlainViewHomes {
     private final Map<String, Entry> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
-    private final int featureLevel;
-
     /** @param entries all of the catalog */
-    PlainViewHomes(List<Entry> entries, int featureLevel) {
-        this.featureLevel = featureLevel;
+    PlainViewHomes(List<Entry> entries) {
         entries.stream()
                 .filter(entry -> entry.kind() != ObjectKind.INDEX)
                 .forEach(entry -> byName.put(entry.name(), entry));
@@ -38,40 +37,48 @@ final class PlainViewHomes {
                         .findPlainView(entry.plainView().sources().getFirst())
                         .isEmpty())
                 .map(entry -> TableDefinitions.movePlainView(
-                        entry.table(),
-                        entry.plainView(),
-                        homeOf(entry),
-                        entry.plainView()
-                                .withFormerTable(
-                                        featureLevel >= 6 ? entry.table().id() : null)));
+                        entry.table(), entry.plainView(), homeOf(entry), entry.plainView()));
     }
 
-    /**
-     * The moves that give a table that has just been renamed its views from a dropped one. That one had given the name up before its drop,
-     * as in the middle of a swap, or had taken the name and the views from this table.
-     */
-    Stream<TableDefinitions.Move> returnsTo(String name, TableDefinition dropped) {
-        Entry heir = byName.get(name);
-        if (heir == null || heir.kind() != ObjectKind.TABLE) {
-            return Stream.empty();
-        }
-        boolean hadTheName =
-                NameResolver.entries(dropped).anyMatch(entry -> entry.name().equalsIgnoreCase(name));
-        return dropped.plainViews().stream()
-                .filter(view -> view.sources().getFirst().equalsIgnoreCase(name) && !byName.containsKey(view.name()))
-                .filter(view -> !hadTheName
-                        || Objects.equals(view.formerTableId(), heir.table().id()))
-                .map(view -> TableDefinitions.movePlainView(dropped, view, heir.table(), view.withFormerTable(null)));
+    /** The views of a table that is giving up its name, with a note of that in those that read it. */
+    List<PlainView> leftBy(TableDefinition table) {
+        return table.plainViews().stream()
+                .map(view -> view.sources().getFirst().equalsIgnoreCase(table.name())
+                        ? view.withFormerTables(Stream.concat(formerTables(view, table), Stream.of(table))
+                                .map(TableDefinition::id)
+                                .toList())
+                        : view)
+                .toList();
     }
 
-    /** The views that a table holds although they read another, or also those whose first name means nothing. */
-    List<String> guestsOf(TableDefinition table, boolean withStranded) {
+    /** The moves that undo a swap: views go back from a table that is dropped to one that they read before it. */
+    Stream<TableDefinitions.Move> returns(TableDefinition from, Predicate<TableDefinition> isDue) {
+        return from.plainViews().stream()
+                .flatMap(view -> formerTables(view, from)
+                        .filter(isDue)
+                        .map(former ->
+                                TableDefinitions.movePlainView(from, view, former, view.withFormerTables(null))));
+    }
+
+    /** The views that a table still holds although it has given up the name that they read. */
+    List<String> guestsOf(TableDefinition table) {
         return byName.values().stream()
                 .filter(entry -> entry.table().id() == table.id())
                 .filter(entry -> homeOf(entry).id() != table.id()
-                        || (withStranded && sourceOf(entry).kind() == ObjectKind.PLAIN_VIEW))
+                        || (sourceOf(entry).kind() == ObjectKind.PLAIN_VIEW
+                                && sourceOf(entry).plainView().formerTables() != null))
                 .map(Entry::name)
                 .toList();
+    }
+
+    /** Those that are not dropped. */
+    private Stream<TableDefinition> formerTables(PlainView view, TableDefinition home) {
+        return Objects.requireNonNullElse(view.formerTables(), List.<Long>of()).stream()
+                .filter(id -> id != home.id())
+                .flatMap(id -> byName.values().stream()
+                        .map(Entry::table)
+                        .filter(table -> table.id() == id)
+                        .limit(1));
     }
 
     private TableDefinition homeOf(Entry entry) {
