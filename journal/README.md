@@ -203,6 +203,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [runs-300-nodes](runs-300-nodes.md) | 300 machines from a cold start, and through faults |
 | [row-path-fourth-pass](row-path-fourth-pass.md) | The burst against 0.4.0: cheaper, but every longer run missed its limit |
 | [runs-scenes](runs-scenes.md) | Restarts and floods on cores of their own |
+| [runs-floods](runs-floods.md) | Floods and restarts on 24 small nodes |
 | [runs-stalls](runs-stalls.md) | 10,000 producers through a crash, and 20 minutes of a slow store |
 | [runs-release-figures](runs-release-figures.md) | Five minutes of the burst, against 0.4.0 |
 | [runs-release-peers](runs-release-peers.md) | 0.5.0 beside the peers and the first complete version |

@@ -41,7 +41,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Reads | Scans and pieces still have page messages of their own. A flood can delay one node's answers to probes, so that it is found slow | Reading; seen once |
 | Hubs | If all mirrors miss at once, and reading for each alone takes over a core, they cannot catch up. A leader could read once for all parts of a call. A new leader that lacks a mirror's next rows ends it, though a follower may have them | Simulated; reading |
 | Roles | Partitions move by count, so in an outage the nodes with the heaviest fill first. The ring does not grow for the speed of disks or the network. The Java client routes only whole-number keys that are parameters | Seen; reading |
-| 300 nodes | [Real-time threads freeze a two-core node](priority-inversion.md); keeping them off one core is untried. Searches take seconds after leaders move. Nodes whose hosts take their CPU keep moving leaderships. Second copies move 100 MB a second | Seen |
+| 300 nodes | [Real-time threads freeze a two-core node](priority-inversion.md). They now leave a core free, which only many machines can confirm. Searches take seconds after leaders move. Nodes whose hosts take their CPU keep moving leaderships. Second copies move 100 MB a second | Seen |
 | Reads | On saturated cores lookups are [slower than 0.4.0's](reads-on-saturated-cores.md), for an unknown reason | Four pairs of runs |
 | Log | On 12 nodes the burst's rounds are an eighth as long as on three, and cost 3.7 cores more. At middling rates, ack p99 is [worse than 0.4.0's](row-path-roofline.md#costs-elsewhere-against-040) | One run; three runs |
 | Tests | The log's simulation finds `failed-block-acknowledged` only at seed 2,017. Growth of roles by CPU has run only in simulation, and the benchmark's verdict on a growing durable lag has no test | Planted bugs; reading |
@@ -78,14 +78,14 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Outside readers | Those of a plain table see rows that retention hides until their files are rewritten. polars skips a file without bounds on a wide decimal, as beyond the 32nd column. A publication uses an earlier delete file without looking for it | Reading |
 | Kafka | A second principal's connector is not stopped if the rows are an earlier release's and their principal has no key. A principal that never wrote may keep a producer ID for good | Reading |
 | Python | A repeated split write to a keyed table overwrites a later correction, and may bring back erased keys. Lost batches are sent again under names that may have changed. A polars `Object` column is stored as pointers, since its Arrow form is plain bytes | Reading; the last seen |
-| Start | A node froze for 52 s as it started, with all spare carriers taken, until Lucene had chosen its vectorization | Seen once |
+| Start | A node froze for 52 s as it started, with all spare carriers taken, until Lucene had chosen its vectorization. That is now done first, but the freeze was not reproduced | Seen once |
 | Tokens | A `TokenSet` with a write from before a restore may fail every wait for `erased`. Leaders of the preview do not hold back expiring rows, so retention can revive a row while two builds run | Reading |
 | Log | A leader with a full disk that lacks many records cannot fetch them | Reading |
 | Views | A resting cursor can outlive a replaced piece. After a restart in an outage, `resolved` waits if the table's files are in no cache. A view that does not compile stops DROP COLUMN | Reading |
 | Controller | A voter tells a full disk from damage by English error text. Syncs of 2 s on the leader in an outage cost a sound node its lease. A voter that is given five names in place of three does not vote, and a moved one does not say why it waits | Reading; seen once |
 | Rights | `FORBIDDEN` against `NOT_FOUND` tells whether a name exists, and a native write by a table's ID is refused in the table's name | Reading |
 | Console | It shows a struct's whole-number keys first, and two statements at once get a message about PIVOT | Seen |
-| ERASE | It runs a guarded form of its condition, which is proved only on live rows. One that fails on very many dead rows takes a statement for each. If a backup caught its last step, it can take matching rows that are written just after the restore | Reading |
+| ERASE | It runs a guarded form of its condition, which is proved only on live rows. One that fails on very many dead rows takes a statement for each | Reading |
 | ERASE | On an old copy of the store that lacks it, a wait for `erased` is refused, but the token's progress lists that stage as reached. Once footprints are merged, a later ERASE can expire a read at a write from before it | Reading |
 | Positions | A running DELETE's count in no share of memory. An old condition whose positions are too large stays text, and a dropped table is converted only when it is brought back. A failed statement's object stays until the next schema version | Reading |
 | Positions | A DELETE is acknowledged before every node has fetched its object, so an outage just then fails reads there. `backup` can give up while many DELETEs are being converted | Reading |
@@ -106,3 +106,6 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Memory | With every share full the collector has no room. `DiskSort` takes about 8 MiB outside the pools, and calls a spill space that others have filled `TOO_LARGE`. `MemoryCeiling` may refuse a statement that reserves much and touches little | Reading |
 | SQL | `OuterAsOfJoins` can go with a DuckDB that has its commit `fe9ee98b391` | Reading |
 | Tokens | `/v1/progress` can say `waiting` for `resolved` if the watermark's own token names a DELETE that is not yet listed | Reading |
+| Overload | A leader's proof could rest on any pong to a ping sent after the question, so that late round trips need no lease. With thread priorities on, [one flood](runs-floods.md) of 24 starved nodes did not recover | Reading; seen once |
+| Restores | On an old copy from before the raise to level 6 that also lacks an ERASE, rows of an earlier DELETE may return, since its positions omit the erased rows | Reading |
+| ERASE | One with 4,900 values and a row that fails its cast timed out in place of giving the error | Seen once |
