@@ -109,3 +109,8 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Overload | A leader's proof could rest on any pong to a ping sent after the question, so that late round trips need no lease. With thread priorities on, [one flood](runs-floods.md) of 24 starved nodes did not recover | Reading; seen once |
 | Restores | On an old copy from before the raise to level 6 that also lacks an ERASE, rows of an earlier DELETE may return, since its positions omit the erased rows | Reading |
 | ERASE | One with 4,900 values and a row that fails its cast timed out in place of giving the error | Seen once |
+| SQL | `list_avg` of intervals, and `least` or `avg` of them in a lambda or over `COLUMNS(...)`, keep DuckDB's faults | Reading |
+| PostgreSQL | Unlike the preview, `day IN ($1, ts)` describes `$1` as a timestamp, and `3 * round($1, id)` in a UNION is refused. `json_build_object(...)::text` is labelled `json_object`, and a `real` in an array of two dimensions has a `float8`'s digits | Seen |
+| Kafka | A principal in `tidewater.kafka.*` that may only describe a topic may fail the check of a record's timestamp. Hundreds of partitions in one task are checked one at a time | Reading |
+| Python | A bookmark from before the upgrade is refused on a table whose column was replaced long ago | Reading |
+| Views | A view whose dead rows overflow a decimal sum listed failures to merge its pieces. Its reads were right | Seen once |
