@@ -14,8 +14,6 @@
 
 Retention counts only while the table would keep a row that a floor has removed. A name counts as replaced if it has meant another field, by whatever steps, or was a REAL and is a DOUBLE.
 
-At first a node that had not yet read the table's catalog counted every floor. Another tester restarted a node between two runs, and a key without the read right was refused. The node now waits up to 2 s for the catalog (`TableDescriptionTest`). If the store is down too, that job is refused until it is back.
-
 **Cost.** Two more fields in a table's description, and at times one more number in a bookmark, which earlier clients pass over. A write whose column was replaced is refused until its earlier rows are deleted, since it would double them. A new way to lose rows must be added to `RowLosses`.
 
 **Tests.** `test_rows_that_an_earlier_retention_took_are_written_again` and the three after it, in `test_split_writes.py`.

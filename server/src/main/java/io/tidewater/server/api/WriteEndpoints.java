@@ -23,7 +23,6 @@ import io.tidewater.server.service.Services;
 import io.tidewater.server.write.NamedRows;
 import io.tidewater.server.write.RowLosses;
 import io.tidewater.spi.cluster.TablePlacement;
-import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.node.RequestMemory;
 import io.tidewater.spi.sql.Access;
@@ -31,9 +30,7 @@ import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Writes, status calls, and what a writer needs to know of a table. */
 public final class WriteEndpoints {
@@ -51,33 +48,15 @@ public final class WriteEndpoints {
         routes.add("POST", "/v1/tables/*/recall", this::recall);
     }
 
-    /** Null if the catalog cannot be read soon, since a writer must be able to start while the store is down. */
-    private @Nullable Floors floorsOf(TableDefinition table, Deadline deadline) {
-        Catalog catalog = services.lake().catalog();
-        TableDefinition settled = table.withFloors(table.floorCount(), false);
-        Floors known = table.floorCount() == 0 ? Floors.NONE : catalog.knownFloors(settled);
-        if (known != null) {
-            return known;
-        }
-        Deadline soon = deadline.atMostMillis(Math.min(2_000, deadline.remainingMillis() / 2));
-        try {
-            return soon.await(catalog.pinCurrent(table.id(), soon).thenApply(version -> {
-                        try (version) {
-                            return Optional.ofNullable(version.floorsUnder(settled));
-                        }
-                    }))
-                    .orElse(null);
-        } catch (TidewaterException _) {
-            return null;
-        }
-    }
-
     private void describe(Exchange exchange, List<String> names) {
         Deadline deadline = RequestArguments.ofQuery(exchange).deadline();
         TableDefinition table =
                 services.tables().byName(names.getFirst(), deadline).join().definition();
         Stages.requireAnyRight(exchange.access(), table);
-        RowLosses losses = RowLosses.of(table, floorsOf(table, deadline), System.currentTimeMillis());
+        Floors floors = table.floorCount() == 0
+                ? Floors.NONE
+                : services.lake().catalog().knownFloors(table.withFloors(table.floorCount(), false));
+        RowLosses losses = RowLosses.of(table, floors, System.currentTimeMillis());
         // The ID is a string because JavaScript would round it as a number.
         ObjectNode body = Json.object()
                 .put("name", table.name())
