@@ -30,4 +30,4 @@ Its test passed, with the condition `id = 1`. Before any release, an independent
 The second has a small fix, but any other lasting failure of that step, such as too many positions, would stop reads just the same. The first needs a join of the late rows with all erased rows, by key and version, while reads wait.
 So the mechanism was removed. A closed condition means nothing beyond its own cut, and reads should not wait for a background step that can fail.
 
-**Tests**, in `StoredPositionsTest`. `expectedFailureARowThatWasReadAsReplacedDuringAnEraseBecomesLive` shows the bug. A fix must also pass `anEraseLeavesLiveRowsThatAreWrittenWhileItRuns` and `anEraseEndsIfRetentionTakesAStepWhileItRuns`.
+**Tests**, in `StoredPositionsTest`. `expectedFailureARowThatWasReadAsReplacedDuringAnEraseBecomesLive` shows the bug. A fix must also pass `anEraseLeavesLiveRowsThatAreWrittenWhileItRuns`. `anEraseEndsIfRetentionTakesAStepWhileItRuns` passed with the failed fix too: that fault took about 25 ERASEs under writes and a retention of 12 s.
