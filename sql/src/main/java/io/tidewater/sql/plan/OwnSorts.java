@@ -52,7 +52,7 @@ final class OwnSorts {
     private Query take(Query block, List<Query.Cte> outerCtes) {
         // The sort's statement computes these for itself, so they must come out the same each time.
         NotPushable.unless(outerCtes.stream()
-                .noneMatch(cte -> cte.recursive() || cte.query().allNodes().anyMatch(Functions::isVolatile)));
+                .noneMatch(cte -> cte.recursive() || cte.query().blocks().anyMatch(this::mayVary)));
         NotPushable.unless(!(block.body() instanceof Select select
                 && select.distinctOn() != null
                 && !select.distinctOn().isEmpty()));
@@ -90,6 +90,27 @@ final class OwnSorts {
                 Select.of(firstColumns(names), Relation.Table.of(input, input), null),
                 List.of(),
                 block.limit());
+    }
+
+    /** Whether the block's own clauses may give other rows the next time. A sort that is taken already may hide any. */
+    private boolean mayVary(Query block) {
+        return !block.limit().equals(Query.Limit.NONE)
+                || block.expressions().stream().anyMatch(expr -> expr.contains(Functions::isVolatile))
+                || (block.body() instanceof Select select
+                        && (!select.sample().isEmpty() || select.from().nodes().anyMatch(this::isSampledOrSorted)));
+    }
+
+    private boolean isSampledOrSorted(Relation relation) {
+        return switch (relation) {
+            case Relation.Table table ->
+                !table.alias().sample().isEmpty()
+                        || sorts.stream().anyMatch(sort -> sort.input().equals(table.name()));
+            case Relation.Derived derived -> !derived.alias().sample().isEmpty();
+            case Relation.Values values -> !values.alias().sample().isEmpty();
+            case Relation.TableFunction function -> !function.alias().sample().isEmpty();
+            case Relation.Pivot pivot -> !pivot.alias().sample().isEmpty();
+            case Relation.Join _, Relation.None _ -> false;
+        };
     }
 
     /** Which columns of the block a key stands for. One that the block does not show is added. */
