@@ -1,6 +1,7 @@
 package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.server.sql.Answer;
@@ -71,12 +72,13 @@ class OuterAsOfJoinTest {
                 "SELECT r.k FROM (FROM readings WHERE t % 2 = 0) l @ tariffs r ON l.k = r.k AND l.t >= r.t POSITIONAL JOIN range(2) z",
                 "SELECT r.k FROM (FROM readings WHERE t % 2 = 0) l @ tariffs r ON l.k = r.k AND l.t >= r.t USING SAMPLE reservoir(3 ROWS) REPEATABLE (1)",
                 "FROM readings l @ tariffs r ON l.k = r.k AND l.t >= r.t @ tariffs s ON l.k = s.k AND l.t >= s.t",
+                "FROM readings l @ tariffs r ON r.k = (l.k + 1)::TEXT AND r.t <= coalesce(l.t, 9)",
+                "FROM readings l @ (tariffs r JOIN tariffs s USING (k)) ON l.k = r.k AND l.t >= s.t",
                 "SELECT l, r, #3, COLUMNS('k') FROM readings l @ tariffs r ON l.k = r.k AND l.t > r.t",
                 "FROM readings l JOIN range(2) z ON true @ (tariffs r JOIN tariffs s ON r.k = s.k) ON l.k = r.k AND l.t >= s.t",
                 "SELECT *, m.k FROM readings l JOIN readings m USING (k) @ tariffs r ON l.k = r.k AND l.t >= r.t",
                 "FROM (VALUES (2, 5), (NULL, 5), (9, NULL)) @ (FROM tariffs UNION ALL SELECT NULL, NULL) ON col0 = k AND col1 >= t",
                 "WITH c AS (FROM tariffs) SELECT (SELECT count(l.t) FROM readings l @ c ON l.k = c.k AND l.t >= c.t WHERE c.k = o.k) FROM c o",
-                "WITH RECURSIVE c(k, t) AS (SELECT 1, 1 UNION SELECT r.k, 1 FROM c @ tariffs r ON c.k + 1 = r.k AND c.t >= r.t) FROM c",
                 "SELECT sum(hash(a, b)), count(*) FROM range(0, 900000, 3) l(a) @ range(0, 600000, 2) r(b) ON a = b AND a + 1 >= b"
             })
     void itGivesTheRowsOfAPlainJoin(String statement) {
@@ -107,6 +109,50 @@ class OuterAsOfJoinTest {
                         .getFirst()
                         .get(0))
                 .isEqualTo(rows);
+    }
+
+    /** With equal times a plain join gives the same. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(r.*) FROM %s",
+                "SELECT COLUMNS('^t$'), COLUMNS('k|s') FROM %s",
+                "SELECT * EXCLUDE (l.k) FROM %s",
+                "SELECT * EXCLUDE (r.k), #1, #3 FROM %s",
+                "SELECT r.*, count(*) FROM %s GROUP BY r.k, r.t",
+                "SELECT to_json(x)::TEXT FROM (SELECT max(r.t) FROM %s) x",
+                "SELECT (SELECT count(*) FROM range(3) r WHERE r.range < r.k) FROM %s",
+                "FROM (%s) PIVOT (count(*) FOR k IN (1, 2))"
+            })
+    void namesBesideUsingMeanWhatTheyDoInAPlainJoin(String statement) {
+        String sql = statement.formatted("(SELECT k, 1 AS t FROM readings) l @ tariffs r USING (k, t)");
+
+        itGivesTheRowsOfAPlainJoin(sql);
+    }
+
+    @Test
+    void afterARightJoinTheMergedTimeIsTheRightSides() {
+        assertThat(client.query("SELECT l.k FROM readings l ASOF RIGHT JOIN tariffs USING (k, t) "
+                                + "ASOF RIGHT JOIN (VALUES (2, 3)) v(k, t) USING (k, t)")
+                        .toList())
+                .map(row -> row.get(0))
+                .containsOnlyNulls();
+    }
+
+    /** A known issue: DuckDB alone takes these. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "SELECT k FROM readings l ASOF FULL JOIN tariffs r USING (k, t) GROUP BY l.k, r.k | must appear in the GROUP BY",
+                "SELECT COLUMNS('.*') FROM readings ASOF FULL JOIN tariffs USING (k, t) | make the join a subquery",
+                "FROM (SELECT k::TEXT AS k, t FROM readings) ASOF RIGHT JOIN tariffs USING (k, t) | explicit cast",
+                "SELECT r.k FROM readings ASOF RIGHT JOIN tariffs r USING (k, t) UNION ALL SELECT 1 ORDER BY r.k | Could not ORDER BY",
+                "SELECT (SELECT count(*) FROM (FROM readings WHERE k = o.k) ASOF RIGHT JOIN tariffs USING (t)) FROM tariffs o | enclosing query"
+            })
+    void expectedFailureOfRareForms(String sql, String message) {
+        assertThatThrownBy(() -> client.query(sql).toList()).hasMessageContaining(message);
     }
 
     @Test

@@ -119,6 +119,27 @@ class SecondPlansTest {
         assertThatThrownBy(() -> client.query(sql).toList()).hasMessageContaining("more memory than a node has");
     }
 
+    /** A known issue. A sort of its own would draw the sample again, and so give wrong rows. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ORDER BY random() LIMIT 500", "USING SAMPLE 500", "TABLESAMPLE (500 ROWS)"})
+    void expectedFailureOfAWideSortThatSharesASample(String draw) {
+        String sql =
+                "WITH test AS MATERIALIZED (SELECT id FROM notes " + draw + ") SELECT count(DISTINCT id), max(text) "
+                        + "FROM (SELECT id, '' AS text FROM test UNION ALL "
+                        + "(SELECT id, repeat(body, 125) FROM notes WHERE id NOT IN (FROM test) ORDER BY hash(id)))";
+
+        assertThatThrownBy(() -> client.query(sql).toList()).hasMessageContaining("more memory than a node has");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"RIGHT", "FULL"})
+    void theRowsOfAnOuterAsOfJoinNeedNotFit(String type) {
+        String sql = "SELECT sum(length(terms))::BIGINT FROM range(200000) l(t) ASOF " + type
+                + " JOIN (SELECT id, repeat(body, 64) AS terms FROM notes WHERE id < 200) ON t % 100 = id % 100 AND t >= id";
+
+        assertThat(client.query(sql).toList()).map(row -> row.get(0)).containsExactly(200_000L * 2048);
+    }
+
     /** The rows come to 120 MB. */
     @ParameterizedTest
     @ValueSource(

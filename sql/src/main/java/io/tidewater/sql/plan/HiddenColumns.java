@@ -15,6 +15,7 @@ import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +34,8 @@ final class HiddenColumns {
     private final Map<String, Source> sources;
     private final Binder binder;
     private final List<Exposed> exposed = new ArrayList<>();
-    /** Whether an alias has the groups of a regular expression, which must then stay one. */
-    private boolean usesGroups;
+    /** Whether a regular expression in COLUMNS must stay one. */
+    private boolean keepsPatterns;
 
     private HiddenColumns(Map<String, Source> sources, Binder binder) {
         this.binder = binder;
@@ -47,9 +48,25 @@ final class HiddenColumns {
         return query.rewriteWithCtes(List.of(), (block, ctes) -> exposeOwn(block, ctes, sources, binder));
     }
 
-    /** Makes a block's stars leave out these columns of one of its relations. */
-    static Query hide(Query block, String alias, List<String> columns, Binder binder) {
-        return new HiddenColumns(Map.of(), binder).hide(block, List.of(new Exposed(alias, List.of(), columns)), true);
+    /**
+     * Makes a block's stars leave out these columns of one of its relations. Empty if a pattern cannot be made to.
+     *
+     * @param unmerged those of them that USING has not merged with a column that stays
+     * @param coalesces whether a FULL join merges columns. A lambda in COLUMNS then gets the text of a COALESCE for their names
+     */
+    static Optional<Query> hide(
+            Query block, String alias, List<String> columns, List<String> unmerged, boolean coalesces, Binder binder) {
+        HiddenColumns hiding = new HiddenColumns(Map.of(), binder);
+        hiding.keepsPatterns = coalesces || (block.body() instanceof Select select && usesGroups(select));
+        return hiding.keepsPatterns && hiding.hasPatternFor(block, unmerged)
+                ? Optional.empty()
+                : Optional.of(hiding.hide(block, List.of(new Exposed(alias, List.of(), columns)), true));
+    }
+
+    /** Whether an alias has the groups of a regular expression. */
+    private static boolean usesGroups(Select select) {
+        return select.items().stream()
+                .anyMatch(item -> item.name().contains("\\") && item.value().contains(Expr.Star.class::isInstance));
     }
 
     private static Query exposeOwn(Query block, List<Query.Cte> ctes, Map<String, Source> sources, Binder binder) {
@@ -97,10 +114,14 @@ final class HiddenColumns {
             return block;
         }
         requireUnshifted(select);
-        usesGroups = select.items().stream()
-                .anyMatch(item -> item.name().contains("\\") && item.value().contains(Expr.Star.class::isInstance));
-        if (usesGroups) {
-            requireUnmatched(block);
+        keepsPatterns = usesGroups(select);
+        if (keepsPatterns
+                && hasPatternFor(
+                        block,
+                        exposed.stream()
+                                .flatMap(table -> table.gained().stream())
+                                .toList())) {
+            throw refusal("a COLUMNS that matches them and has groups in its alias");
         }
         Query hidden = hide(block, exposed, true);
         for (Exposed table : exposed) {
@@ -189,7 +210,7 @@ final class HiddenColumns {
         }
     }
 
-    private void requireUnmatched(Query block) {
+    private boolean hasPatternFor(Query block, List<String> columns) {
         List<Expr> patterns = block.expressions().stream()
                 .flatMap(expr -> expr.nodes(Expr.Star.class))
                 .flatMap(star -> Stream.ofNullable(star.pattern()))
@@ -197,8 +218,7 @@ final class HiddenColumns {
                 .toList();
         Relation hidden = new Relation.Derived(
                 Query.of(Select.of(
-                        exposed.stream()
-                                .flatMap(table -> table.gained().stream())
+                        columns.stream()
                                 .distinct()
                                 .map(name -> new Item(Expr.Literal.NULL, name))
                                 .toList(),
@@ -210,9 +230,10 @@ final class HiddenColumns {
             Item matches = Item.of(new Expr.Star("", List.of(), List.of(), List.of(), true, pattern));
             if (binder.columnsAlone(Query.of(Select.of(List.of(matches), hidden, null)))
                     .isPresent()) {
-                throw refusal("a COLUMNS that matches them and has groups in its alias");
+                return true;
             }
         }
+        return false;
     }
 
     private void gain(Relation.Table table, Source source, List<Column> gained, boolean isVisible) {
@@ -267,7 +288,7 @@ final class HiddenColumns {
 
     /** What stands in COLUMNS. The parser has made a lambda into a filter of a star, which leaves the hidden columns out already. */
     private Expr narrow(Expr pattern, List<Exposed> tables) {
-        if (pattern instanceof Expr.Literal && !usesGroups) {
+        if (pattern instanceof Expr.Literal && !keepsPatterns) {
             Expr matches = Expr.Call.of("regexp_matches", LAMBDA_COLUMN, pattern);
             return Expr.Call.of(
                     "list_filter", exclude(Expr.Star.ALL, tables), Operator.LAMBDA.of(LAMBDA_COLUMN, matches));

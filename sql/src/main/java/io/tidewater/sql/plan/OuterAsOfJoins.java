@@ -1,43 +1,30 @@
 package io.tidewater.sql.plan;
 
-import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
-import io.tidewater.core.schema.Identifiers;
 import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Functions;
 import io.tidewater.sql.tree.Item;
-import io.tidewater.sql.tree.Order;
+import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Relation.Join;
 import io.tidewater.sql.tree.Select;
 import io.tidewater.sql.tree.SqlErrors;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Spares DuckDB its RIGHT and FULL ASOF joins, which can stall for ever at a key that the left side lacks. The rows of such a join
- * become a CTE: those of an INNER or LEFT one, and then the right rows that it did not take. In the join's place stand slices of that
- * CTE, one under the name of each relation, joined by position.
+ * DuckDB's RIGHT and FULL ASOF joins can stall or lose rows at a key that the left side lacks. So that side gets padding: for each key
+ * of the right side, a row without a time, which matches nothing. The padding is a relation of its own, which stars leave out.
  */
 final class OuterAsOfJoins {
-    private static final String RIGHT_ROW = "asof right row";
-    private static final String PLACE = "asof place";
+    private static final String NAME_PART = "~";
     private static final Item ALL = Item.of(Expr.Star.ALL);
-    private static final Expr ROW_NUMBER =
-            new Expr.Window(Expr.Call.of("row_number"), "", List.of(), List.of(), Expr.Frame.DEFAULT);
-
-    /**
-     * One of a join's relations.
-     *
-     * @param shown those of its columns that a star over the join has
-     */
-    private record Side(String alias, List<String> columns, List<String> shown) {}
 
     private final Binder binder;
     private int nameCount;
@@ -47,253 +34,200 @@ final class OuterAsOfJoins {
     }
 
     static Query apply(Query statement, Binder binder) {
-        return statement.rewriteWithCtes(List.of(), new OuterAsOfJoins(binder)::replaceAll);
+        return statement.rewriteWithCtes(List.of(), new OuterAsOfJoins(binder)::padAll);
     }
 
-    private static Optional<Join> firstIn(Query block) {
-        return block.body() instanceof Select select
-                ? select.from()
-                        .nodes(Join.class)
-                        .filter(join -> join.match() == Join.Match.ASOF
-                                && (join.type() == Join.Type.RIGHT || join.type() == Join.Type.FULL))
-                        .findFirst()
-                : Optional.empty();
+    private Query padAll(Query block, List<Query.Cte> outerCtes) {
+        return block.body() instanceof Select select && select.from().nodes().anyMatch(OuterAsOfJoins::isOuterAsOf)
+                ? new Block(outerCtes, block.ctes(), select.from()).padAll(block, select)
+                : block;
     }
 
-    private Query replaceAll(Query block, List<Query.Cte> outerCtes) {
-        return firstIn(block)
-                .map(join -> replaceAll(new Replacement(block, outerCtes, join).block(), outerCtes))
-                .orElse(block);
+    private static boolean isOuterAsOf(Relation relation) {
+        return relation instanceof Join join
+                && join.match() == Join.Match.ASOF
+                && (join.type() == Join.Type.RIGHT || join.type() == Join.Type.FULL);
     }
 
+    /** Without a letter or a digit, so that few patterns of COLUMNS match it. */
     private String newName() {
-        return "asof " + ++nameCount;
+        return NAME_PART.repeat(++nameCount);
     }
 
-    /** Of one join. */
-    private final class Replacement {
-        private final Query written;
+    private final class Block {
         private final List<Query.Cte> outerCtes;
         private final List<Query.Cte> ctes;
-        private final Join join;
-        private final List<Side> sides;
+        private final boolean coalesces;
 
-        /** The folded names of the columns that USING or NATURAL has merged. */
-        private final Set<String> merged;
+        /** The columns of each padding, by its alias. */
+        private final Map<String, List<String>> paddings = new HashMap<>();
 
-        Replacement(Query written, List<Query.Cte> outerCtes, Join original) {
-            this.written = written;
+        Block(List<Query.Cte> outerCtes, List<Query.Cte> ownCtes, Relation from) {
+            coalesces = from.nodes(Join.class)
+                    .anyMatch(join -> join.type() == Join.Type.FULL
+                            && (join.match() == Join.Match.NATURAL
+                                    || !join.using().isEmpty()));
             this.outerCtes = outerCtes;
-            ctes = new ArrayList<>(written.ctes());
-            join = (Join) original.rewrite(this::named);
-            sides = sidesOf(join);
-            merged = mergedIn(sides);
-            if (!merged.isEmpty()
-                    && Query.of(written.body()).expressions().stream()
-                            .anyMatch(expr -> expr.contains(Expr.Positional.class::isInstance))) {
-                throw refusal("with both USING and #n", "name the column");
-            }
+            ctes = new ArrayList<>(ownCtes);
         }
 
-        /** A slice has a merged column as the join shows it. A relation's own values come from its whole row, in a hidden column. */
-        Query block() {
-            Relation mark = Relation.Table.of(newName(), "");
-            Query block = written;
-            for (Side side : merged.isEmpty() ? List.<Side>of() : sides) {
-                block = new WholeRows(side.alias(), side.columns(), binder).spellOut(block, outerCtes);
-            }
-            block = replace(block, firstIn(block).orElseThrow(), mark);
-            List<Item> wholeRows = new ArrayList<>();
-            for (Side side : merged.isEmpty() ? List.<Side>of() : sides) {
-                String row = newName();
-                Query redirected =
-                        redirect(block.withCtes(List.of()), side.alias(), row).withCtes(block.ctes());
-                if (!redirected.equals(block)) {
-                    wholeRows.add(new Item(WholeRows.of(side.alias(), side.columns()), row));
-                }
-                block = redirected;
-            }
-            List<String> hidden = wholeRows.stream().map(Item::name).toList();
-            Side extra = new Side(newName(), hidden, hidden);
-            Relation slices = slices(
-                    rowsWith(wholeRows),
-                    Stream.concat(sides.stream(), Stream.of(extra)).toList());
-            block = hidden.isEmpty() ? block : HiddenColumns.hide(block, extra.alias(), hidden, binder);
-            return replace(block, mark, slices).withCtes(ctes);
+        Query padAll(Query block, Select select) {
+            Relation from = select.from().rewrite(relation -> switch (relation) {
+                case Join join when isOuterAsOf(join) -> pad(join);
+                case Relation.Pivot(Join source, var aggregates, var values, var axes, var groups, var nulls, var alias)
+                when source.nodes().anyMatch(OuterAsOfJoins::isOuterAsOf) ->
+                    new Relation.Pivot(
+                            derived(hide(select(ALL, source), source)), aggregates, values, axes, groups, nulls, alias);
+                default -> relation;
+            });
+            return hide(block.withBody(select.withFrom(from)), from).withCtes(ctes);
         }
 
-        /** The join's star, and then these items. */
-        private Query rowsWith(List<Item> more) {
-            List<Side> right = new ArrayList<>(sidesOf(join.right()));
-            if (!mergedIn(right).isEmpty()) {
-                throw refusal("whose right side is a join by USING", "make that a subquery");
-            }
-            Side last = right.removeLast();
-            List<String> numbered =
-                    Stream.concat(last.columns().stream(), Stream.of(RIGHT_ROW)).toList();
-            right.add(new Side(last.alias(), numbered, numbered));
-            Relation rightRows = keep(select(List.of(ALL, new Item(ROW_NUMBER, RIGHT_ROW)), join.right()));
-
-            boolean isFull = join.type() == Join.Type.FULL;
-            List<Item> ofRight = isFull
-                    ? List.of()
-                    : join.using().stream().map(name -> columnOf(right, name)).toList();
-            List<Item> items = new ArrayList<>(more);
-            items.addFirst(Item.of(new Expr.Star("", List.of(), ofRight, List.of(), false, null)));
-            Relation taken = keep(select(
-                    items,
-                    new Join(
-                            join.left(),
-                            slices(select(List.of(ALL), rightRows), right),
-                            isFull ? Join.Type.LEFT : Join.Type.INNER,
-                            Join.Match.ASOF,
-                            join.on(),
-                            join.using())));
-
-            Relation leftOver =
-                    new Join(rightRows, taken, Join.Type.ANTI, Join.Match.REGULAR, null, List.of(RIGHT_ROW));
-            Query nothing = Query.of(
-                    Select.of(List.of(Item.of(Expr.Literal.NULL)), new Relation.None(), Expr.Literal.of(false)));
-            Expr always = Expr.Literal.of(true);
-            Relation noLeft =
-                    new Join(join.left(), derived(nothing), Join.Type.SEMI, Join.Match.REGULAR, always, List.of());
-            Query padded = select(
-                    items,
-                    new Join(
-                            noLeft,
-                            slices(select(List.of(ALL), leftOver), right),
-                            join.type(),
-                            Join.Match.REGULAR,
-                            join.using().isEmpty() ? always : null,
-                            join.using()));
-            Query both = Query.of(new Query.SetOperation("UNION ALL", List.of(select(List.of(ALL), taken), padded)));
-            return select(List.of(Item.of(Expr.Star.ALL.withExclude(List.of(Expr.Name.of(RIGHT_ROW))))), derived(both));
-        }
-
-        /** Deals the columns of these rows out to the relations. */
-        private Relation slices(Query rows, List<Side> among) {
-            if (among.size() == 1) {
-                return new Relation.Derived(
-                        rows,
-                        new Relation.Alias(
-                                among.getFirst().alias(), among.getFirst().shown(), ""));
-            }
-            Relation placed = keep(select(List.of(ALL, new Item(ROW_NUMBER, PLACE)), derived(rows)));
-            List<Order> byPlace = List.of(new Order(Expr.Name.of(PLACE), false, false));
-            List<Relation> slices = new ArrayList<>();
-            int dealt = 0;
-            for (Side side : among) {
-                List<Item> items = new ArrayList<>();
-                for (String column : side.shown()) {
-                    items.add(new Item(new Expr.Positional(++dealt), column));
-                }
-                if (!items.isEmpty()) {
-                    Query slice = new Query(List.of(), Select.of(items, placed, null), byPlace, Query.Limit.NONE);
-                    slices.add(new Relation.Derived(slice, Relation.Alias.of(side.alias())));
+        private Relation pad(Join join) {
+            columnsOf(Expr.Literal.NULL, join);
+            Relation right = repeatable(join.right());
+            String alias = newName();
+            String mark = newName();
+            Expr isReal = Operator.IS_NULL.of(Expr.Name.of(alias, mark));
+            List<String> keys = join.using().subList(0, Math.max(0, join.using().size() - 1));
+            List<Item> items = new ArrayList<>(List.of(new Item(Expr.Literal.of(true), mark)));
+            keys.forEach(key -> items.add(new Item(Expr.Name.of(key), key)));
+            List<String> shared = items.stream().map(Item::name).toList();
+            List<Expr> conditions = new ArrayList<>();
+            for (Expr condition : Exprs.conjuncts(join.on())) {
+                int place = leftOperand(condition, join);
+                if (place >= 0 && condition instanceof Expr.Operation(Operator operator, List<Expr> operands)) {
+                    Expr ofRight = operands.get(1 - place);
+                    Expr ofLeft = comparable(operands.get(place), ofRight, join);
+                    Expr ofPadding = Expr.Literal.NULL;
+                    if (operator == Operator.EQUAL || operator == Operator.NOT_DISTINCT_FROM) {
+                        items.add(new Item(comparable(ofRight, ofLeft, join), newName()));
+                        ofPadding = Expr.Name.of(alias, items.getLast().name());
+                    }
+                    Expr either = Operator.CASE.of(isReal, ofLeft, ofPadding);
+                    conditions.add(place == 0 ? operator.of(either, ofRight) : operator.of(ofRight, either));
+                } else {
+                    conditions.add(condition);
                 }
             }
-            return slices.stream()
-                    .reduce((left, right) ->
-                            new Join(left, right, Join.Type.INNER, Join.Match.POSITIONAL, null, List.of()))
-                    .orElseThrow();
+            // The marks differ, so the full join pairs no rows. Unlike a union, it keeps the names of the relations.
+            Relation marked = Join.cross(
+                    join.left(),
+                    padding(newName(), List.of(new Item(Expr.Literal.of(false), mark)), new Relation.None()));
+            Relation left =
+                    new Join(marked, padding(alias, items, right), Join.Type.FULL, Join.Match.REGULAR, null, shared);
+            Relation joined =
+                    new Join(left, right, join.type(), Join.Match.ASOF, Exprs.allOf(conditions), join.using());
+            Relation oneRow = derived(select(new Item(Expr.Literal.NULL, newName()), new Relation.None()));
+            return join.type() == Join.Type.RIGHT
+                    ? joined
+                    : new Join(joined, oneRow, Join.Type.SEMI, Join.Match.REGULAR, isReal, List.of());
         }
 
-        private List<Side> sidesOf(Relation relation) {
-            Deque<String> star = new ArrayDeque<>(namesOf("", relation));
-            List<Side> found = new ArrayList<>();
-            for (Relation each : Scope.visible(relation)) {
-                List<String> columns = namesOf(each.aliasName(), relation);
-                List<String> shown = new ArrayList<>();
-                for (String column : columns) {
-                    if (!star.isEmpty() && Identifiers.same(column, star.getFirst())) {
-                        shown.add(star.removeFirst());
+        private Relation padding(String alias, List<Item> items, Relation from) {
+            paddings.put(alias, items.stream().map(Item::name).toList());
+            Select distinct = new Select(List.of(), items, from, null, Select.GroupBy.NONE, null, null, "");
+            return new Relation.Derived(Query.of(distinct), Relation.Alias.of(alias));
+        }
+
+        /** Which operand is the left side's, in a comparison of the two sides. Otherwise -1. */
+        private int leftOperand(Expr condition, Join join) {
+            if (condition instanceof Expr.Operation(Operator operator, List<Expr> operands)
+                    && switch (operator) {
+                        case EQUAL, NOT_DISTINCT_FROM, LESS, AT_MOST, GREATER, AT_LEAST -> true;
+                        default -> false;
+                    }
+                    && !binds(condition, join.left())
+                    && !binds(condition, join.right())) {
+                for (int place = 0; place < 2; place++) {
+                    if (binds(operands.get(place), join.left()) && binds(operands.get(1 - place), join.right())) {
+                        return place;
                     }
                 }
-                found.add(new Side(each.aliasName(), columns, shown));
             }
-            return found;
+            return -1;
         }
 
-        private List<String> namesOf(String alias, Relation within) {
-            Item star = Item.of(new Expr.Star(alias, List.of(), List.of(), List.of(), false, null));
-            Query probe = select(List.of(star), within)
-                    .withCtes(Stream.concat(outerCtes.stream(), ctes.stream()).toList());
-            return binder
-                    .columnsAlone(probe)
-                    .orElseThrow(
-                            () -> refusal("that names a column of an enclosing query", "move that condition to WHERE"))
-                    .stream()
-                    .map(ResultColumn::name)
-                    .toList();
+        /** A comparison converts text to its other operand's type, which a CASE does not. */
+        private Expr comparable(Expr value, Expr other, Join join) {
+            String type = columnsOf(other, join).getFirst().sqlType();
+            return columnsOf(value, join).getFirst().sqlType().matches("VARCHAR|TEXT")
+                            && !binds(Operator.COALESCE.of(value, other), join)
+                    ? Expr.Cast.of(value, type)
+                    : value;
         }
 
-        private Query redirect(Query block, String alias, String row) {
-            return block.mapExpressions(expr -> expr.rewrite(node -> switch (node) {
-                        case Expr.Name(List<String> path)
-                        when path.size() > 1
-                                && Identifiers.same(path.getFirst(), alias)
-                                && merged.contains(Identifiers.fold(path.get(1))) ->
-                            new Expr.Name(
-                                    Stream.concat(Stream.of(row), path.stream().skip(1))
-                                            .toList());
-                        case Expr.Star star
-                        when Identifiers.same(star.relation(), alias) ->
-                            new Expr.Star(row, star.exclude(), star.replace(), star.rename(), star.columns(), null);
-                        default -> node;
-                    }))
-                    .mapQueries(inner -> inner.body() instanceof Select select
-                                    && Scope.visible(select.from()).stream()
-                                            .anyMatch(own -> Identifiers.same(own.aliasName(), alias))
-                            ? inner
-                            : redirect(inner, alias, row));
+        /** The same relations under the same names, with rows that stay the same when they are read twice. */
+        private Relation repeatable(Relation relation) {
+            if (relation instanceof Join(var left, var right, var type, var match, var on, var using)) {
+                return new Join(repeatable(left), repeatable(right), type, match, on, using);
+            }
+            if (relation instanceof Relation.TableFunction function
+                    && function.alias().sample().isEmpty()
+                    && !function.call().contains(node -> node instanceof Expr.Subquery || Functions.isVolatile(node))) {
+                return relation;
+            }
+            columnsOf(Expr.Star.ALL, relation);
+            String name = newName();
+            ctes.add(new Query.Cte(name, List.of(), select(ALL, relation), false, "MATERIALIZED"));
+            return Relation.Table.of(name, relation.aliasName().isEmpty() ? name : relation.aliasName());
         }
 
-        private Relation named(Relation relation) {
-            return switch (relation) {
-                case Relation.Derived(var query, var alias) -> new Relation.Derived(query, alias.orNamed(newName()));
-                case Relation.Values(var rows, var alias) -> new Relation.Values(rows, alias.orNamed(newName()));
-                case Relation.Pivot pivot when pivot.aliasName().isEmpty() -> derived(select(List.of(ALL), pivot));
-                default -> relation;
-            };
+        /** Keeps the paddings in this block's FROM from its stars, and from its {@code #n}. */
+        private Query hide(Query block, Relation from) {
+            Query hidden = block;
+            List<Relation> visible = Scope.visible(from);
+            for (int index = 0; index < visible.size(); index++) {
+                String alias = visible.get(index).aliasName();
+                List<String> columns = paddings.get(alias);
+                if (columns != null) {
+                    List<Relation> earlier = visible.subList(0, index);
+                    Select shifted = ((Select) hidden.body())
+                            .mapExpressions(expr -> expr.rewrite(
+                                    node -> node instanceof Expr.Positional(int place) && place > width(earlier)
+                                            ? new Expr.Positional(place + columns.size())
+                                            : node));
+                    List<String> unmerged = columns.stream()
+                            .filter(name -> name.startsWith(NAME_PART))
+                            .toList();
+                    hidden = HiddenColumns.hide(hidden.withBody(shifted), alias, columns, unmerged, coalesces, binder)
+                            .orElseThrow(
+                                    () -> SqlErrors.invalid(
+                                            "This pattern of COLUMNS is not supported beside an ASOF RIGHT or FULL join; make the join a subquery"));
+                }
+            }
+            return hidden;
+        }
+
+        private int width(List<Relation> relations) {
+            return columnsOf(
+                            Expr.Star.ALL,
+                            relations.stream().reduce(Join::cross).orElseThrow())
+                    .size();
+        }
+
+        private boolean binds(Expr value, Relation from) {
+            return probe(value, from).isPresent();
+        }
+
+        /** Refuses a relation that does not stand on its own. */
+        private List<ResultColumn> columnsOf(Expr value, Relation from) {
+            return probe(value, from)
+                    .orElseThrow(() -> SqlErrors.invalid("An ASOF RIGHT or FULL join that names a column of an "
+                            + "enclosing query is not supported; move that condition to WHERE"));
+        }
+
+        private Optional<List<ResultColumn>> probe(Expr value, Relation from) {
+            return binder.columnsAlone(select(Item.of(value), from)
+                    .withCtes(Stream.concat(outerCtes.stream(), ctes.stream()).toList()));
         }
 
         private Relation derived(Query rows) {
             return new Relation.Derived(rows, Relation.Alias.of(newName()));
         }
-
-        private Relation keep(Query rows) {
-            String name = newName();
-            ctes.add(new Query.Cte(name, List.of(), rows, false, "MATERIALIZED"));
-            return Relation.Table.of(name, name);
-        }
     }
 
-    private static Set<String> mergedIn(List<Side> sides) {
-        return sides.stream()
-                .flatMap(side ->
-                        side.columns().stream().filter(column -> !side.shown().contains(column)))
-                .map(Identifiers::fold)
-                .collect(Collectors.toSet());
-    }
-
-    private static Item columnOf(List<Side> sides, String name) {
-        return sides.stream()
-                .filter(side -> side.columns().stream().anyMatch(column -> Identifiers.same(column, name)))
-                .map(side -> new Item(Expr.Name.of(side.alias(), name), name))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private static Query select(List<Item> items, Relation from) {
-        return Query.of(Select.of(items, from, null));
-    }
-
-    private static Query replace(Query block, Relation old, Relation other) {
-        Select select = (Select) block.body();
-        return block.withBody(select.withFrom(select.from().rewrite(each -> each.equals(old) ? other : each)));
-    }
-
-    private static TidewaterException refusal(String kind, String advice) {
-        return SqlErrors.invalid("An ASOF RIGHT or FULL join %s is not supported; %s", kind, advice);
+    private static Query select(Item item, Relation from) {
+        return Query.of(Select.of(List.of(item), from, null));
     }
 }

@@ -27,11 +27,7 @@ final class WholeRows {
     WholeRows(String alias, List<String> columns, Binder binder) {
         this.alias = alias;
         this.binder = binder;
-        row = of(alias, columns);
-    }
-
-    static Expr of(String alias, List<String> columns) {
-        return Expr.Call.of("struct_pack")
+        row = Expr.Call.of("struct_pack")
                 .withArguments(columns.stream()
                         .map(column -> new Item(Expr.Name.of(alias, column), column))
                         .toList());
