@@ -22,3 +22,15 @@ The fixes were timed only together. This workload has no primary key, DELETE or 
 
 Six independent testers (models) were each given some of the fixes for under half an hour, with the last release to compare. They found over a dozen regressions that the fixes' own tests had passed.
 Nearly all were new refusals of everyday use, and several lay where two fixes met. Comparing with the last release, and not only with the promise, is what showed them.
+
+## With feature level 6
+
+`bench/measure halyard:10,halyard-burst:15 --warmup 12 --set node.real_time=false` ran three times on `5a5a387d` and on `28b5a520`, in turn. The host withheld 440 to 860 CPU-seconds from each of the first four runs, and those reached a limit of 125 s without a result.
+So there is only one pair, in which every answer was right. It is too short to rank the builds, but `halyard` was worse, which longer runs must settle.
+
+| | `5a5a387d` | `28b5a520` |
+|---|---|---|
+| `halyard`, thousand rows per CPU-second | 168 | 137 |
+| Its write-to-answer p99, ms | 54 | 89 |
+| Burst, thousand rows per CPU-second | 361 | 363 |
+| Its write-to-answer p99, ms | 478 | 167 |

@@ -114,3 +114,7 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Kafka | A principal in `tidewater.kafka.*` that may only describe a topic may fail the check of a record's timestamp. Hundreds of partitions in one task are checked one at a time | Reading |
 | Python | A bookmark from before the upgrade is refused on a table whose column was replaced long ago | Reading |
 | Views | A view whose dead rows overflow a decimal sum listed failures to merge its pieces. Its reads were right | Seen once |
+| SQL | A volatile key in the ON of an outer ASOF join escapes its padding, so DuckDB could stall or lose rows. Beside `_position` and a FULL join by USING, `COLUMNS('^k$')` may match other columns | Reading |
+| SQL | Rewritten calls on intervals are refused in a union's ORDER BY and in a lambda that repeats a group key, and change some labels. `avg` of 49 times `1 month` gives `30 days` | Seen once each |
+| PostgreSQL | A 24 MB `bytea` in hex gets the retryable `53200` on a node of 1.5 GiB, where it can never fit. Opening four cursors on a keyed table waited for 250 s | Seen once each |
+| Views | A plain view that is made again and dropped after its table's drop returns with its old SQL if the swap is then undone | Seen |

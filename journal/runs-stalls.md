@@ -29,6 +29,11 @@ The full runs went three at a time, for 1,200 s with a budget of 400 MiB, and wi
 | Files of over 1 MiB are given up | `narrow` | **111** at the start, and **107** after the restart | 4.2 | 0 | The 90 s |
 | The same | `late` | 81 | 4.6 | 0 | The budget was only 73% full, so the scene now writes more |
 | The same | `down` | | 3.0 | 0 | |
+| With all fixes, also those for floods | `narrow` | 63 | 8.4 | 6 | One refusal came over 30 s after a fault |
+| The same | `late` | **123** | 10.1 | **Over 115** | 115 failed over 30 s after a fault, and 6 had no hint |
+| The same | `down` | | 9.7 | **30** | All were `OVERLOADED`, apart from any fault |
+
+The last three shared their four cores with other clusters under test. In `late`, lookups were refused for nearly two minutes after the restart. The refusals in `down` are those for late reads, which the earlier runs' build lacked. Neither was traced.
 
 Only separate machines could confirm backlogs of many gigabytes, a replica that is made anew in the outage, and a link that is narrow in the network and not at the store.
 

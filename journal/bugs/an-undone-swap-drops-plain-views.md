@@ -16,7 +16,7 @@
 
 **Fix.** A rename notes its table in the views that read it. They return to such a table when it takes the name back, or at once if their new table is purged. A table that holds views of its former name is dropped only with `CASCADE`, as in PostgreSQL.
 
-The first version also refused a purge for a view whose source view had been dropped, and remembered only one former table. The same tester found both.
+The first version also refused a purge for a view whose source view had been dropped, and remembered only one former table. The same tester found both. The second version looked only at the last dropped table of the name, and another tester lost views after two attempts.
 
 **Cost.** The note needs feature level 6, so both faults remain until that is raised. A drop after a rename can need `CASCADE`. `PURGE TABLE` of a new table that was only dropped still removes the views.
 

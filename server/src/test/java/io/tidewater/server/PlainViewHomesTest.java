@@ -155,6 +155,39 @@ class PlainViewHomesTest {
     }
 
     @Test
+    void viewsReturnAfterTwoNewTablesWereDropped() {
+        run(
+                "ALTER TABLE keyed RENAME TO readings",
+                "DROP TABLE readings",
+                "CREATE TABLE readings (wh BIGINT) WITH (partitions = 1)");
+        run("DROP TABLE readings", "ALTER TABLE old RENAME TO readings");
+
+        assertThat(rows("FROM dues")).isEqualTo("[[0]]");
+    }
+
+    @Test
+    void aViewComesBackOnlyOnce() {
+        run("ALTER TABLE keyed RENAME TO readings", "DROP TABLE readings", "ALTER TABLE old RENAME TO readings");
+        run("DROP VIEW dues", "DROP VIEW charges", "DROP VIEW archive");
+
+        run("ALTER TABLE readings RENAME TO old", "ALTER TABLE old RENAME TO readings");
+
+        assertThat(homes()).isEqualTo("[]");
+    }
+
+    /** A known issue: the views should return. */
+    @Test
+    void expectedFailureOfASwapThatIsUndoneByADropAndALaterPurge() {
+        run(
+                "ALTER TABLE keyed RENAME TO readings",
+                "DROP TABLE readings",
+                "PURGE TABLE readings",
+                "ALTER TABLE old RENAME TO readings");
+
+        assertThat(homes()).isEqualTo("[[archive, readings]]");
+    }
+
+    @Test
     void aViewOfADroppedViewHoldsUpNoDrop() {
         run(
                 "ALTER TABLE old RENAME TO readings",

@@ -110,7 +110,6 @@ final class Ddl {
                         homes.moves(),
                         names.dropped(access)
                                 .filter(dropped -> dropped.name().equalsIgnoreCase(name))
-                                .limit(1)
                                 .flatMap(dropped -> homes.returns(
                                         dropped, former -> former.name().equalsIgnoreCase(name))))
                 : homes.moves();
