@@ -430,12 +430,54 @@ class PostgresBlocksTest extends PostgresFixture {
     }
 
     @Test
-    void expectedFailureADeleteBeforeAFailingDeleteStaysButIsCountedAsFailed() throws SQLException {
-        run("CREATE TABLE thinned (n INTEGER); INSERT INTO thinned VALUES (1), (2)");
+    void noDeleteRunsIfALaterStatementOfItsBatchWouldFail() throws SQLException {
+        run(
+                "CREATE TABLE thinned (n INTEGER PRIMARY KEY, s TEXT) WITH (partitions = 1); INSERT INTO thinned VALUES (1, '1'), (2, 'x')");
+        run("CREATE TABLE unthinned (n INTEGER)");
+        String copy = "INSERT INTO thinned SELECT n + 2, s FROM thinned";
+        for (String rest : List.of(
+                "DELETE FROM thinned WHERE absent",
+                "DELETE FROM thinned WHERE s::INTEGER = 5",
+                "ERASE FROM thinned WHERE s = 'x'",
+                "INSERT INTO thinned SELECT s::INTEGER, s FROM thinned",
+                copy + "; INSERT INTO thinned VALUES (NULL, '')",
+                copy + "; INSERT INTO unthinned VALUES (1)",
+                copy + "; " + copy,
+                copy + " WHERE false; DELETE FROM thinned WHERE absent",
+                "INSERT INTO thinned VALUES (3, ''); DELETE FROM thinned WHERE n = 2",
+                "INSERT INTO thinned VALUES (3, ''); DROP TABLE unthinned",
+                "INSERT INTO thinned VALUES (3, ''); SELECT count(*) FROM thinned",
+                "INSERT INTO thinned VALUES (3, ''); SHOW tidewater.token",
+                "SET tidewater.level = 'none'",
+                "SELECT absent FROM thinned")) {
+            assertThat(countsOf(("DELETE FROM thinned WHERE n = 1; " + rest).split("; ", -1)))
+                    .containsOnly(Statement.EXECUTE_FAILED);
+            assertThat(run("SELECT n FROM thinned ORDER BY n")).as(rest).containsExactly("1", "2");
+        }
 
-        assertThat(countsOf("DELETE FROM thinned WHERE n = 1", "DELETE FROM thinned WHERE absent"))
+        assertThat(countsOf("DELETE FROM thinned WHERE n = 1", copy, "INSERT INTO thinned VALUES (4, 'last')"))
+                .containsExactly(1, 1, 1);
+        assertThat(run("FROM thinned ORDER BY n")).containsExactly("2|x", "4|last");
+    }
+
+    @Test
+    void aBatchOfMoreDeletesThanATableTakesDeletesNothing() throws SQLException {
+        run("CREATE TABLE weeded (n INTEGER) WITH (partitions = 1); INSERT INTO weeded FROM range(201)");
+
+        assertThat(countsOf(IntStream.range(0, 201)
+                        .mapToObj(n -> "DELETE FROM weeded WHERE n = " + n)
+                        .toArray(String[]::new)))
                 .containsOnly(Statement.EXECUTE_FAILED);
-        assertThat(run("FROM thinned")).containsExactly("2");
+        assertThat(run("SELECT count(*) FROM weeded")).containsExactly("201");
+    }
+
+    @Test
+    void expectedFailureADeleteStaysIfItMakesALaterStatementFail() throws SQLException {
+        run("CREATE TABLE emptied (n INTEGER NOT NULL); INSERT INTO emptied VALUES (1)");
+
+        assertThat(countsOf("DELETE FROM emptied WHERE n = 1", "INSERT INTO emptied SELECT max(n) FROM emptied"))
+                .containsOnly(Statement.EXECUTE_FAILED);
+        assertThat(run("FROM emptied")).isEmpty();
     }
 
     private int[] countsOf(String... entries) throws SQLException {

@@ -93,7 +93,7 @@ final class MessageLoop {
                 beginCall();
                 if (!skipping || message.type() == 'S') {
                     answer(message);
-                    executor.deletes().noteMessage(message.sizeBytes());
+                    executor.deletes().noteMessage(message.type(), message.sizeBytes());
                 }
             } catch (UncheckedIOException e) {
                 throw e.getCause();

@@ -47,6 +47,9 @@ final class Deletes {
     /** @param deletion null if it matches no row */
     record Prepared(@Nullable Deletion deletion, Done done) {}
 
+    /** @param deletion stores what it needs, for the cut from which it holds */
+    private record Examined(long rows, Function<Cut, Deletion> deletion) {}
+
     /** @param at the cuts of the table and of those that its subqueries read */
     record Begun(ParsedCommand.Delete command, TableDefinition table, DeletePlan plan, Token at, Cut cut) {}
 
@@ -96,6 +99,19 @@ final class Deletes {
     /** Blocks until every row that it has seen is durable. It holds only for this revision of the table. */
     Prepared prepare(ParsedCommand.Delete delete, TableDefinition table, RunningQuery query) {
         Begun begun = begin(delete, table, query);
+        return finish(begun, examine(begun, query), query);
+    }
+
+    /** Fails as {@link #prepare} would after so many others, but stores nothing. Returns whether it matches a row. */
+    boolean rehearse(ParsedCommand.Delete delete, TableDefinition table, int others, RunningQuery query) {
+        boolean matches = examine(begin(delete, table, query), query).rows > 0;
+        if (matches) {
+            requireRoom(table, others);
+        }
+        return matches;
+    }
+
+    private Examined examine(Begun begun, RunningQuery query) {
         if (!storesPositions()) {
             return keepingCondition(begun, UnaryOperator.identity(), query);
         }
@@ -110,14 +126,13 @@ final class Deletes {
             return keepingCondition(begun, Deletion::asPlain, query);
         }
         byte[] positions = found.requirePositions().toBytes();
-        return finish(
-                begun,
+        return new Examined(
                 found.count(),
                 next -> new Deletion(next.schemaVersion(), boundaryOf(next), "", List.of(), 0)
                         .withPositions(
-                                catalog.storePositions(table.id(), next.schemaVersion(), positions, query.deadline()),
-                                found.lastTime()),
-                query);
+                                catalog.storePositions(
+                                        begun.table.id(), next.schemaVersion(), positions, query.deadline()),
+                                found.lastTime()));
     }
 
     /** It stops once they are too many. */
@@ -135,39 +150,41 @@ final class Deletes {
         return found;
     }
 
-    private Prepared keepingCondition(Begun begun, UnaryOperator<Deletion> mark, RunningQuery query) {
+    private Examined keepingCondition(Begun begun, UnaryOperator<Deletion> mark, RunningQuery query) {
         ClosedCondition condition = begun.plan.closed();
         begun.plan.requireSameOnEveryDay(condition);
         Survey survey = survey(begun, query);
         if (survey.digest.rows > 0) {
             requireSameRows(begun, survey, condition, query);
         }
-        return finish(
-                begun,
+        return new Examined(
                 survey.digest.rows,
                 next -> mark.apply(new Deletion(
                         next.schemaVersion(),
                         boundaryOf(next),
                         condition.predicate(),
                         condition.fieldIds(),
-                        survey.lastTime)),
-                query);
+                        survey.lastTime)));
     }
 
-    private Prepared finish(Begun begun, long rows, Function<Cut, Deletion> deletion, RunningQuery query) {
+    private Prepared finish(Begun begun, Examined found, RunningQuery query) {
         // Even if none matches, since a row that could still be lost may be what replaced one that does.
         Cut next = awaitNextCut(begun, query);
-        if (rows == 0) {
+        if (found.rows == 0) {
             Token seen = query.await(cuts.get().forClient(Token.of(List.of(begun.cut))));
             return new Prepared(null, new Done(0, seen.withLastRows(begun.at.lastRows())));
         }
-        if (begun.table.deletions().size() >= MAX_DELETIONS) {
+        requireRoom(begun.table, 0);
+        return new Prepared(found.deletion.apply(next), new Done(found.rows, tokenOf(next, query)));
+    }
+
+    private static void requireRoom(TableDefinition table, int others) {
+        if (table.deletions().size() + others >= MAX_DELETIONS) {
             throw new TidewaterException(
                     ErrorCode.TOO_LARGE,
                     "A table can have %s DELETEs, since each read applies them all. Copy its rows to a new table"
                             .formatted(MAX_DELETIONS));
         }
-        return new Prepared(deletion.apply(next), new Done(rows, tokenOf(next, query)));
     }
 
     Begun begin(ParsedCommand.Delete delete, TableDefinition table, RunningQuery query) {

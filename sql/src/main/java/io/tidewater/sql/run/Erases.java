@@ -33,6 +33,8 @@ final class Erases {
 
     record Prepared(Erasure erasure, Deletes.Done done) {}
 
+    private record Examined(ErasureCondition stored, FoundRows rows, Cut next) {}
+
     /** The stored rows that meet a condition, with those that are replaced, deleted or expired. */
     private record Matches(ClosedCondition closed, ErasureCondition condition, FoundRows rows) {
         boolean include(Matches others) {
@@ -52,9 +54,28 @@ final class Erases {
 
     /** Blocks until every row that it has seen is durable. It holds only for this revision of the table. */
     Prepared prepare(ParsedCommand.Delete erase, TableDefinition table, RunningQuery query) {
+        Examined found = examine(erase, table, 0, query);
+        return new Prepared(
+                catalog.prepareErasure(
+                        table.id(), found.stored, found.rows.footprint(found.next.schemaVersion()), query.deadline()),
+                new Deletes.Done(found.rows.count(), deletes.tokenOf(found.next, query)));
+    }
+
+    /** Fails as {@link #prepare} would after so many others, but stores nothing. */
+    void rehearse(ParsedCommand.Delete erase, TableDefinition table, int others, RunningQuery query) {
+        examine(erase, table, others, query);
+    }
+
+    private Examined examine(ParsedCommand.Delete erase, TableDefinition table, int others, RunningQuery query) {
         int maxPending = Math.clamp(MAX_PENDING_RANGES / table.partitionCount(), 1, MAX_PENDING);
+        if (others >= maxPending) {
+            throw new TidewaterException(
+                    ErrorCode.TOO_LARGE,
+                    "A batch can have %s ERASEs of %s. Put many values in one statement"
+                            .formatted(maxPending, table.name()));
+        }
         List<Erasure> pending = table.erasures().pending();
-        if (pending.size() >= maxPending || table.erasures().pendingBytes() >= MAX_PENDING_BYTES) {
+        if (pending.size() + others >= maxPending || table.erasures().pendingBytes() >= MAX_PENDING_BYTES) {
             throw QueryErrors.overloaded(
                     "%s ERASEs wait for the files of %s to be rewritten. Try again later, with many values in one statement"
                             .formatted(pending.size(), table.name()));
@@ -88,10 +109,7 @@ final class Erases {
                     ? stored.asPlain()
                     : stored.withPositions(taken.rows.requirePositions().toBytes());
         }
-        return new Prepared(
-                catalog.prepareErasure(
-                        table.id(), stored, taken.rows.footprint(next.schemaVersion()), query.deadline()),
-                new Deletes.Done(taken.rows.count(), deletes.tokenOf(next, query)));
+        return new Examined(stored, taken.rows, next);
     }
 
     private static List<ClosedCondition> withDeleted(DeletePlan plan) {

@@ -12,23 +12,20 @@ import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.protocol.WriteAck;
-import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Lexer;
 import io.tidewater.server.postgres.statement.Statement;
 import io.tidewater.server.postgres.wire.Errors;
+import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.server.service.Services;
-import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.MetType;
 import io.tidewater.spi.sql.SqlResult;
 import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.Untyped;
-import io.tidewater.spi.table.PlainView;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -36,11 +33,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a session's reads and writes to the node's services, at the right cut and level. */
@@ -53,6 +50,7 @@ final class Backend {
     private final Services services;
     private final PostgresSession session;
     private final Dialect dialect;
+    private final NamedTables tables;
     private final OwnWrites ownWrites = new OwnWrites();
 
     private final Translations translations;
@@ -62,8 +60,13 @@ final class Backend {
     Backend(Services services, PostgresSession session) {
         this.services = services;
         this.session = session;
+        tables = new NamedTables(services, session);
         dialect = new Dialect(session, services.cluster());
         translations = new Translations(() -> session.variables().dialect());
+    }
+
+    NamedTables tables() {
+        return tables;
     }
 
     Token lastWrite() {
@@ -114,7 +117,7 @@ final class Backend {
         if (block == null || !block.hasCut() || !at.isEmpty()) {
             return at;
         }
-        List<TableDefinition> named = tablesWith(namesIn(sql));
+        List<TableDefinition> named = tables.in(sql);
         return block.hasTodaysColumns(named) ? List.of() : List.of(block.cutOf(named));
     }
 
@@ -208,7 +211,7 @@ final class Backend {
             return insertInTransaction(change, flat, parameters, deadline, cancel);
         }
         TransactionBlock block = session.block();
-        boolean deletes = change.keyword().equals("delete") || change.keyword().equals("erase");
+        boolean deletes = change.deletes();
         if (deletes && block != null) {
             throw SqlState.ACTIVE_TRANSACTION.error(change.keyword().toUpperCase(Locale.ROOT)
                     + " cannot be rolled back, so it cannot run in a transaction; turn autocommit on");
@@ -220,20 +223,10 @@ final class Backend {
                     "CREATE OR REPLACE cannot be rolled back, so it cannot run in a transaction; turn autocommit on");
         }
         if (writes && (block == null ? session.holdsRows() : !block.mayDefine(change.keyword()))) {
-            throw SqlState.ACTIVE_TRANSACTION.error(
-                    "%s cannot be rolled back, so it cannot run at this point of a transaction; commit first, and send it before any INSERT"
-                            .formatted(change.keyword().toUpperCase(Locale.ROOT)));
+            throw comesTooLate(change);
         }
-        List<Token> at = inserts || deletes
-                ? cutThatIsSet(flat.sql(), deadline)
-                : session.variables().at();
-        if ((inserts || deletes) && at.isEmpty()) {
-            awaitOwnWrites(flat.sql(), deadline);
-        }
-        // A view that is being created has no cut.
-        Typing typing = new Typing(inserts ? at : List.of(), deadline, cancel);
-        UnrolledStatement typed = explaining(change.sql(), () -> typing.convert(flat, parameters));
-        try (SqlResult result = execute(request(typed.sql(), typed.values(), at, deadline), session.access(), cancel)) {
+        QueryRequest request = requestOf(change, flat, parameters, deadline, cancel);
+        try (SqlResult result = execute(request, session.access(), cancel)) {
             if (deletes) {
                 noteWrite(result.head().cut(), Level.DURABLE);
                 return result.command() + " " + result.readDeletedRows();
@@ -248,6 +241,49 @@ final class Backend {
         } catch (TidewaterException e) {
             throw explain(noteFailure(e), change.sql());
         }
+    }
+
+    static PostgresException comesTooLate(Statement.Change change) {
+        return SqlState.ACTIVE_TRANSACTION.error(
+                "%s cannot be rolled back, so it cannot run at this point of a transaction; commit first, and send it before any INSERT"
+                        .formatted(change.keyword().toUpperCase(Locale.ROOT)));
+    }
+
+    /** See {@link SqlService.Rehearsal}. */
+    BiConsumer<Statement.Change, Portal> newRehearsal() {
+        SqlService.Rehearsal rehearsal = services.sql().newRehearsal();
+        return (delete, portal) -> {
+            CompletableFuture<Void> cancel = session.startWork();
+            Access access = session.access();
+            UnrolledStatement written = unroll(delete.sql().text(), portal.oids, portal.parameters);
+            QueryRequest request =
+                    requestOf(delete, written.withSql(dialect.change(written)), portal.parameters, deadline(), cancel);
+            explaining(
+                    delete.sql(),
+                    () -> services.workers().await(() -> {
+                        rehearsal.add(request, access, cancel);
+                        return request;
+                    }));
+        };
+    }
+
+    private QueryRequest requestOf(
+            Statement.Change change,
+            UnrolledStatement flat,
+            List<@Nullable Object> parameters,
+            Deadline deadline,
+            CompletableFuture<Void> cancel) {
+        boolean inserts = change.keyword().equals("insert");
+        boolean reads = inserts || change.deletes();
+        List<Token> at =
+                reads ? cutThatIsSet(flat.sql(), deadline) : session.variables().at();
+        if (reads && at.isEmpty()) {
+            awaitOwnWrites(flat.sql(), deadline);
+        }
+        // A view that is being created has no cut.
+        Typing typing = new Typing(inserts ? at : List.of(), deadline, cancel);
+        UnrolledStatement typed = explaining(change.sql(), () -> typing.convert(flat, parameters));
+        return request(typed.sql(), typed.values(), at, deadline);
     }
 
     private static boolean isOrReplace(String create) {
@@ -270,7 +306,7 @@ final class Backend {
     private List<Token> durableCut(String sql, Deadline deadline) {
         TransactionBlock block = session.block();
         Map<Long, Cut> cuts = block == null ? new HashMap<>() : block.durableCuts;
-        List<TableDefinition> named = tablesWith(namesIn(sql));
+        List<TableDefinition> named = tables.in(sql);
         List<Token> after = session.variables().after();
         for (TableDefinition table : named) {
             if (!cuts.containsKey(table.id())) {
@@ -397,9 +433,9 @@ final class Backend {
         List<Token> at = cutThatIsSet(text, deadline);
         boolean atBlocksCut = block != null && at.isEmpty();
         if (block != null && atBlocksCut) {
-            at = List.of(cutFor(block, namesIn(text), deadline));
+            at = List.of(cutFor(block, tables.in(text), deadline));
         } else if (block != null) {
-            block.requireReadable(tablesWith(namesIn(text)), session.variables());
+            block.requireReadable(tables.in(text), session.variables());
         } else if (at.isEmpty()) {
             awaitOwnWrites(text, deadline);
         }
@@ -451,14 +487,13 @@ final class Backend {
         lastCut = cut.cuts().isEmpty() ? lastCut : cut;
     }
 
-    private Token cutFor(TransactionBlock block, Set<String> names, Deadline deadline) {
-        List<TableDefinition> named = tablesWith(names);
+    private Token cutFor(TransactionBlock block, List<TableDefinition> named, Deadline deadline) {
         block.requireReadable(named, session.variables());
         if (!block.hasCut() && !named.isEmpty()) {
             awaitOwnWrites(_ -> true, deadline);
             block.chooseCut(
                     services.stages(),
-                    readableTables(),
+                    tables.readable(),
                     named,
                     session.variables().after(),
                     deadline,
@@ -468,22 +503,17 @@ final class Backend {
         return block.cutOf(named);
     }
 
-    /** The IDs of at least those that the statement reads. */
-    Set<Long> tablesNamedIn(String sql) {
-        return tablesWith(namesIn(sql)).stream().map(TableDefinition::id).collect(Collectors.toSet());
-    }
-
     private void awaitOwnWrites(String sql, Deadline deadline) {
         if (ownWrites.size() > 0) {
             boolean all = ownWrites.size() > MAX_PENDING_WRITES;
-            Set<Long> read = tablesNamedIn(sql);
+            Set<Long> read = tables.idsIn(sql);
             awaitOwnWrites(tableId -> all || read.contains(tableId), deadline);
         }
     }
 
-    private void awaitOwnWrites(LongPredicate tables, Deadline deadline) {
+    private void awaitOwnWrites(LongPredicate tableIds, Deadline deadline) {
         ownWrites.settle(
-                tables,
+                tableIds,
                 token -> services.stages().await(List.of(token), Level.REPLICATED.label(), Access.ALL, deadline),
                 waiter(deadline));
     }
@@ -496,54 +526,6 @@ final class Backend {
                 throw PostgresSession.cancelled();
             }
         };
-    }
-
-    /** In lower case, at least the names that the statement reads: all that stand after its first FROM, and those behind plain views. */
-    private Set<String> namesIn(String sql) {
-        Set<String> names = new HashSet<>(namesWrittenIn(sql));
-        List<PlainView> views = services.cluster()
-                .state()
-                .liveTables()
-                .flatMap(table -> table.definition().plainViews().stream())
-                .toList();
-        for (int known = 0; known < names.size(); ) {
-            known = names.size();
-            for (PlainView view : views) {
-                if (names.contains(view.name().toLowerCase(Locale.ROOT))) {
-                    names.addAll(view.sources());
-                }
-            }
-        }
-        return names;
-    }
-
-    private static Set<String> namesWrittenIn(String sql) {
-        return Lexer.all(sql).stream()
-                .dropWhile(lexeme ->
-                        !lexeme.is("from") && !lexeme.is("table") && !lexeme.is("pivot") && !lexeme.is("unpivot"))
-                .filter(lexeme -> lexeme.isName() || lexeme.kind() == Lexeme.Kind.STRING)
-                .map(lexeme -> lexeme.value().toLowerCase(Locale.ROOT))
-                .collect(Collectors.toSet());
-    }
-
-    private List<TableDefinition> tablesWith(Set<String> names) {
-        return readableTables().stream()
-                .filter(table -> names.contains(table.name().toLowerCase(Locale.ROOT))
-                        || table.plainViews().stream()
-                                .anyMatch(view -> names.contains(view.name().toLowerCase(Locale.ROOT)))
-                        || table.views().stream()
-                                .anyMatch(view -> names.contains(view.name().toLowerCase(Locale.ROOT))))
-                .toList();
-    }
-
-    private List<TableDefinition> readableTables() {
-        Access access = session.access();
-        return services.cluster()
-                .state()
-                .liveTables()
-                .map(TablePlacement::definition)
-                .filter(table -> access.allows(Access.Right.READ, table))
-                .toList();
     }
 
     private void noteWrite(Token token, Level level) {

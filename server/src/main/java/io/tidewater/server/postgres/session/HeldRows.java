@@ -119,8 +119,20 @@ final class HeldRows implements AutoCloseable {
         }
     }
 
-    /** The count is one that it has had. */
-    void keepFirst(int count) {
+    /** Drops all later rows, and returns null if none is left. The count is one that they have had. */
+    static @Nullable HeldRows firstOf(@Nullable HeldRows held, int count) {
+        if (held == null) {
+            return null;
+        }
+        if (count == 0) {
+            held.close();
+            return null;
+        }
+        held.keepFirst(count);
+        return held;
+    }
+
+    private void keepFirst(int count) {
         if (only != null) {
             return;
         }

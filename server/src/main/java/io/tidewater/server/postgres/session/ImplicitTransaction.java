@@ -41,6 +41,15 @@ final class ImplicitTransaction {
         return held != null;
     }
 
+    int rowCount() {
+        return held == null ? 0 : held.count();
+    }
+
+    /** The count is one that it has had. */
+    void keepFirstRows(int count) {
+        held = HeldRows.firstOf(held, count);
+    }
+
     /** The highest that was set for any of the held rows. */
     Level level() {
         return level;

@@ -426,7 +426,7 @@ public final class PostgresSession implements AutoCloseable {
         }
     }
 
-    private static PostgresException errorOf(RuntimeException failure) {
+    static PostgresException errorOf(RuntimeException failure) {
         return failure instanceof PostgresException known
                 ? known
                 : Errors.of(TidewaterException.from(failure).problem());

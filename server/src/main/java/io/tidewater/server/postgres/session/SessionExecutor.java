@@ -121,7 +121,7 @@ public final class SessionExecutor {
     /** Starts a query, which costs no more than planning it once, and never a statement that changes anything. */
     public Optional<RowEncoder> describe(Portal portal) {
         session.admit(portal.prepared.statement);
-        deletes.runBefore(portal.prepared.statement);
+        deletes.runBefore(portal);
         if (portal.prepared.statement instanceof Statement.SetConfig) {
             return Optional.of(portal.prepared.encoder(RowCursor.textColumns("set_config"), portal.formats));
         }
@@ -135,7 +135,7 @@ public final class SessionExecutor {
     public void execute(Portal portal, int maxRows) throws IOException {
         Statement statement = portal.prepared.statement;
         session.admit(statement);
-        deletes.runBefore(statement);
+        deletes.runBefore(portal);
         Optional<RowCursor> rows = rowsOf(portal);
         if (rows.isPresent()) {
             send(portal, rows.get(), maxRows > 0 ? maxRows : Long.MAX_VALUE);
@@ -278,9 +278,7 @@ public final class SessionExecutor {
             case Statement.CopyIn copy -> "COPY " + copies.receive(copy);
             case Statement.CopyOut copy -> "COPY " + copies.send(copy, portal);
             case Statement.Assign assign -> {
-                String value = assign.values().stream()
-                        .map(each -> valueOf(each, portal))
-                        .collect(Collectors.joining(", "));
+                String value = valueOf(assign, portal);
                 if (assign.local() && session.block() == null) {
                     out.warning(
                             SqlState.NO_ACTIVE_TRANSACTION.error("SET LOCAL can only be used in transaction blocks"));
@@ -410,6 +408,10 @@ public final class SessionExecutor {
         objects.get(name);
         objects.remove(name);
         return tag;
+    }
+
+    static String valueOf(Statement.Assign assign, Portal portal) {
+        return assign.values().stream().map(each -> valueOf(each, portal)).collect(Collectors.joining(", "));
     }
 
     private static String valueOf(Lexeme value, Portal portal) {

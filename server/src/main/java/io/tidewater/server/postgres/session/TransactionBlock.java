@@ -209,12 +209,7 @@ final class TransactionBlock {
     }
 
     void keepFirstRows(int count) {
-        if (held != null && count == 0) {
-            held.close();
-            held = null;
-        } else if (held != null) {
-            held.keepFirst(count);
-        }
+        held = HeldRows.firstOf(held, count);
     }
 
     /** Nothing checks at COMMIT whether the rows that a block has read are still all there are. */

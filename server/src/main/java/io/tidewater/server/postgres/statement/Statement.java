@@ -22,7 +22,11 @@ public sealed interface Statement {
     record Read(Sql sql) implements Statement {}
 
     /** INSERT, DDL or CANCEL QUERY. */
-    record Change(Sql sql, String keyword) implements Statement {}
+    record Change(Sql sql, String keyword) implements Statement {
+        public boolean deletes() {
+            return keyword.equals("delete") || keyword.equals("erase");
+        }
+    }
 
     /** SET, or RESET if there are no values. */
     record Assign(String name, List<Lexeme> values, boolean local, String tag) implements Statement {}

@@ -1,0 +1,73 @@
+package io.tidewater.server.postgres.session;
+
+import io.tidewater.server.postgres.statement.Lexeme;
+import io.tidewater.server.postgres.statement.Lexer;
+import io.tidewater.server.service.Services;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.table.PlainView;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Finds the tables that a statement may read, by the words of its text. */
+record NamedTables(Services services, PostgresSession session) {
+    List<TableDefinition> in(String sql) {
+        return tablesWith(namesIn(sql));
+    }
+
+    Set<Long> idsIn(String sql) {
+        return in(sql).stream().map(TableDefinition::id).collect(Collectors.toSet());
+    }
+
+    /** In lower case, at least the names that the statement reads: all that stand after its first FROM, and those behind plain views. */
+    private Set<String> namesIn(String sql) {
+        Set<String> names = new HashSet<>(namesWrittenIn(sql));
+        List<PlainView> views = services.cluster()
+                .state()
+                .liveTables()
+                .flatMap(table -> table.definition().plainViews().stream())
+                .toList();
+        for (int known = 0; known < names.size(); ) {
+            known = names.size();
+            for (PlainView view : views) {
+                if (names.contains(view.name().toLowerCase(Locale.ROOT))) {
+                    names.addAll(view.sources());
+                }
+            }
+        }
+        return names;
+    }
+
+    private static Set<String> namesWrittenIn(String sql) {
+        return Lexer.all(sql).stream()
+                .dropWhile(lexeme ->
+                        !lexeme.is("from") && !lexeme.is("table") && !lexeme.is("pivot") && !lexeme.is("unpivot"))
+                .filter(lexeme -> lexeme.isName() || lexeme.kind() == Lexeme.Kind.STRING)
+                .map(lexeme -> lexeme.value().toLowerCase(Locale.ROOT))
+                .collect(Collectors.toSet());
+    }
+
+    private List<TableDefinition> tablesWith(Set<String> names) {
+        return readable().stream()
+                .filter(table -> names.contains(table.name().toLowerCase(Locale.ROOT))
+                        || table.plainViews().stream()
+                                .anyMatch(view -> names.contains(view.name().toLowerCase(Locale.ROOT)))
+                        || table.views().stream()
+                                .anyMatch(view -> names.contains(view.name().toLowerCase(Locale.ROOT))))
+                .toList();
+    }
+
+    List<TableDefinition> readable() {
+        Access access = session.access();
+        return services.cluster()
+                .state()
+                .liveTables()
+                .map(TablePlacement::definition)
+                .filter(table -> access.allows(Access.Right.READ, table))
+                .toList();
+    }
+}
