@@ -84,8 +84,8 @@ LEASE_BUGS = {
     "change-ignores-silent-members": ("HeartbeatManager", "anyMatch(NodeSession::isDown)", "anyMatch(_ -> false)"),
     "wait-allows-no-drift": ("LeaseManager", ">= DefinitionsLease.WAIT_OUT_MILLIS", ">= DefinitionsLease.MILLIS - 100"),
     "new-leader-does-not-wait": ("LeaseManager", "if (state.metadata().unsettledVersion() != 0)", "if (false)"),
-    "revocation-does-not-wait": ("LeaseManager", "!draft.credentials().equals(draft.base().credentials()) ||", ""),
-    "name-passes-too-early": ("LeaseManager", "&& LeaseManager.isUnsettled(draft)", "&& false"),
+    "revocation-does-not-wait": ("Meanings", "!draft.credentials().equals(draft.base().credentials())", "false"),
+    "name-passes-too-early": ("Meanings", "names.contains(name.getKey())", "false"),
     "lease-without-quorum": (
         "NodeSession",
         "return grant;",

@@ -260,7 +260,7 @@ final class DefinitionEdits {
         });
     }
 
-    private static Stream<Map.Entry<String, String>> namesAndKinds(TableDefinition table) {
+    static Stream<Map.Entry<String, String>> namesAndKinds(TableDefinition table) {
         if (!table.isLive()) {
             return Stream.empty();
         }

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The leader's side of the definitions lease, without which a node may not serve clients. The lease keeps a node that
@@ -34,7 +35,7 @@ import java.util.stream.Collectors;
  */
 final class LeaseManager {
     /** Meanings changed in the versions {@code from} to {@code through}, which had committed by {@code atMillis}. */
-    private record Unsettled(long from, long through, long atMillis) {}
+    private record Unsettled(Meanings meanings, long from, long through, long atMillis) {}
 
     private final HeartbeatManager heartbeats;
 
@@ -48,17 +49,18 @@ final class LeaseManager {
 
     private long provedAtMillis = NodeSession.NEVER;
     private long proposedFrom;
+    private Meanings proposed = Meanings.NONE;
     private ControllerMetadata.Displaced displaced;
 
     /** Since when the store's record has been known to name those runs. */
     private long shutOutAtMillis = Long.MAX_VALUE;
 
-    /** A new leader cannot know how long its predecessor has waited, and starts again. */
+    /** A new leader cannot know how long its predecessor has waited, or for what, and starts again. */
     LeaseManager(ControlState state, HeartbeatManager heartbeats, long nowMillis) {
         this.heartbeats = heartbeats;
         displaced = state.metadata().displaced();
         if (state.metadata().unsettledVersion() != 0) {
-            unsettled.add(new Unsettled(state.metadata().unsettledVersion(), state.version(), nowMillis));
+            unsettled.add(new Unsettled(Meanings.ALL, state.metadata().unsettledVersion(), state.version(), nowMillis));
         }
         noteFloors(state, nowMillis);
     }
@@ -68,28 +70,30 @@ final class LeaseManager {
         if (edit instanceof Command.AlterTable(TableDefinition next)) {
             TableDefinition now =
                     Objects.requireNonNull(draft.tables().get(next.id())).definition();
-            if (isFloorStep(now, next)) {
+            if (Meanings.isFloorStep(now, next)) {
                 return next.floorCount() != now.floorCount() && !isKnownDue(now.id());
             }
-            if (isErasureStep(now, next) || isConversion(now, next)) {
+            if (Meanings.isStep(now, next)) {
                 return false;
             }
         }
-        // These can give a name a new meaning. They wait until the old one is gone everywhere, so no name has two at
-        // once.
-        return (edit instanceof Command.CreateTable
-                        || edit instanceof Command.AlterTable
-                        || edit instanceof Command.MoveViews)
-                && LeaseManager.isUnsettled(draft);
+        return switch (edit) {
+            case Command.CreateTable(TableDefinition table) -> isUnsettled(table, draft);
+            case Command.AlterTable(TableDefinition table) -> isUnsettled(table, draft);
+            case Command.MoveViews(TableDefinition from, TableDefinition to) ->
+                isUnsettled(from, draft) || isUnsettled(to, draft);
+            case Command.DropTable _, Command.SetCredential _, Command.RaiseLevel _ -> false;
+        };
     }
 
     private boolean isKnownDue(long tableId) {
         return dueFloors.contains(tableId) && !unheardFloors.containsKey(tableId);
     }
 
-    /** Whether some node may still be serving a meaning that the draft no longer has. */
-    private static boolean isUnsettled(StateDraft draft) {
-        return draft.metadata().unsettledVersion() != 0 || changesMeaning(draft);
+    /** Whether some node may still be serving the table, or one of its names, with a meaning that the draft no longer has. */
+    private boolean isUnsettled(TableDefinition table, StateDraft draft) {
+        return Stream.concat(unsettled.stream().map(Unsettled::meanings), Stream.of(Meanings.changedBy(draft)))
+                .anyMatch(meanings -> meanings.overlap(table));
     }
 
     /** Whether a change should be proposed now, even an empty one. */
@@ -119,7 +123,8 @@ final class LeaseManager {
             draft.setMetadata(
                     draft.metadata().withDisplaced(new ControllerMetadata.Displaced(displaced.runIds(), false)));
         }
-        proposedFrom = changesMeaning(draft) ? draft.base().version() + 1 : 0;
+        proposed = Meanings.changedBy(draft);
+        proposedFrom = proposed.isEmpty() ? 0 : draft.base().version() + 1;
         long oldest = unsettled.isEmpty() ? proposedFrom : unsettled.getFirst().from();
         draft.setMetadata(draft.metadata().withUnsettledVersion(oldest));
     }
@@ -143,7 +148,7 @@ final class LeaseManager {
             shutOutAtMillis = Long.MAX_VALUE;
         }
         if (proposedFrom != 0) {
-            unsettled.add(new Unsettled(proposedFrom, state.version(), nowMillis));
+            unsettled.add(new Unsettled(proposed, proposedFrom, state.version(), nowMillis));
             proposedFrom = 0;
         }
         noteFloors(state, nowMillis);
@@ -159,40 +164,8 @@ final class LeaseManager {
         unheardFloors.keySet().retainAll(due);
         for (long tableId : due) {
             if (dueFloors.add(tableId)) {
-                unheardFloors.put(tableId, new Unsettled(state.version(), state.version(), nowMillis));
+                unheardFloors.put(tableId, new Unsettled(Meanings.NONE, state.version(), state.version(), nowMillis));
             }
         }
-    }
-
-    private static boolean isFloorStep(TableDefinition before, TableDefinition after) {
-        return (after.floorCount() != before.floorCount() || after.floorIsDue() != before.floorIsDue())
-                && after.equals(before.withFloors(after.floorCount(), after.floorIsDue()));
-    }
-
-    /** The progress of ERASEs that are in force already. A node that has missed it gives the same rows. */
-    private static boolean isErasureStep(TableDefinition before, TableDefinition after) {
-        return !after.erasures().equals(before.erasures())
-                && after.erasures().latest() == before.erasures().latest()
-                && !DefinitionEdits.convertsDeletions(before, after);
-    }
-
-    /** A DELETE that takes the same rows in another form. If it takes other rows, the table gets a new schema version. */
-    private static boolean isConversion(TableDefinition before, TableDefinition after) {
-        return after.schema().version() == before.schema().version()
-                && DefinitionEdits.convertsDeletions(before, after);
-    }
-
-    /** A new table alone changes none: a node asks the controller before it calls a name unknown. */
-    private static boolean changesMeaning(StateDraft draft) {
-        return !draft.credentials().equals(draft.base().credentials())
-                || draft.base().tables().values().stream().anyMatch(before -> {
-                    StateDraft.Table after =
-                            draft.tables().get(before.definition().id());
-                    return after == null
-                            || !(after.definition().equals(before.definition())
-                                    || isFloorStep(before.definition(), after.definition())
-                                    || isErasureStep(before.definition(), after.definition())
-                                    || isConversion(before.definition(), after.definition()));
-                });
     }
 }

@@ -7,12 +7,16 @@ import io.tidewater.control.state.Command;
 import io.tidewater.spi.cluster.DefinitionsLease;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times are simulated. */
 class LeaseManagerTest {
+    private static final TableDefinition A = Tables.table(1, "a", 1);
+    private static final TableDefinition B = Tables.table(2, "b", 1);
+
     /** Run more with {@code -Dseeds=1000}. */
     @Test
     void noNodeServesAMeaningThatIsGone() {
@@ -55,6 +59,41 @@ class LeaseManagerTest {
                 .isLessThan(100);
         assertThat(millisToSettle(cluster, new Command.DropTable(2, 1)))
                 .isBetween(DefinitionsLease.WAIT_OUT_MILLIS, DefinitionsLease.WAIT_OUT_MILLIS + 200);
+    }
+
+    @Test
+    void changesOfDifferentTablesWaitForASilentMemberSideBySide() {
+        Simulation cluster = withASilentMember(A, B);
+
+        long startMillis = cluster.nowMillis();
+        cluster.request(new Command.AlterTable(Tables.renamed(A, "c")));
+        assertThat(millisToSettle(cluster, new Command.AlterTable(Tables.renamed(B, "d"))))
+                .isGreaterThanOrEqualTo(DefinitionsLease.WAIT_OUT_MILLIS);
+        assertThat(cluster.nowMillis() - startMillis).isLessThan(DefinitionsLease.WAIT_OUT_MILLIS + 1_000);
+    }
+
+    @ParameterizedTest(name = "under a new leader: {0}")
+    @ValueSource(booleans = {false, true})
+    void aNamePassesOnOnlyOnceItsOldMeaningHasGone(boolean elects) {
+        Simulation cluster = withASilentMember(A, B);
+
+        long startMillis = cluster.nowMillis();
+        cluster.request(new Command.AlterTable(Tables.renamed(A, "c")));
+        if (elects) {
+            cluster.elect(ControllerTimeouts.ELECTION_MILLIS);
+        }
+        assertThat(cluster.request(new Command.AlterTable(Tables.renamed(B, "A")))
+                        .refusal())
+                .isNull();
+        assertThat(cluster.nowMillis() - startMillis).isGreaterThanOrEqualTo(DefinitionsLease.WAIT_OUT_MILLIS);
+    }
+
+    private static Simulation withASilentMember(TableDefinition... tables) {
+        Simulation cluster = new Simulation(1, 5, 0);
+        Stream.of(tables).map(Command.CreateTable::new).forEach(cluster::request);
+        cluster.kill("n4");
+        cluster.run(60_000);
+        return cluster;
     }
 
     @Test
