@@ -26,7 +26,7 @@ Nearly all were new refusals of everyday use, and several lay where two fixes me
 ## With feature level 6
 
 `bench/measure halyard:10,halyard-burst:15 --warmup 12 --set node.real_time=false` ran three times on `5a5a387d` and on `28b5a520`, in turn. The host withheld 440 to 860 CPU-seconds from each of the first four runs, and those reached a limit of 125 s without a result.
-So there is only one pair, in which every answer was right. It is too short to rank the builds, but `halyard` was worse, which longer runs must settle.
+So there is only one pair, in which every answer was right. It is too short to rank the builds, but `halyard` was worse.
 
 | | `5a5a387d` | `28b5a520` |
 |---|---|---|
@@ -34,3 +34,13 @@ So there is only one pair, in which every answer was right. It is too short to r
 | Its write-to-answer p99, ms | 54 | 89 |
 | Burst, thousand rows per CPU-second | 361 | 363 |
 | Its write-to-answer p99, ms | 478 | 167 |
+
+The first method was then run on `5c214171`, which has all of level 6. **The cost did not repeat.** Every run had 15,048 right answers and no wrong one. The host was busy, so the latencies say little, and CPU follows the time that it withheld.
+
+| | `5a5a387d` | `5c214171` |
+|---|---|---|
+| CPU-seconds that the host withheld | 335; 75; 241 | 24; 155; 63 |
+| `halyard`, thousand rows per CPU-second | 165; 195; 177 | 198; 174; 220 |
+| Its write-to-answer p99, ms | 300; 45; 445 | 218; 545; 39 |
+| Burst, thousand rows per CPU-second | 333; 458; 420 | 473; 423; 456 |
+| Its write-to-answer p99, ms | 1,073; 282; 208 | 194; 898; 643 |
