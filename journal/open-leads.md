@@ -61,7 +61,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Warm-up | A new node gets replicas while it warms up, which may be why `grow` stalls for 10 s. Moves for balance could wait until it is fit to lead | One run; reading |
 | Reads | No node borrows a file from a writer that is off duty, so lookups once stood for 3 s. A flood's refusals share a thread with writes and probes | Seen once; reading |
 | Views | A slow store counts toward the minute after which a handoff runs out | Seen once |
-| Controller | An ALTER had no success in 400 s of faults on full cores, and for seven minutes the nodes were not seen steadily caught up. Record this again on idle cores | [Seen once](runs-release-checks.md) |
+| Controller | For seven minutes of faults on full cores, the nodes were not seen steadily caught up. A change that is overtaken joins its table's queue again at the end, so a slow node could lose to others for as long as they keep changing that table | [Seen once](runs-release-checks.md); reading |
 | Small machines | All three cold starts with the new task queues had a freeze of 0.9 s in their first 45 s, and none of three without | Too few runs |
 
 No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension could not be installed; 48 or more running nodes; the systemd unit; and Parquet files from fastparquet, which could not be installed either.
@@ -117,4 +117,3 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | SQL | A volatile key in the ON of an outer ASOF join escapes its padding, so DuckDB could stall or lose rows. Beside `_position` and a FULL join by USING, `COLUMNS('^k$')` may match other columns | Reading |
 | SQL | Rewritten calls on intervals are refused in a union's ORDER BY and in a lambda that repeats a group key, and change some labels. `avg` of 49 times `1 month` gives `30 days` | Seen once each |
 | PostgreSQL | A 24 MB `bytea` in hex gets the retryable `53200` on a node of 1.5 GiB, where it can never fit. Opening four cursors on a keyed table waited for 250 s | Seen once each |
-| Views | A plain view that is made again and dropped after its table's drop returns with its old SQL if the swap is then undone | Seen |

@@ -175,16 +175,40 @@ class PlainViewHomesTest {
         assertThat(homes()).isEqualTo("[]");
     }
 
-    /** A known issue: the views should return. */
     @Test
-    void expectedFailureOfASwapThatIsUndoneByADropAndALaterPurge() {
+    void viewsReturnAfterADropAndALaterPurge() {
         run(
                 "ALTER TABLE keyed RENAME TO readings",
                 "DROP TABLE readings",
                 "PURGE TABLE readings",
                 "ALTER TABLE old RENAME TO readings");
 
-        assertThat(homes()).isEqualTo("[[archive, readings]]");
+        assertThat(homes()).isEqualTo("[[archive, readings], [charges, readings], [dues, readings]]");
+    }
+
+    @Test
+    void aViewThatWasReplacedReturnsWithItsNewText() {
+        run(
+                "ALTER TABLE keyed RENAME TO readings",
+                "CREATE OR REPLACE VIEW charges AS SELECT count(*) AS due FROM readings");
+        run("DROP TABLE readings", "ALTER TABLE old RENAME TO readings");
+
+        assertThat(rows("FROM dues")).isEqualTo("[[1]]");
+    }
+
+    @Test
+    void aPurgeBringsBackNoViewThatWasDroppedByCascade() {
+        run("ALTER TABLE keyed RENAME TO readings", "DROP TABLE readings CASCADE", "PURGE TABLE readings");
+
+        assertThat(homes()).isEqualTo("[[archive, old]]");
+    }
+
+    @Test
+    void aPurgeGivesNoViewToAThirdTableOfTheName() {
+        run("ALTER TABLE keyed RENAME TO readings", "DROP TABLE readings");
+        run("CREATE TABLE readings (wh BIGINT) WITH (partitions = 1)", "PURGE TABLE readings");
+
+        assertThat(homes()).isEqualTo("[[archive, old]]");
     }
 
     @Test

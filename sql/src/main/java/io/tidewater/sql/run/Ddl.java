@@ -1,9 +1,13 @@
 package io.tidewater.sql.run;
 
+import static io.tidewater.sql.run.Proposals.awaitChange;
+import static io.tidewater.sql.run.Proposals.ofUnknownOutcome;
+import static io.tidewater.sql.run.Proposals.propose;
+import static io.tidewater.sql.run.Proposals.withoutEffect;
+
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
-import io.tidewater.core.Outcome;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.spi.cluster.Cluster;
@@ -50,9 +54,6 @@ final class Ddl {
             "7d",
             "How long a table that is dropped through this node can be brought back; 0s erases it at once.");
 
-    /** Each lost race means that some other change has won, so this many can be made to one table at once. */
-    private static final int MAX_ATTEMPTS = 32;
-
     private static final long START_PATIENCE_MILLIS = 10_000;
 
     private final SecureRandom random = new SecureRandom();
@@ -64,6 +65,7 @@ final class Ddl {
     private final Parser parser;
     private final ViewCompiler views;
     private final Selects selects;
+    private final Proposals proposals;
     private final Deletes deletes;
     private final Erases erases;
     private final long undropMillis;
@@ -79,6 +81,7 @@ final class Ddl {
             Settings settings) {
         this.deletes = new Deletes(selects, log, readers, cluster);
         this.erases = new Erases(deletes, selects, readers.catalog());
+        this.proposals = new Proposals(cluster, names);
         this.selects = selects;
         this.undropMillis = settings.get(UNDROP_TIME);
         this.cluster = cluster;
@@ -90,11 +93,11 @@ final class Ddl {
     }
 
     void run(ParsedCommand.Definition command, RunningQuery query) {
-        audited(() -> runUntilJudged(() -> apply(command, query), query), query);
+        audited(() -> proposals.runUntilJudged(() -> apply(command, query), query), query);
         try {
             Supplier<Stream<TableDefinitions.Move>> due = () -> movesAfter(command, query.access());
             if (due.get().findAny().isPresent()) {
-                runUntilJudged(() -> movePlainViews(due, query), query);
+                proposals.runUntilJudged(() -> movePlainViews(due, query), query);
             }
         } catch (TidewaterException e) {
             // The statement holds. The next one tries again, and no table is dropped before its views have moved.
@@ -187,7 +190,7 @@ final class Ddl {
     private void fenceErasures(Cut erased, RunningQuery query) {
         try {
             Erasures.Fence fence = query.await(fenceAfter(erased.tableId(), erased.schemaVersion(), query.deadline()));
-            runUntilJudged(
+            proposals.runUntilJudged(
                     () -> {
                         TableDefinition table =
                                 cluster.state().table(erased.tableId()).definition();
@@ -208,16 +211,6 @@ final class Ddl {
                 .choose(tableId, List.of(), List.of(), false, deadline)
                 .thenApply(now -> new Erasures.Fence(
                         erasure, LongStream.of(now.cut().positions()).boxed().toList()));
-    }
-
-    private static <T> T withoutEffect(Supplier<T> preparation, RunningQuery query) {
-        try {
-            T prepared = preparation.get();
-            query.access().requireValid();
-            return prepared;
-        } catch (TidewaterException e) {
-            throw new TidewaterException(e.problem().withOutcome(Outcome.NOT_WRITTEN), e);
-        }
     }
 
     private Deletes.Done applyDelete(ParsedCommand.Delete command, RunningQuery query) {
@@ -245,57 +238,9 @@ final class Ddl {
         TableLocks.Turn turn = turns.join(command.table());
         try {
             withoutEffect(() -> query.await(turn.start()), query);
-            runUntilJudged(change, query);
+            proposals.runUntilJudged(change, query);
         } finally {
             turn.leave().run();
-        }
-    }
-
-    private void runUntilJudged(Runnable change, RunningQuery query) {
-        boolean uncertain = false;
-        long version = currentVersion(query, Outcome.NOT_WRITTEN);
-        for (int attempt = 1; ; attempt++) {
-            try {
-                change.run();
-                // A statement that finds nothing left to do may be the retry of one that gave up waiting.
-                awaitChange(cluster.whenSettled(version, query.deadline()), query);
-                return;
-            } catch (TidewaterException e) {
-                // The statement is judged again against whatever overtook it, which may make it a no-op or an error.
-                // Of those that may have taken effect, only one that gives a name is safe to judge again.
-                Outcome outcome = e.problem().outcome();
-                uncertain |= outcome == Outcome.UNKNOWN;
-                boolean mayHaveRaced = e.code() == ErrorCode.INVALID_SQL
-                        || outcome == Outcome.NOT_WRITTEN
-                        || (e.code() == ErrorCode.NOT_FOUND && outcome == null);
-                long judged = version;
-                // A slower node loses every race for a definition for as long as the others have changes to make.
-                boolean mayTryAgain = attempt < MAX_ATTEMPTS
-                        || (e.code() == ErrorCode.UNAVAILABLE
-                                && !query.deadline().hasPassed());
-                if (mayHaveRaced && mayTryAgain && query.failure() == null) {
-                    try {
-                        version = currentVersion(query, uncertain ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN);
-                    } catch (TidewaterException unjudged) {
-                        // A failure that can pass has most likely used up the time, and says more.
-                        if (!e.code().isTransient()) {
-                            throw unjudged;
-                        }
-                    }
-                }
-                if (version == judged) {
-                    throw uncertain ? ofUnknownOutcome(e) : e;
-                }
-            }
-        }
-    }
-
-    /** A failure says what the statement has done so far. If nothing, a client may send it again, as through an election. */
-    private long currentVersion(RunningQuery query, Outcome soFar) {
-        try {
-            return names.refresh(query.deadline()).version();
-        } catch (TidewaterException e) {
-            throw new TidewaterException(e.problem().withOutcome(soFar), e);
         }
     }
 
@@ -349,7 +294,14 @@ final class Ddl {
             }
             case ParsedCommand.Undrop(String name) ->
                 undrop(dropped(name, query).getFirst(), query);
-            case ParsedCommand.Purge(String name) -> purge(dropped(name, query), query);
+            case ParsedCommand.Purge(String name) -> {
+                movePlainViews(
+                        () -> dropped(name, query).stream()
+                                .filter(_ -> names.findKnown(name).isEmpty())
+                                .flatMap(table -> homes().returns(table, _ -> true)),
+                        query);
+                purge(dropped(name, query), query);
+            }
         }
     }
 
@@ -399,7 +351,7 @@ final class Ddl {
             // A new ID tells a PostgreSQL block that has read the old view that the name has another meaning.
             PlainView view = new PlainView(newId(), create.name(), sql, sources);
             old.ifPresentOrElse(
-                    entry -> replacePlainView(entry, table, view, query),
+                    entry -> replacePlainView(entry, table, PlainViewHomes.inPlaceOf(entry.plainView(), view), query),
                     () -> replace(TableDefinitions.addPlainView(table, view), query));
         }
     }
@@ -484,8 +436,9 @@ final class Ddl {
                     .mapToLong(other -> Objects.requireNonNull(other.dropped()).atMillis() + 1)
                     .reduce(agreed.orElseGet(System::currentTimeMillis), Math::max);
             replace(
-                    table.withDropped(new TableDefinition.Dropped(
-                            query.access().who(), nowMillis, nowMillis + undropMillis, agreed.isEmpty())),
+                    (drop.cascade() ? PlainViewHomes.withoutWaysBack(table) : table)
+                            .withDropped(new TableDefinition.Dropped(
+                                    query.access().who(), nowMillis, nowMillis + undropMillis, agreed.isEmpty())),
                     query);
         }
     }
@@ -523,27 +476,6 @@ final class Ddl {
         } catch (TidewaterException e) {
             throw ofUnknownOutcome(e);
         }
-    }
-
-    private static void propose(Supplier<CompletableFuture<?>> change, RunningQuery query) {
-        TidewaterException ended = query.failure();
-        if (ended != null) {
-            throw new TidewaterException(ended.problem().withOutcome(Outcome.NOT_WRITTEN), ended);
-        }
-        awaitChange(change.get(), query);
-    }
-
-    /** A statement that stops waiting, as when it is cancelled, does not stop its change. */
-    private static void awaitChange(CompletableFuture<?> change, RunningQuery query) {
-        try {
-            query.await(change);
-        } catch (TidewaterException e) {
-            throw e.problem().outcome() == null ? ofUnknownOutcome(e) : e;
-        }
-    }
-
-    private static TidewaterException ofUnknownOutcome(TidewaterException failure) {
-        return new TidewaterException(failure.problem().withOutcome(Outcome.UNKNOWN), failure);
     }
 
     private void erase(TableDefinition table, RunningQuery query) {

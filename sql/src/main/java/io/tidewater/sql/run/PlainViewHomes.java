@@ -51,6 +51,26 @@ final class PlainViewHomes {
                 .toList();
     }
 
+    /** A view's new text, which can return to the same tables as the old if it reads the same name. */
+    static PlainView inPlaceOf(PlainView old, PlainView view) {
+        return old.sources().getFirst().equals(view.sources().getFirst())
+                ? view.withFormerTables(old.formerTables())
+                : view;
+    }
+
+    /** The same revision, whose views will return to no other table. A note of the table itself stays, for {@link #guestsOf}. */
+    static TableDefinition withoutWaysBack(TableDefinition table) {
+        return table.withPlainViews(
+                table.revision(),
+                table.plainViews().stream()
+                        .map(view -> view.withFormerTables(
+                                view.formerTables() != null
+                                                && view.formerTables().contains(table.id())
+                                        ? List.of(table.id())
+                                        : null))
+                        .toList());
+    }
+
     /** The moves that undo a swap: views go back from a table that is dropped to one that they read before it. */
     Stream<TableDefinitions.Move> returns(TableDefinition from, Predicate<TableDefinition> isDue) {
         return from.plainViews().stream()
