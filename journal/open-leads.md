@@ -97,7 +97,7 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Outside readers | A filter on `REAL = inf` misses rows in pyiceberg and polars, perhaps by their own fault | Seen |
 | Controller | With three voters, moving one to a new address fails writes while the next restarts | Seen once |
 | Kafka | Until a sink has seen that Kafka lost a tail, the reused offsets get tokens: one partition confirms a whole topic. A stale broker can give an earlier topic's ID | Reading |
-| Producers | After a restore, a status call without `generation` may fence below a generation that was lost. One can wait for the store though its fence is durable, if its producer wrote again in an outage and the leader then changed. Beyond about 15 unfinished split writes, Python's oldest may be refused after any DELETE | Reading |
+| Producers | A status call can wait for the store though its fence is durable, if its producer wrote again in an outage and the leader then changed. Beyond about 15 unfinished split writes, Python's oldest may be refused after any DELETE | Reading |
 | Loading | Amid a file, a total under an unlisted word is data if it is rounded, or alone and short. So is a `Total` among other names that is far from the sum. Quotes join two lines of prose in which no number counts up. The Parquet reader holds 2,048 rows whatever their size | Seen; reading |
 | Memory | Loans from `Overdraft` are checked against the free heap only as they grow, so other shares can fill beside one that stays | Reading |
 | Memory | Buffers between nodes have no share, and the JVM caps all direct buffers at the heap's size. Writes of 30 MB beside a slow replica could stop the log of a node of 384 MiB | Seen with large bodies, which are now refused; otherwise reading |

@@ -35,6 +35,9 @@ final class Sequencer {
     /** Leaves a billion status calls of room above any generation that a client names. */
     private static final int MAX_CLAIMED_GENERATION = 1 << 30;
 
+    /** No producer is expected to be fenced this often between two restores. */
+    private static final long GENERATIONS_PER_INCARNATION = 1_000_000;
+
     private final LogContext context;
     private final WriteAdmission admission;
     private final BatchSearches searches;
@@ -90,7 +93,7 @@ final class Sequencer {
     void status(Leadership leadership, StatusRequest request, PendingCall<WriteStatus> call) {
         Writer writer = leadership.writer(request.producer());
         ProducerStateEntry producer = writer.producer;
-        int fenced = request.generation() == null ? producer.generation() : request.generation();
+        int fenced = request.generation() == null ? highestGenerationOf(producer) : request.generation();
         if (request.sequence() == StatusRequest.LATEST_SEQUENCE) {
             reportLatest(leadership, writer, request, call);
         } else if (request.sequence() < 0 || !isPlausible(fenced, producer)) {
@@ -108,6 +111,12 @@ final class Sequencer {
             }
         }
         leadership.forgetIfIdle(request.producer(), writer);
+    }
+
+    /** At least any that the producer can have been given, also by a fence that a restore has lost. */
+    private int highestGenerationOf(ProducerStateEntry producer) {
+        long lost = (context.wal().incarnation() - 1) * GENERATIONS_PER_INCARNATION;
+        return Math.max(producer.generation(), Math.clamp(lost, 0, MAX_CLAIMED_GENERATION));
     }
 
     void recall(Leadership leadership, StatusRequest request, PendingCall<OriginalBatch> call) {

@@ -120,6 +120,28 @@ class HoldersTest {
     }
 
     @Test
+    void aStatusWithoutAGenerationFencesThoseThatRestoresHaveLost() {
+        Scene scene = new Scene(1);
+        write(scene, scene.world.promises.newWrite(0, ID, 0, 1), 0, 0);
+        awaitDurable(scene);
+        scene.lake.seals = _ -> false;
+        int lost = status(scene, 1, 0).value().generation();
+
+        for (int restores = 1; restores <= 2; restores++) {
+            int epochFloor = 5_000 * restores;
+            restart(scene, () -> scene.controller.restore(epochFloor));
+            WriteStatus settled =
+                    status(scene, new StatusRequest(TABLE, ID, 1, null, 700)).value();
+            var late = write(scene, scene.world.promises.newWrite(0, ID, 1, 1), lost, 0);
+
+            assertThat(List.of(settled.written(), late.is(ErrorCode.FENCED)))
+                    .as("written, and fenced")
+                    .containsExactly(false, true);
+            lost = settled.generation();
+        }
+    }
+
+    @Test
     void aHolderThatOpensItsIdAgainAfterARestoreIsToldOfNoLostBatchThatItIsWritten() {
         Scene scene = new Scene(1);
         write(scene, scene.world.promises.newWrite(0, ID, 0, 1), 0, 0);
