@@ -6,8 +6,8 @@
 
 **Cause.** DuckDB's spill limit and the spools' budget belong to the whole node, and whoever met them was blamed.
 
-**Fix.** DuckDB's refusal is judged like one of memory, by what else ran. A spool knows its own bytes. Both give `OVERLOADED` with a hint unless the query alone filled the space.
+**Fix.** DuckDB's refusal is judged like one of memory, by what else ran. A spool knows its own bytes, as does `DiskSort`, which at first blamed every sort. Both give `OVERLOADED` with a hint unless the query alone filled the space.
 
 **Cost.** A query that can never fit gets `OVERLOADED` while others [hold some of the space](query-was-excused-by-others-that-held-no-spill.md).
 
-**Test.** `EngineLimitsTest.aSortIsNotBlamedForTheSpillSpaceThatAnotherHolds` and `aSpoolIsBlamedOnlyIfItAloneHasFilledTheSpace`.
+**Test.** `EngineLimitsTest.aSortIsNotBlamedForTheSpillSpaceThatAnotherHolds`, `aSpoolIsBlamedOnlyIfItAloneHasFilledTheSpace` and `aSortOnDiskIsBlamedOnlyIfItAloneHasFilledTheSpace`.

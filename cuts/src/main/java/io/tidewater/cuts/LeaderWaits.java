@@ -11,6 +11,7 @@ import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.log.LedPartition;
+import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.stage.DerivedStages;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -33,7 +34,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Waits on the partitions that this node leads. They are woken by the stages' own progress, never by polling. */
 final class LeaderWaits {
-    private static final int MAX_WAITERS = 200_000;
+    /** With its call, its timer and its place in the log. */
+    private static final int WAIT_BYTES = 1 << 10;
+
+    private static final long MARK_BYTES = 40;
     private static final long REFRESH_MILLIS = 1_000;
 
     private record Waiter(List<Token.Mark> marks, Stage stage, Deadline deadline, CompletableFuture<Empty> done) {}
@@ -52,10 +56,12 @@ final class LeaderWaits {
     private final Cluster cluster;
     private final StageSources sources;
     private final Executor waker;
+    private final HeapBudget memory;
     private final Map<Long, TableWaits> tables = new ConcurrentHashMap<>();
     private final AtomicInteger waiting = new AtomicInteger();
 
-    LeaderWaits(String nodeId, Cluster cluster, StageSources sources, Executor waker) {
+    LeaderWaits(String nodeId, Cluster cluster, StageSources sources, Executor waker, HeapBudget memory) {
+        this.memory = memory;
         this.nodeId = nodeId;
         this.cluster = cluster;
         this.sources = sources;
@@ -75,7 +81,7 @@ final class LeaderWaits {
         if (marks.isEmpty() || (stage.isInLog() && areReplicated(tableId, marks))) {
             return CompletableFuture.completedFuture(Empty.VALUE);
         }
-        CompletableFuture<Empty> done = admit(deadline);
+        CompletableFuture<Empty> done = admit(marks.size(), deadline);
         if (done.isDone()) {
             return done;
         }
@@ -157,7 +163,7 @@ final class LeaderWaits {
 
     CompletableFuture<Empty> awaitChange(long tableId, long seenChangeCount, Deadline deadline) {
         TableWaits table = of(tableId);
-        CompletableFuture<Empty> done = admit(deadline);
+        CompletableFuture<Empty> done = admit(0, deadline);
         Watcher watcher = new Watcher(done);
         table.watchers.add(watcher);
         done.whenComplete((_, _) -> table.watchers.remove(watcher));
@@ -167,12 +173,9 @@ final class LeaderWaits {
         return done;
     }
 
-    private CompletableFuture<Empty> admit(Deadline deadline) {
-        CompletableFuture<Empty> done = new CompletableFuture<>();
-        if (waiting.incrementAndGet() > MAX_WAITERS) {
-            done.completeExceptionally(
-                    new TidewaterException(ErrorCode.OVERLOADED, "Too many callers are waiting on node " + nodeId));
-        }
+    private CompletableFuture<Empty> admit(int marks, Deadline deadline) {
+        CompletableFuture<Empty> done = memory.during(WAIT_BYTES + MARK_BYTES * marks, CompletableFuture::new);
+        waiting.incrementAndGet();
         done.orTimeout(deadline.remainingMillis(), TimeUnit.MILLISECONDS)
                 .whenComplete((_, _) -> waiting.decrementAndGet());
         return done;

@@ -15,6 +15,7 @@ import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.node.Fanout;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.ShortReads;
@@ -89,7 +90,12 @@ public final class Stages implements Cuts {
         LeaderWatermarks figures =
                 new LeaderWatermarks(node.nodeId(), cluster, sources, starts, node.background(), timer);
         new LagGauges(node, cluster, figures, timer);
-        LeaderWaits waits = new LeaderWaits(node.nodeId(), cluster, sources, timer);
+        LeaderWaits waits = new LeaderWaits(
+                node.nodeId(),
+                cluster,
+                sources,
+                timer,
+                node.memory().newCrowdBudget(node.bytesFor(MemoryShare.WAITS_AT_LEADER)));
 
         node.metrics()
                 .gauge(

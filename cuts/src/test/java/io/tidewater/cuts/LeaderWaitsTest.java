@@ -16,6 +16,8 @@ import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.log.PartitionLogs;
+import io.tidewater.spi.node.HeapBudget;
+import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.stage.DerivedStages;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.HashMap;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LeaderWaitsTest {
@@ -30,6 +33,28 @@ class LeaderWaitsTest {
             "await", CompletableFuture.completedFuture(null),
             "prove", CompletableFuture.completedFuture(List.of(new LedPartition(0, 20_001, 0, 0, 0, 0, 0))),
             "knownBoundary", new long[1]));
+
+    private final HeapBudget memory = MemoryPool.ofNode(1 << 20).newCrowdBudget(4 << 10);
+
+    @Test
+    void waitsBeyondTheirMemoryAreRefusedUntilOthersEnd() {
+        answers.put("state", stateOf(1));
+        answers.put("await", new CompletableFuture<>());
+        LeaderWaits waits = waits();
+        List<CompletableFuture<?>> all = Stream.<CompletableFuture<?>>generate(
+                        () -> awaitDurable(waits, Position.of(1, 5)))
+                .limit(100)
+                .toList();
+
+        assertThat(all.get(20)).as("on a loan").isNotDone();
+        assertThat(all.getLast()).isCompletedExceptionally();
+        assertThat(codeOf(all.getLast())).isEqualTo(ErrorCode.OVERLOADED);
+
+        all.forEach(wait -> wait.cancel(false));
+        assertThat(memory.usedBytes()).isZero();
+        assertThat(waits.waiting()).isZero();
+        assertThat(awaitDurable(waits, Position.of(1, 5))).isNotDone();
+    }
 
     @Test
     void anEpochIsLostOnlyIfTheControllerHasNotIssuedItEither() {
@@ -77,7 +102,7 @@ class LeaderWaitsTest {
                 fake(Catalog.class),
                 fake(DerivedStages.class),
                 () -> false);
-        return new LeaderWaits("n1", fake(Cluster.class), sources, Runnable::run);
+        return new LeaderWaits("n1", fake(Cluster.class), sources, Runnable::run, memory);
     }
 
     private static CompletableFuture<?> awaitDurable(LeaderWaits waits, long position) {

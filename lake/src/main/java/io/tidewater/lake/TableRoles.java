@@ -18,6 +18,8 @@ import io.tidewater.lake.upkeep.ReadSamples;
 import io.tidewater.lake.upkeep.TableMaintenance;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.node.HeapBudget;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.stage.Cuts;
 import java.io.IOException;
@@ -46,6 +48,7 @@ final class TableRoles implements AutoCloseable {
 
     private final TableSealer.Services services;
     private final NodeContext node;
+    private final HeapBudget waitingSeals;
     private final Map<Long, FollowerRole> tables = new ConcurrentHashMap<>();
     private final Map<Long, CommitterRole> committerRoles = new ConcurrentHashMap<>();
     private final CompletableFuture<Cuts> cuts = new CompletableFuture<>();
@@ -54,6 +57,7 @@ final class TableRoles implements AutoCloseable {
     TableRoles(TableSealer.Services services) {
         this.services = services;
         this.node = services.node();
+        this.waitingSeals = node.memory().newBudget(node.bytesFor(MemoryShare.WAITING_SEALS));
         node.peers()
                 .serve(
                         Committer.APPEND,
@@ -207,6 +211,7 @@ final class TableRoles implements AutoCloseable {
                     follower.onCommit();
                 },
                 node,
+                waitingSeals,
                 settings,
                 services.threads());
         CommitterTerm duty = new CommitterTerm(

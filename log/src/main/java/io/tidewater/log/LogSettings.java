@@ -67,6 +67,7 @@ final class LogSettings {
                 context.bytesFor(MemoryShare.LOG_INDEXES) * RECORDS_PER_INDEX_BYTE,
                 context.bytesFor(MemoryShare.PRODUCERS) / BYTES_PER_PRODUCER,
                 Math.max(settings.get(UNREPLICATED_BYTES), MIN_BUDGET_BYTES),
+                context.bytesFor(MemoryShare.WRITES_AT_RECOVERIES),
                 Math.min(settings.get(WINDOW_BYTES), budget),
                 context.bytesFor(MemoryShare.MAPPED_LOG),
                 // A power of two, so that files can still be recycled when the budget differs a little after a restart.

@@ -19,7 +19,8 @@ final class PeerStateVersion {
 
         static final Codec<Stamped> CODEC = Codecs.of(
                 (stamped, out) -> ENVELOPE.encode(stamped.envelope(), out.writeLong(stamped.version())),
-                in -> new Stamped(in.readLong(), ENVELOPE.decode(in)));
+                in -> new Stamped(in.readLong(), ENVELOPE.decode(in)),
+                stamped -> ENVELOPE.expectedBytes(stamped.envelope()));
     }
 
     private final Supplier<ClusterState> state;

@@ -55,7 +55,8 @@ final class Detours {
                         .writeLong(relayedCall.timeoutMillis)
                         .writeBytes(relayedCall.request);
             },
-            in -> new RelayedCall(Codecs.TEXT.decode(in), in.readInt(), in.readLong(), ByteBufUtil.getBytes(in)));
+            in -> new RelayedCall(Codecs.TEXT.decode(in), in.readInt(), in.readLong(), ByteBufUtil.getBytes(in)),
+            relayedCall -> relayedCall.request.length);
 
     static final Method<RelayedCall, byte[]> RELAY =
             new Method<>(797, "a relayed call", Method.Lane.BULK, RELAYED_CALL, BYTES);

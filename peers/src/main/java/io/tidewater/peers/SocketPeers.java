@@ -14,6 +14,7 @@ import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Hello;
 import io.tidewater.core.wire.Method;
 import io.tidewater.core.wire.Network;
+import io.tidewater.core.wire.PeerBuffers;
 import io.tidewater.peers.fanout.MethodCounts;
 import io.tidewater.peers.fanout.TreeFanout;
 import io.tidewater.spi.node.Peers;
@@ -54,6 +55,7 @@ public final class SocketPeers implements Peers, AutoCloseable {
     private final Caller self;
     private final Network network;
     private final Dispatcher<Caller> dispatcher;
+    private final PeerBuffers buffers;
     private final TreeFanout fanout;
     private final Direct direct = new Direct();
     private final Detours detours;
@@ -67,12 +69,19 @@ public final class SocketPeers implements Peers, AutoCloseable {
 
     private volatile Hello hello;
 
-    public SocketPeers(String nodeId, @Nullable String secret, Network network, Dispatcher<Caller> dispatcher) {
+    public SocketPeers(
+            String nodeId,
+            @Nullable String secret,
+            Network network,
+            Dispatcher<Caller> dispatcher,
+            PeerBuffers buffers) {
         this.self = new Caller(nodeId, Access.ALL);
         this.hello = Hello.ofNode(nodeId, secret);
         this.network = network;
         this.dispatcher = dispatcher;
+        this.buffers = buffers;
         dispatcher.carryLanesOn(network);
+        dispatcher.boundNodesBy(buffers);
         dispatcher.screenNodes((caller, method) -> {
             requests.count(method.name());
             screen(caller, method);
@@ -269,7 +278,7 @@ public final class SocketPeers implements Peers, AutoCloseable {
             return null;
         }
         Network threads = network.forLane(line.lane());
-        Connection connection = new Connection(threads, target, hello.to(line.nodeId(), line.lane()));
+        Connection connection = new Connection(threads, target, hello.to(line.nodeId(), line.lane()), buffers);
         Dialled fresh = new Dialled(connection, System.nanoTime());
         lines.put(line, fresh);
         fresh.connection()

@@ -9,6 +9,7 @@ import io.tidewater.reads.mirror.MirrorService;
 import io.tidewater.reads.statement.MirrorStatement;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.task.Threads;
@@ -24,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers lookups and reads of views from mirrors. It declines whatever is unusual, and fails only with OVERLOADED. */
 public final class MirroredReads implements ShortReadPath, AutoCloseable {
+    private static final long READ_BYTES = 1 << 10;
+
+    /** Memory is claimed for this many open reads at a time, so that most take no lock. */
+    private static final int CLAIMED_READS = 256;
+
     private final Threads finishers;
 
     /** The bytes of rows that may wait for those threads, or be on them. More than a few go there, since all mirrors share one. */
@@ -33,12 +39,17 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
     private final MirrorService mirrors;
     private final Counters counters;
     private final AtomicInteger open = new AtomicInteger();
+    private final HeapBudget.Claim memory;
 
     public MirroredReads(MirrorDependencies sources, Engine engine) {
         this.engine = engine;
         this.finishers = Threads.platform("short-finish", sources.node().cores());
         this.finishing =
                 new Semaphore(Math.clamp(sources.node().bytesFor(MemoryShare.MIRRORED_ROWS), 1, Integer.MAX_VALUE));
+        this.memory = sources.node()
+                .memory()
+                .newCrowdBudget(sources.node().bytesFor(MemoryShare.READS_AT_MIRRORS))
+                .newClaim();
         this.mirrors = new MirrorService(sources);
         Metrics metrics = sources.node().metrics();
         this.counters = new Counters(
@@ -87,7 +98,8 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
 
     private @Nullable CompletableFuture<Optional<Answer>> run(
             MirrorStatement shape, List<@Nullable Object> params, Arguments arguments, int timeoutMillis) {
-        if (open.get() >= MirrorService.MAX_OPEN_READS) {
+        int count = open.get() + 1;
+        if (count > MirrorService.MAX_OPEN_READS || (count % CLAIMED_READS == 0 && !claimFor(count))) {
             return CompletableFuture.failedFuture(QueryErrors.overloaded("Too many reads are waiting for mirrors"));
         }
         MirrorStatement.Bound bound = shape.bind(params, arguments);
@@ -98,6 +110,15 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
         open.incrementAndGet();
         mirrors.find(bound.wanted(), timeoutMillis, read);
         return read.answer;
+    }
+
+    private boolean claimFor(int reads) {
+        try {
+            memory.resize(reads * READ_BYTES);
+            return true;
+        } catch (TidewaterException _) {
+            return false;
+        }
     }
 
     private final class Read implements LookupResult.Listener {
@@ -113,7 +134,10 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
 
         @Override
         public void accept(@Nullable LookupResult found) {
-            open.decrementAndGet();
+            int count = open.decrementAndGet();
+            if (count % CLAIMED_READS == CLAIMED_READS / 2) {
+                claimFor(count - CLAIMED_READS / 2);
+            }
             if (found == null) {
                 answer.complete(Optional.empty());
                 return;

@@ -2,10 +2,12 @@ package io.tidewater.server;
 
 import io.tidewater.control.ControlPart;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.protocol.ClientProtocol;
 import io.tidewater.core.wire.ClientBuffers;
 import io.tidewater.core.wire.ConnectionLimiter;
 import io.tidewater.core.wire.Dispatcher;
 import io.tidewater.core.wire.Network;
+import io.tidewater.core.wire.PeerBuffers;
 import io.tidewater.cuts.StageSources;
 import io.tidewater.cuts.Stages;
 import io.tidewater.cuts.route.LeaderRouter;
@@ -120,7 +122,8 @@ public final class Node implements AutoCloseable {
         Network outbound = own(new Network("peers", 1, security.callingTls()));
         Network web = own(new Network("http", Math.ceilDiv(own.cores(), 8)));
         Dispatcher<SocketPeers.Caller> dispatcher = new Dispatcher<>(authenticator::admit);
-        SocketPeers peers = own(new SocketPeers(self.id(), security.clusterSecret(), outbound, dispatcher));
+        PeerBuffers frames = new PeerBuffers(MemoryShare.PEER_FRAMES.of(own.memoryBytes()), directory);
+        SocketPeers peers = own(new SocketPeers(self.id(), security.clusterSecret(), outbound, dispatcher, frames));
         NodeContext context = new NodeContext(
                 self.id(), self.runId(), directory, own.cores(), own.memoryBytes(), settings, new Metrics(), peers);
         HttpRoutes routes = new HttpRoutes(authenticator, calls);
@@ -133,6 +136,12 @@ public final class Node implements AutoCloseable {
                         "client_buffer_bytes",
                         "Requests that are arriving, and answers that wait for slow clients",
                         buffers::heldBytes);
+        context.metrics().gauge("peer_buffer_bytes", "Memory of messages to and from other nodes", frames::heldBytes);
+        context.metrics()
+                .gauge(
+                        "peer_spilled_bytes_total",
+                        "Files for such messages that found no memory",
+                        frames::spilledBytes);
         ConnectionLimiter nativeLimiter = security.newLimiter();
         inbound.listen(own.nativeAddress(), channel -> {
             nativeLimiter.enter(channel);
@@ -260,7 +269,9 @@ public final class Node implements AutoCloseable {
                 own(new ErasureService(new NodeParts(context, cluster, log, objects, lake, query))),
                 lake,
                 calls);
-        new NativeEndpoints(services, keys, context.memory(), reports, dispatcher);
+        new NativeEndpoints(services, keys, context, reports, dispatcher);
+        dispatcher.checkSizes(ClientProtocol.WRITE, fairLogs::requireRoom);
+        dispatcher.checkSizes(WriteGateway.FORWARD, fairLogs::requireRoom);
         new WriteEndpoints(services, routes);
         new SqlEndpoint(services, new StatementTickets(context, routes), routes);
         new StageEndpoints(services, routes);

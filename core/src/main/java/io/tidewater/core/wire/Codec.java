@@ -8,6 +8,11 @@ import java.util.function.Function;
 public interface Codec<T> {
     void encode(T value, ByteBuf out);
 
+    /** About what a message takes that can be many megabytes, so that it need never be in memory whole. Otherwise 0. */
+    default int expectedBytes(T value) {
+        return 0;
+    }
+
     /** The buffer is released on return, so copy or retain what the message keeps. */
     T decode(ByteBuf in);
 

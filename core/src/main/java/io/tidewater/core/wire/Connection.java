@@ -45,6 +45,11 @@ public final class Connection implements AutoCloseable {
     /** A look for late calls visits them all, so the next one waits this long for each. */
     private static final long SWEEP_GAP_NANOS_PER_CALL = 1_000;
 
+    /** A larger message that finds no memory is encoded straight into a file. */
+    private static final int OWN_FILE_BYTES = 128 << 10;
+
+    private static final int SLACK_BYTES = 256;
+
     private record Call<R>(String name, Codec<R> codec, CompletableFuture<R> answer, long sentNanos, long endNanos) {
         void complete(ByteBuf payload) {
             try {
@@ -56,6 +61,7 @@ public final class Connection implements AutoCloseable {
     }
 
     private final InetSocketAddress address;
+    private final @Nullable PeerBuffers buffers;
     private final Channel channel;
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private final AtomicInteger lastCall = new AtomicInteger();
@@ -78,15 +84,22 @@ public final class Connection implements AutoCloseable {
 
     /** Starts to connect. Calls may be made at once. */
     public Connection(Network network, InetSocketAddress address, Hello hello) {
+        this(network, address, hello, null);
+    }
+
+    /** @param buffers a node's, or null for a client */
+    public Connection(Network network, InetSocketAddress address, Hello hello, @Nullable PeerBuffers buffers) {
         this.address = address;
-        ChannelFuture connecting = network.connect(
-                address,
-                fresh -> fresh.pipeline()
-                        .addLast(
-                                new FlushConsolidationHandler(256, true),
-                                new SignsOfLife(),
-                                new FrameReader(Frames.MAX_BYTES),
-                                new Answers()));
+        this.buffers = buffers;
+        ChannelFuture connecting = network.connect(address, fresh -> {
+            FrameReader decoder = new FrameReader(Frames.MAX_BYTES);
+            fresh.pipeline()
+                    .addLast(new FlushConsolidationHandler(256, true), new SignsOfLife(), decoder, new Answers());
+            if (buffers != null) {
+                decoder.bound(buffers);
+                UnsentFrames.bound(fresh, buffers);
+            }
+        });
         channel = connecting.channel();
         connecting.addListener(result -> {
             if (result.isSuccess()) {
@@ -176,7 +189,13 @@ public final class Connection implements AutoCloseable {
         if (queuedBytes.get() > MAX_QUEUED_BYTES) {
             throw backedUp();
         }
-        ByteBuf frame = Frames.encode(channel.alloc(), kind, method.id(), id, method.request(), message);
+        ByteBuf frame;
+        try {
+            Codec<Q> codec = method.request();
+            frame = Frames.encode(() -> bufferFor(codec.expectedBytes(message)), kind, method.id(), id, codec, message);
+        } catch (TidewaterException e) {
+            throw e.problem().withOutcome(Outcome.NOT_WRITTEN).toException();
+        }
         queuedBytes.addAndGet(frame.readableBytes());
         try {
             if (channel.eventLoop().inEventLoop()) {
@@ -190,14 +209,36 @@ public final class Connection implements AutoCloseable {
         }
     }
 
+    private ByteBuf bufferFor(int expectedBytes) {
+        ByteBuf file =
+                buffers != null && expectedBytes > OWN_FILE_BYTES && !buffers.hasRoom(expectedBytes, queuedBytes.get())
+                        ? buffers.spill(expectedBytes + SLACK_BYTES)
+                        : null;
+        return file == null ? channel.alloc().ioBuffer(expectedBytes + SLACK_BYTES) : file;
+    }
+
     private void write(ByteBuf frame) {
         if (!channel.isOpen()) {
             discard(frame);
         } else if (!welcomed) {
             beforeHello.add(frame);
+            countBeforeHello(frame, 1);
         } else {
             int size = frame.readableBytes();
             channel.writeAndFlush(frame).addListener(_ -> queuedBytes.addAndGet(-size));
+        }
+    }
+
+    private List<ByteBuf> takeBeforeHello() {
+        List<ByteBuf> frames = List.copyOf(beforeHello);
+        beforeHello.clear();
+        frames.forEach(frame -> countBeforeHello(frame, -1));
+        return frames;
+    }
+
+    private void countBeforeHello(ByteBuf frame, int sign) {
+        if (buffers != null && !(frame instanceof MappedBuffer)) {
+            buffers.count(sign * frame.capacity());
         }
     }
 
@@ -281,8 +322,7 @@ public final class Connection implements AutoCloseable {
                 && !tls.handshakeFuture().isSuccess()) {
             closeReason = handshakeProblem(tls.handshakeFuture().cause());
         }
-        beforeHello.forEach(this::discard);
-        beforeHello.clear();
+        takeBeforeHello().forEach(this::discard);
         List<Call<?>> open = List.copyOf(calls.values());
         calls.clear();
         closed.complete(null);
@@ -354,9 +394,7 @@ public final class Connection implements AutoCloseable {
                 channel.close();
             } else if (!welcomed) {
                 welcomed = true;
-                List<ByteBuf> waiting = List.copyOf(beforeHello);
-                beforeHello.clear();
-                waiting.forEach(Connection.this::write);
+                takeBeforeHello().forEach(Connection.this::write);
             }
         }
 

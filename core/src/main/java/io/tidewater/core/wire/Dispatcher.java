@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,11 +50,17 @@ public final class Dispatcher<C> {
             Method<Q, R> method,
             LongHandler<Q, R, C> handler,
             boolean lasts,
-            Function<R, @Nullable CompletableFuture<?>> heldUntil) {}
+            Function<R, @Nullable CompletableFuture<?>> heldUntil,
+            IntConsumer sizeCheck) {
+        Route<Q, R, C> checkedBy(IntConsumer check) {
+            return new Route<>(method, handler, lasts, heldUntil, check);
+        }
+    }
 
     private final Map<Integer, Route<?, ?, C>> routes = new ConcurrentHashMap<>();
     private final Function<Hello, C> admit;
     private volatile @Nullable Network lanes;
+    private volatile @Nullable PeerBuffers peerBuffers;
     private volatile BiConsumer<Hello, Method<?, ?>> screen = (_, _) -> {};
 
     /** {@code admit} throws a {@link TidewaterException} to turn a caller away. It must verify any node ID. */
@@ -66,13 +73,18 @@ public final class Dispatcher<C> {
         lanes = network;
     }
 
+    /** From now on, nodes' new connections keep within these buffers. */
+    public void boundNodesBy(PeerBuffers buffers) {
+        peerBuffers = buffers;
+    }
+
     /** From now on, {@code check} sees each greeting and request of a node, and throws to refuse it. */
     public void screenNodes(BiConsumer<Hello, Method<?, ?>> check) {
         screen = check;
     }
 
     public <Q, R> void serve(Method<Q, R> method, Handler<Q, R, C> handler) {
-        add(new Route<>(method, (request, caller, _) -> handler.handle(request, caller), false, _ -> null));
+        add(new Route<>(method, (request, caller, _) -> handler.handle(request, caller), false, _ -> null, _ -> {}));
     }
 
     public <Q, R> void serveLong(Method<Q, R> method, LongHandler<Q, R, C> handler) {
@@ -85,7 +97,12 @@ public final class Dispatcher<C> {
      */
     public <Q, R> void serveLong(
             Method<Q, R> method, LongHandler<Q, R, C> handler, Function<R, @Nullable CompletableFuture<?>> heldUntil) {
-        add(new Route<>(method, handler, true, heldUntil));
+        add(new Route<>(method, handler, true, heldUntil, _ -> {}));
+    }
+
+    /** From now on {@code check} sees the size of each of the method's requests before it is decoded, and throws to refuse it. */
+    public void checkSizes(Method<?, ?> method, IntConsumer check) {
+        routes.compute(method.id(), (_, route) -> Objects.requireNonNull(route).checkedBy(check));
     }
 
     private void add(Route<?, ?, C> route) {
@@ -173,6 +190,7 @@ public final class Dispatcher<C> {
                 if (node != null) {
                     screen.accept(node, route.method());
                 }
+                route.sizeCheck().accept(frame.readableBytes());
                 run(context, route, frame, caller, wantsAnswer, call);
             } catch (RuntimeException e) {
                 Problem problem = describe(e);
@@ -206,6 +224,11 @@ public final class Dispatcher<C> {
                     screen.accept(hello, Hello.METHOD);
                     node = hello;
                     ConnectionLimiter.welcomeNode(context.channel());
+                    PeerBuffers shared = peerBuffers;
+                    if (shared != null) {
+                        decoder.bound(shared);
+                        UnsentFrames.bound(context.channel(), shared);
+                    }
                 } else {
                     ConnectionLimiter.welcome(context.channel());
                     decoder.bound(buffers, buffers.watch(context.channel()));

@@ -32,6 +32,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
     private @Nullable ByteBuf partial;
     private @Nullable ClientBuffers buffers;
     private @Nullable ReadStallTimer stallTimer;
+    private @Nullable PeerBuffers peerBuffers;
     private int sharedBytes;
 
     /** While a frame is being skipped, {@link #partial} holds only its head. */
@@ -53,6 +54,11 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
         stallTimer = watch;
     }
 
+    /** From now on unfinished frames are bounded as a node's are. */
+    void bound(PeerBuffers shared) {
+        peerBuffers = shared;
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf in = (ByteBuf) message;
@@ -65,6 +71,10 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
                     context.fireChannelRead(verified(frame));
                 }
             }
+        } catch (RuntimeException | OutOfMemoryError e) {
+            // The rest of this read is lost, so no later frame's start is known.
+            damaged = true;
+            throw e;
         } finally {
             in.release();
         }
@@ -93,7 +103,10 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
                 : (frame.readableBytes() < HEAD_BYTES ? Math.min(wantedBytes, HEAD_BYTES) : wantedBytes)
                         - frame.readableBytes();
         int count = Math.min(in.readableBytes(), missingBytes);
-        if (skippedChecksum == null && count > frame.writableBytes()) {
+        if (peerBuffers != null && count > frame.writableBytes() && wantedBytes > PeerBuffers.FREE_BYTES) {
+            frame = enlarged(frame, wantedBytes, peerBuffers);
+            partial = frame;
+        } else if (skippedChecksum == null && count > frame.writableBytes()) {
             int capacity = Math.min(wantedBytes, Math.max(TRUSTED_BYTES, GROWTH * (frame.readableBytes() + count)));
             if (!share(capacity)) {
                 beginSkipping(context, frame, missingBytes);
@@ -113,6 +126,17 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
         }
         endFrame();
         return frame;
+    }
+
+    private ByteBuf enlarged(ByteBuf head, int bytes, PeerBuffers shared) {
+        ByteBuf file = shared.hasRoom(bytes, 0) ? null : shared.spill(bytes);
+        if (file == null) {
+            share(bytes);
+            return head.capacity(bytes);
+        }
+        file.writeBytes(head);
+        head.release();
+        return file;
     }
 
     private void beginSkipping(ChannelHandlerContext context, ByteBuf frame, int missingBytes) {
@@ -135,7 +159,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
         head.release();
         endFrame();
         if (expected != (int) checksum.getValue()) {
-            throw damage("its checksum does not match");
+            throw new CorruptedFrameException("its checksum does not match");
         }
         context.fireUserEventTriggered(skipped);
     }
@@ -153,6 +177,9 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
         if (buffers != null && !buffers.resize(sharedBytes, bytes)) {
             return false;
         }
+        if (peerBuffers != null) {
+            peerBuffers.count(bytes - sharedBytes);
+        }
         sharedBytes = bytes;
         return true;
     }
@@ -164,7 +191,8 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
         }
         int length = bytes.getInt(bytes.readerIndex());
         if (length < Frames.MIN_BYTES || length > maxBytes) {
-            throw damage("its length is %s, outside %s to %s".formatted(length, Frames.MIN_BYTES, maxBytes));
+            throw new CorruptedFrameException(
+                    "its length is %s, outside %s to %s".formatted(length, Frames.MIN_BYTES, maxBytes));
         }
         return LENGTH_BYTES + length;
     }
@@ -173,13 +201,8 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
         int expected = frame.skipBytes(LENGTH_BYTES).readInt();
         if (expected != Frames.checksum(frame, frame.readerIndex(), frame.readableBytes())) {
             frame.release();
-            throw damage("its checksum does not match");
+            throw new CorruptedFrameException("its checksum does not match");
         }
         return frame;
-    }
-
-    private CorruptedFrameException damage(String cause) {
-        damaged = true;
-        return new CorruptedFrameException(cause);
     }
 }

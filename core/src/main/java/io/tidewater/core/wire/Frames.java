@@ -2,11 +2,13 @@ package io.tidewater.core.wire;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.tidewater.core.Checksums;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import java.util.Locale;
+import java.util.function.Supplier;
 
 /**
  * The frame, in big-endian order.
@@ -33,8 +35,13 @@ final class Frames {
     private Frames() {}
 
     static <T> ByteBuf encode(ByteBufAllocator allocator, byte kind, int method, int call, Codec<T> codec, T value) {
-        ByteBuf frame = allocator.ioBuffer();
+        return encode(allocator::ioBuffer, kind, method, call, codec, value);
+    }
+
+    static <T> ByteBuf encode(Supplier<ByteBuf> empty, byte kind, int method, int call, Codec<T> codec, T value) {
+        ByteBuf frame = Unpooled.EMPTY_BUFFER;
         try {
+            frame = empty.get();
             frame.writeLong(0).writeByte(kind).writeShort(method).writeInt(call);
             codec.encode(value, frame);
             int length = frame.readableBytes() - 4;
@@ -48,7 +55,16 @@ final class Frames {
         } catch (RuntimeException e) {
             frame.release();
             throw e;
+        } catch (OutOfMemoryError e) {
+            // This is the JVM's cap on direct buffers, which must not stop the sender's thread.
+            frame.release();
+            throw noRoom(e);
         }
+    }
+
+    static TidewaterException noRoom(Throwable cause) {
+        return Problem.of(ErrorCode.OVERLOADED, "There is no room for another message: " + cause.getMessage())
+                .toException();
     }
 
     static int checksum(ByteBuf bytes, int offset, int length) {

@@ -7,6 +7,7 @@ import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import io.tidewater.lake.format.CorruptObjects;
 import io.tidewater.lake.settings.LakeSettings;
+import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.node.Latency;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.table.TableDefinition;
@@ -27,7 +28,6 @@ import java.util.function.Consumer;
  */
 public final class Committer implements AutoCloseable {
     private static final int MAX_QUEUED = 8_192;
-    private static final long MAX_QUEUED_BYTES = 128 << 20;
     private static final long COMMIT_TIMEOUT_MILLIS = 30_000;
     private static final long MAX_TIMEOUT_MILLIS = 240_000;
 
@@ -81,6 +81,7 @@ public final class Committer implements AutoCloseable {
 
     private final long incarnation;
     private final TableWriter writer;
+    private final HeapBudget memory;
     private final Consumer<TableWriter.Result> onCommit;
     private final Task task;
     private final FailureTracker finding;
@@ -97,7 +98,6 @@ public final class Committer implements AutoCloseable {
 
     // Guarded by this.
     private List<Request> queue = new ArrayList<>();
-    private long queuedBytes;
     private long dueMillis = Long.MIN_VALUE;
     private long restUntilMillis = Long.MIN_VALUE;
 
@@ -113,12 +113,14 @@ public final class Committer implements AutoCloseable {
             TableWriter writer,
             Consumer<TableWriter.Result> onCommit,
             NodeContext node,
+            HeapBudget memory,
             LakeSettings settings,
             Threads threads) {
         this.periodMillis = settings.tricklePeriodMillis();
         this.table = table;
         this.incarnation = incarnation;
         this.writer = writer;
+        this.memory = memory;
         this.onCommit = onCommit;
         this.commits = node.metrics().counter("lake_commits_total", "Rounds of group commit on this node");
         this.commitMillis = node.metrics().counter("lake_commit_milliseconds_total", "Time spent in those rounds");
@@ -189,13 +191,20 @@ public final class Committer implements AutoCloseable {
         if (closed) {
             return refuse(ErrorCode.UNAVAILABLE, "has changed");
         }
-        if (queue.size() >= MAX_QUEUED || queuedBytes >= MAX_QUEUED_BYTES) {
+        if (queue.size() >= MAX_QUEUED) {
             return refuse(ErrorCode.OVERLOADED, "has too many changes waiting");
         }
-        Request request = new Request(change, new CompletableFuture<>());
+        // Each commit takes at least one change, since those who hold the memory may be waiting for it.
+        Request request = new Request(
+                change,
+                !queue.isEmpty() && change instanceof TableUpdate.Append append
+                        ? memory.during(append.state().length, CompletableFuture::new)
+                        : new CompletableFuture<>());
+        if (request.verdict().isDone()) {
+            return request.verdict();
+        }
         dueMillis = queue.isEmpty() ? byMillis : Math.min(dueMillis, byMillis);
         queue.add(request);
-        queuedBytes += change instanceof TableUpdate.Append append ? append.state().length : 0;
         task.wake();
         return request.verdict();
     }
@@ -290,7 +299,6 @@ public final class Committer implements AutoCloseable {
     private synchronized List<Request> takeAll() {
         List<Request> batch = queue;
         queue = new ArrayList<>();
-        queuedBytes = 0;
         return batch;
     }
 

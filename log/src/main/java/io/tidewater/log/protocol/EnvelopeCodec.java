@@ -80,6 +80,21 @@ public final class EnvelopeCodec implements Codec<Envelope> {
         }
     }
 
+    @Override
+    public int expectedBytes(Envelope envelope) {
+        return switch (envelope.message()) {
+            case Push push ->
+                (int) (push.through() - push.from())
+                        + 8 * (push.blocks().size() + push.items().size());
+            case Tell(List<PartitionMessage> items) ->
+                items.stream()
+                        .mapToInt(
+                                item -> item.body() instanceof Append(LogRecord record) ? 64 + record.sizeBytes() : 64)
+                        .sum();
+            default -> 0;
+        };
+    }
+
     /** Records and snapshots are views of the frame, so the message must be handled before that is released. */
     @Override
     public Envelope decode(ByteBuf frame) {

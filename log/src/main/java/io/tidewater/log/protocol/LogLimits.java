@@ -7,6 +7,7 @@ package io.tidewater.log.protocol;
  * @param backlogRecords for the same, since even a stored page of the index takes some heap
  * @param producers that the node's replicas keep on the heap, at up to 1 KB each. Others are in producer pages in the log
  * @param unreplicatedBytes for records that this node has sequenced and no quorum has yet
+ * @param heldWriteBytes for writes that wait for a recovery, which are also within {@code unreplicatedBytes}
  * @param windowBytes of durable records that are kept for queries and for followers that lag
  * @param residentBytes of the log's files that stay mapped in
  * @param unmergedFiles of one table, for each node in the cluster
@@ -18,6 +19,7 @@ public record LogLimits(
         long backlogRecords,
         long producers,
         long unreplicatedBytes,
+        long heldWriteBytes,
         long windowBytes,
         long residentBytes,
         int segmentBytes,

@@ -30,7 +30,8 @@ final class RecoveryWriteQueue {
     void enter(LocalPartition partition, long batchBytes, PendingCall<?> call, Runnable write) {
         long bytes = WRITE_BYTES + batchBytes;
         Deque<Held> line = byPartition.isEmpty() ? null : byPartition.get(partition);
-        if (isComing(partition) && heldBytes + bytes <= context.limits().unreplicatedBytes()) {
+        LogLimits limits = context.limits();
+        if (isComing(partition) && heldBytes + bytes <= Math.min(limits.heldWriteBytes(), limits.unreplicatedBytes())) {
             long untilMillis =
                     Math.min(call.deadlineMillis() - 2 * LogTiming.TICK_MILLIS, context.now() + MAX_WAIT_MILLIS);
             if (line != null && !line.isEmpty() && untilMillis < line.getLast().untilMillis()) {

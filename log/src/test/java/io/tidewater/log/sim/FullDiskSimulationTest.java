@@ -24,6 +24,7 @@ class FullDiskSimulationTest {
                 100_000,
                 scheduler.oneOf(List.of(0, 100)),
                 1 << 20,
+                1 << 20,
                 scheduler.oneOf(List.of(0, 1 << 20)),
                 1 << 20,
                 SEGMENT_BYTES,

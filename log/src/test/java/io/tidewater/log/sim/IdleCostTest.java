@@ -29,7 +29,17 @@ class IdleCostTest {
     private static Work idle(int partitions) {
         Scheduler scheduler = new Scheduler(1);
         LogLimits limits = new LogLimits(
-                64 << 20, 1_000_000, 10, 1 << 20, 16 << 20, 64 << 20, 1 << 20, 100, 256 << 10, Position.ROLLOVER_INDEX);
+                64 << 20,
+                1_000_000,
+                10,
+                1 << 20,
+                1 << 20,
+                16 << 20,
+                64 << 20,
+                1 << 20,
+                100,
+                256 << 10,
+                Position.ROLLOVER_INDEX);
         World world = new World(scheduler, 3, partitions, limits, ModelController::new, ModelLake::new);
         world.checksEveryStep = false;
         world.nodes.forEach(SimNode::start);

@@ -39,7 +39,17 @@ final class Scene {
 
     Scene(int nodes, int partitions, long rolloverIndex, int messageBytes) {
         LogLimits limits = new LogLimits(
-                BUDGET_BYTES, 1_000_000, 10, 1 << 20, 64 << 10, 1 << 20, 32 << 10, 100, messageBytes, rolloverIndex);
+                BUDGET_BYTES,
+                1_000_000,
+                10,
+                1 << 20,
+                1 << 20,
+                64 << 10,
+                1 << 20,
+                32 << 10,
+                100,
+                messageBytes,
+                rolloverIndex);
         world = new World(scheduler, nodes, partitions, limits, ModelController::new, ModelLake::new);
         controller = (ModelController) world.control;
         lake = (ModelLake) world.lake;

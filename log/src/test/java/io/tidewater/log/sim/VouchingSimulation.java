@@ -24,7 +24,7 @@ public final class VouchingSimulation {
     private VouchingSimulation(long seed) {
         scheduler = new Scheduler(seed);
         LogLimits limits = new LogLimits(
-                1 << 20, 100_000, 10, 1 << 20, 16 << 10, 1 << 20, 8 << 10, 100, 64, Position.ROLLOVER_INDEX);
+                1 << 20, 100_000, 10, 1 << 20, 1 << 20, 16 << 10, 1 << 20, 8 << 10, 100, 64, Position.ROLLOVER_INDEX);
         world = new World(scheduler, 4, 1, limits, ModelController::new, ModelLake::new);
         controller = (ModelController) world.control;
         world.nodes.forEach(SimNode::start);

@@ -50,6 +50,7 @@ public final class World {
                 100_000,
                 scheduler.oneOf(List.of(0, 3, 100)),
                 scheduler.oneOf(List.of(8L << 10, 1L << 20)),
+                1 << 20,
                 scheduler.oneOf(List.of(0L, 16L << 10)),
                 1 << 20,
                 scheduler.oneOf(List.of(1 << 10, 8 << 10)),

@@ -3,7 +3,9 @@ package io.tidewater.peers.testing;
 import io.netty.channel.Channel;
 import io.tidewater.core.wire.Dispatcher;
 import io.tidewater.core.wire.Network;
+import io.tidewater.core.wire.PeerBuffers;
 import io.tidewater.peers.SocketPeers;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Settings;
@@ -32,7 +34,8 @@ public final class LoopbackNode implements AutoCloseable {
         Dispatcher<SocketPeers.Caller> dispatcher = new Dispatcher<>(
                 hello -> new SocketPeers.Caller(Objects.requireNonNullElse(hello.nodeId(), ""), Access.ALL));
         listener = network.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), dispatcher::attach);
-        peers = new SocketPeers(nodeId, null, network, dispatcher);
+        peers = new SocketPeers(
+                nodeId, null, network, dispatcher, new PeerBuffers(MemoryShare.PEER_FRAMES.of(1L << 30), directory));
         long runId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
         context = new NodeContext(nodeId, runId, directory, 2, 1L << 30, new Settings(settings), new Metrics(), peers);
     }

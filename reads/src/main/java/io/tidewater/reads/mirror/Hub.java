@@ -14,10 +14,12 @@ import io.tidewater.reads.mirror.PullProtocol.Result;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.ReadPlacement;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.node.HedgeDelay;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Peers;
+import io.tidewater.spi.node.SpareMemory;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -42,7 +44,7 @@ final class Hub {
 
     private static final long MIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    /** Beyond this in entries, questions are answered with what they have. Beyond it in positions, new ones are refused. */
+    /** Of entries, and of positions. Without room for entries, questions are answered with what they have. */
     private static final long MAX_HELD_BYTES = 32 << 20;
 
     private final MirrorDependencies sources;
@@ -52,6 +54,8 @@ final class Hub {
     private final Runnable onHeard;
     private final TickBatcher ticks;
     private final PullBuffer.Budget budget;
+    private final HeapBudget positions;
+    private final SpareMemory.Loan entries;
     private final Map<HubFeed.Key, HubFeed> feeds = new HashMap<>();
 
     /** After this a leader's followers are asked too. It follows each tick's median leader, since among many one is always slow. */
@@ -62,7 +66,6 @@ final class Hub {
     private final LongAdder misses;
     private @Nullable Future<?> poll;
     private long pollNanos;
-    private long positionBytes;
     private boolean isTickDue;
 
     /** @param onHeard runs whenever another node has answered */
@@ -74,6 +77,9 @@ final class Hub {
         own = new PullServer(sources, loop);
         ticks = new TickBatcher(loop);
         budget = new PullBuffer.Budget(bufferBytes(sources));
+        long halfBytes = sources.node().bytesFor(MemoryShare.QUESTIONS_AT_HUB) / 2;
+        positions = sources.node().memory().newBudget(halfBytes, MAX_HELD_BYTES);
+        entries = sources.node().memory().newSpare(halfBytes, MAX_HELD_BYTES).newLoan();
         Metrics metrics = sources.node().metrics();
         pulls = metrics.counter("mirror_pulls_total", "Calls for new rows that this node made to replicas");
         followerAsks =
@@ -97,23 +103,25 @@ final class Hub {
     CompletableFuture<Answer> ask(Question question, String asker) {
         HubFeed.Key key = HubFeed.Key.of(question.pull());
         TablePlacement table = tableOf(key);
-        if (table == null || positionBytes >= MAX_HELD_BYTES) {
+        if (table == null) {
             return CompletableFuture.failedFuture(
-                    table == null
-                            ? new TidewaterException(ErrorCode.UNAVAILABLE, "The hub does not know the table")
-                            : new TidewaterException(ErrorCode.OVERLOADED, "The hub holds too many questions"));
+                    new TidewaterException(ErrorCode.UNAVAILABLE, "The hub does not know the table"));
         }
         long now = System.nanoTime();
         int partitionCount = table.assignments().size();
+        HeapBudget.Claim claim = positions.newClaim();
+        try {
+            claim.resize(512 + 20L * partitionCount);
+        } catch (TidewaterException e) {
+            return CompletableFuture.failedFuture(e);
+        }
         if (feeds.isEmpty()) {
             loop.schedule(this::sweep, 1, TimeUnit.SECONDS);
         }
         HubFeed feed = feeds.computeIfAbsent(key, _ -> new HubFeed(key, partitionCount, budget, now));
         CompletableFuture<Answer> reply = new CompletableFuture<>();
-        long bytes = 512 + 20L * partitionCount;
-        positionBytes += bytes;
         feed.add(new HeldQuestion(question, asker, partitionCount, now, result -> {
-            positionBytes -= bytes;
+            claim.close();
             if (result.problem() == null) {
                 reply.complete(result.answer());
             } else {
@@ -157,9 +165,10 @@ final class Hub {
                 heldBytes += one.sizeBytes();
             }
         }
+        boolean isFull = !entries.tryResize(heldBytes);
         Map<Source, List<Request>> calls = new HashMap<>();
         for (HubFeed feed : some) {
-            feed.reply(nowNanos, heldBytes >= MAX_HELD_BYTES);
+            feed.reply(nowNanos, isFull);
             TablePlacement table = feed.held().isEmpty() ? null : tableOf(feed.key);
             if (table != null) {
                 for (Request request : feed.due(table.assignments(), nowNanos, hedgeDelay.nanos())) {
@@ -168,9 +177,12 @@ final class Hub {
                 }
             }
         }
-        if (positionBytes == 0 && poll != null) {
-            poll.cancel(false);
-            poll = null;
+        if (positions.usedBytes() == 0) {
+            entries.tryResize(0);
+            if (poll != null) {
+                poll.cancel(false);
+                poll = null;
+            }
         }
         return calls;
     }

@@ -60,8 +60,7 @@ final class Mirror implements MirrorMemory {
     private final WaitingReads reads = new WaitingReads();
     private final Rate readRate = new Rate(System.nanoTime());
     private final Rate byteRate = new Rate(System.nanoTime());
-    private final MirrorCopySource changes =
-            new MirrorCopySource(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
+    private final MirrorCopySource changes;
 
     /** What has come before it had the earlier rows. */
     private final Queue<byte[]> early = new ConcurrentLinkedQueue<>();
@@ -92,6 +91,8 @@ final class Mirror implements MirrorMemory {
             long since) {
         this.sources = sources;
         this.puller = puller;
+        this.changes = new MirrorCopySource(
+                ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), puller.copyMemory.newLoan());
         this.hasRoom = hasRoom;
         this.encodedSubject = encodedSubject;
         this.incarnation = incarnation;
@@ -133,6 +134,7 @@ final class Mirror implements MirrorMemory {
     @Override
     public void end(TidewaterException reason) {
         failure = failure == null ? reason : failure;
+        changes.close();
         reads.giveUp(_ -> true);
     }
 

@@ -2,6 +2,7 @@ package io.tidewater.reads.mirror;
 
 import io.tidewater.columns.vector.Bytes;
 import io.tidewater.reads.rows.RowsByKey;
+import io.tidewater.spi.node.SpareMemory;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -23,7 +24,7 @@ final class MirrorCopySource {
 
     private static final int STEP_BYTES = 512 << 10;
 
-    /** A copy that is further behind, or has not asked for longer, starts again. */
+    /** A copy that is further behind than this or memory allows, or has not asked for longer, starts again. */
     private static final long MAX_KEPT_BYTES = 16 << 20;
 
     private static final long KEEP_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -45,6 +46,7 @@ final class MirrorCopySource {
     }
 
     private final long mirrorId;
+    private final SpareMemory.Loan memory;
     private final Deque<byte[]> kept = new ArrayDeque<>();
     private final Map<String, Long> askedNanosByNode = new HashMap<>();
     private long keptBytes;
@@ -53,7 +55,8 @@ final class MirrorCopySource {
     private long stepNanos;
     private int stepBytes;
 
-    MirrorCopySource(long mirrorId) {
+    MirrorCopySource(long mirrorId, SpareMemory.Loan memory) {
+        this.memory = memory;
         this.mirrorId = mirrorId;
     }
 
@@ -74,14 +77,19 @@ final class MirrorCopySource {
         kept.add(entries);
         // An array's own size counts, or tiny ones would be too many.
         keptBytes += entries.length + 32;
-        while (keptBytes > MAX_KEPT_BYTES) {
+        while (keptBytes > MAX_KEPT_BYTES || !memory.tryResize(keptBytes)) {
             keptBytes -= kept.remove().length + 32;
         }
+    }
+
+    void close() {
+        memory.close();
     }
 
     private void forget() {
         kept.clear();
         keptBytes = 0;
+        memory.tryResize(0);
     }
 
     /** Null if too many others are copying, or the place is another mirror's or too far back. */

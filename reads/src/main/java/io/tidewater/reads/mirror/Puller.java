@@ -7,8 +7,10 @@ import io.tidewater.reads.mirror.PullProtocol.Answer;
 import io.tidewater.reads.mirror.PullProtocol.Question;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.node.HedgeDelay;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Peers;
+import io.tidewater.spi.node.SpareMemory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -49,7 +51,15 @@ final class Puller {
     private Team neighbours = alone;
     private long heardNanos = System.nanoTime();
 
+    /** For the pulled entries that all its mirrors keep for other nodes' copies. */
+    final SpareMemory copyMemory;
+
     Puller(MirrorDependencies sources, EventExecutor loop) {
+        copyMemory = sources.node()
+                .memory()
+                .newSpare(
+                        sources.node().bytesFor(MemoryShare.MIRROR_COPIES),
+                        sources.node().memory().stepBytes());
         this.sources = sources;
         this.loop = loop;
         peers = sources.node().peers();

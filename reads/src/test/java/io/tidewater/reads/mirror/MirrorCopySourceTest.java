@@ -11,6 +11,8 @@ import io.tidewater.reads.rows.KeyRows;
 import io.tidewater.reads.rows.RowLayout;
 import io.tidewater.reads.rows.RowsByKey;
 import io.tidewater.reads.rows.Subject;
+import io.tidewater.spi.node.MemoryPool;
+import io.tidewater.spi.node.SpareMemory;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +31,9 @@ class MirrorCopySourceTest {
     private static final int KEYS = 5_000;
 
     private final RowsByKey original = new RowsByKey(LAYOUT);
-    private final MirrorCopySource changes = new MirrorCopySource(1);
+    private final MemoryPool pool = MemoryPool.ofNode(1 << 30);
+    private final SpareMemory memory = pool.newSpare(Long.MAX_VALUE);
+    private final MirrorCopySource changes = new MirrorCopySource(1, memory.newLoan());
     private final Random random = new Random(1);
     private long nowNanos;
 
@@ -60,7 +64,7 @@ class MirrorCopySourceTest {
         MirrorCopySource.Place place = changes.after("a", MirrorCopySource.Place.START, original, nowNanos)
                 .place();
 
-        assertThat(new MirrorCopySource(2).after("a", place, original, nowNanos))
+        assertThat(new MirrorCopySource(2, memory.newLoan()).after("a", place, original, nowNanos))
                 .isNull();
         IntStream.range(0, 12).forEach(_ -> round(100_000));
         assertThat(changes.after("a", place, original, nowNanos)).isNull();

@@ -22,6 +22,7 @@ import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.HedgeDelay;
 import io.tidewater.spi.node.LateNodes;
 import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.SpareMemory;
 import io.tidewater.spi.stage.Cuts;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -54,7 +55,7 @@ import org.slf4j.LoggerFactory;
 final class BatchExecution<S, P> {
     private static final Logger LOG = LoggerFactory.getLogger(BatchExecution.class);
 
-    /** For all responses of a round together, and within these limits for each. */
+    /** For all responses of a round together, if the node has twice that to spare, and within these limits for each. */
     private static final int ROUND_BYTES = 48 << 20;
 
     private static final int LEAST_RESPONSE_BYTES = 256 << 10;
@@ -80,6 +81,7 @@ final class BatchExecution<S, P> {
             EventExecutor loop,
             RemainderScans remainders,
             Semaphore fetching,
+            SpareMemory rows,
             LongAdder retries) {}
 
     private final Dependencies dependencies;
@@ -99,6 +101,7 @@ final class BatchExecution<S, P> {
     private @Nullable CompletableFuture<Cuts.Chosen> chosen;
     private int rounds;
     private int fetchPermits;
+    private long rowBytes;
     private String lastNode = "";
     private boolean hasEnded;
 
@@ -250,6 +253,7 @@ final class BatchExecution<S, P> {
         if (!hasEnded) {
             hasEnded = true;
             snapshot.close();
+            dependencies.rows().giveBack(rowBytes);
             dependencies.fetching().release(fetchPermits);
             unfinished.values().forEach(callers -> callers.forEach(rest));
             placeFreed.complete(null);
@@ -316,12 +320,13 @@ final class BatchExecution<S, P> {
                             .getFirst()
                             .request
                             .parameters()));
+            long roundBytes = Math.min(ROUND_BYTES, dependencies.rows().roomBytes() / 2);
             Request<S> request = new Request<>(
                     first.open().tableId(),
                     first.shape(),
                     snapshot.version(),
                     reads,
-                    Math.clamp(ROUND_BYTES / round.tasks().size(), LEAST_RESPONSE_BYTES, MOST_RESPONSE_BYTES),
+                    Math.clamp(roundBytes / round.tasks().size(), LEAST_RESPONSE_BYTES, MOST_RESPONSE_BYTES),
                     deadline.remainingMillis(),
                     round.fetches());
             watchSoon();
@@ -343,6 +348,9 @@ final class BatchExecution<S, P> {
         private void hear(String node, @Nullable Response response, @Nullable Throwable failure) {
             if (response != null) {
                 lateNodes.answered(node);
+                long bytes = response.sizeBytes();
+                rowBytes += bytes;
+                dependencies.rows().take(bytes);
                 if (progress.take(round, node, response)) {
                     endIfLast(node);
                 }

@@ -84,7 +84,15 @@ public final class BatchProtocol {
      * @param proved for each of the task's partitions, its position in the cut or {@link ProvedPositions#UNPROVED}
      * @param results for each read
      */
-    public record Response(int schemaVersion, long[] proved, List<Result> results) {}
+    public record Response(int schemaVersion, long[] proved, List<Result> results) {
+        long sizeBytes() {
+            long bytes = 0;
+            for (Result result : results) {
+                bytes += BatchWorker.sizeBytes(result);
+            }
+            return bytes;
+        }
+    }
 
     /** What became of one read's {@link Work}. */
     public sealed interface Result {}

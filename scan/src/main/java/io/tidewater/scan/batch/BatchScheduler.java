@@ -70,6 +70,7 @@ public final class BatchScheduler implements AutoCloseable {
                 loop,
                 new RemainderScans(node),
                 new Semaphore(MAX_FETCHING_READS),
+                node.memory().newSpare(node.bytesFor(MemoryShare.ROWS_OF_BATCHES), Long.MAX_VALUE),
                 node.metrics()
                         .counter(
                                 "trip_retries_total",

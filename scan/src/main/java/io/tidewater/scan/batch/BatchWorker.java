@@ -142,7 +142,7 @@ public final class BatchWorker<S, P> implements AutoCloseable {
         }
     }
 
-    private static long sizeBytes(Result result) {
+    static long sizeBytes(Result result) {
         long bytes = 0;
         if (result instanceof Rows rows) {
             for (ColumnBatch batch : rows.batches()) {

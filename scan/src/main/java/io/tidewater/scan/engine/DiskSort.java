@@ -4,6 +4,7 @@ import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.spi.node.SpareMemory;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -20,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * A stream's rows in the order of the bytes in their last column. Unlike DuckDB's sort, it takes only a few MiB of memory however
  * wide they are. It reads them all when it is first asked for one.
  */
-public final class DiskSort implements BatchStream {
-    private static final int RUN_BYTES = 4 << 20;
+final class DiskSort implements BatchStream {
+    private static final int MAX_RUN_BYTES = 4 << 20;
+    private static final int MIN_RUN_BYTES = 512 << 10;
     private static final int BATCH_BYTES = 128 << 10;
     private static final long ROW_BYTES = 64;
 
@@ -33,18 +35,21 @@ public final class DiskSort implements BatchStream {
         }
     }
 
-    private final Engine engine;
+    private final FileSpool.Budget budget;
+    private final SpareMemory.Loan memory;
     private final BatchStream unsorted;
     private final long wanted;
-    private final Deque<Engine.Spool> runs = new ArrayDeque<>();
+    private final Deque<FileSpool> runs = new ArrayDeque<>();
+    private long runBytes = MAX_RUN_BYTES;
     private long largestBatchBytes = BATCH_BYTES;
     private List<BatchStream> merging = List.of();
     private @Nullable Supplier<@Nullable Row> sorted;
     private volatile boolean closed;
 
     /** @param wanted how many of the first rows it must give */
-    public DiskSort(Engine engine, BatchStream unsorted, long wanted) {
-        this.engine = engine;
+    DiskSort(FileSpool.Budget budget, BatchStream unsorted, long wanted) {
+        this.budget = budget;
+        this.memory = budget.heap().newLoan();
         this.unsorted = unsorted;
         this.wanted = wanted;
     }
@@ -57,6 +62,10 @@ public final class DiskSort implements BatchStream {
     @Override
     public synchronized @Nullable ColumnBatch next() {
         if (sorted == null) {
+            // A row's key is a copy, and can be as large as the row.
+            while (!memory.tryResize(2 * runBytes) && runBytes > MIN_RUN_BYTES) {
+                runBytes /= 2;
+            }
             writeRuns();
             while (runs.size() > fanIn()) {
                 int count = fanIn();
@@ -73,13 +82,14 @@ public final class DiskSort implements BatchStream {
         closed = true;
         unsorted.close();
         synchronized (this) {
+            memory.close();
             merging.forEach(BatchStream::close);
-            runs.forEach(Engine.Spool::close);
+            runs.forEach(FileSpool::close);
         }
     }
 
     private int fanIn() {
-        return (int) Math.max(2, RUN_BYTES / largestBatchBytes);
+        return (int) Math.max(2, runBytes / largestBatchBytes);
     }
 
     private void writeRuns() {
@@ -88,7 +98,7 @@ public final class DiskSort implements BatchStream {
         for (ColumnBatch batch = unsorted.next(); batch != null; batch = unsorted.next()) {
             rows.addAll(rowsOf(batch));
             bytes += batch.sizeBytes() + ROW_BYTES * batch.rowCount();
-            if (bytes >= RUN_BYTES) {
+            if (bytes >= runBytes) {
                 write(rows::poll);
                 rows.clear();
                 bytes = 0;
@@ -98,12 +108,13 @@ public final class DiskSort implements BatchStream {
     }
 
     private void write(Supplier<@Nullable Row> rows) {
-        Engine.Spool run = engine.newSpool(columns());
+        FileSpool run = new FileSpool(budget, columns(), 0);
         runs.addLast(run);
         for (ColumnBatch batch; run.rowCount() < wanted && (batch = batchOf(rows)) != null; ) {
             largestBatchBytes = Math.max(largestBatchBytes, batch.sizeBytes());
             if (!run.add(batch)) {
-                throw QueryErrors.noSpillSpace(true);
+                long ownBytes = runs.stream().mapToLong(FileSpool::diskBytes).sum();
+                throw QueryErrors.noSpillSpace(ownBytes + batch.sizeBytes() > budget.maxDiskBytes());
             }
         }
     }
@@ -111,7 +122,7 @@ public final class DiskSort implements BatchStream {
     /** The rows of this many of the first runs. */
     private Supplier<@Nullable Row> merge(int count) {
         merging.forEach(BatchStream::close);
-        merging = runs.stream().limit(count).map(Engine.Spool::read).toList();
+        merging = runs.stream().limit(count).map(FileSpool::read).toList();
         record Head(Deque<Row> rows, BatchStream rest) {}
         PriorityQueue<Head> heads =
                 new PriorityQueue<>(Comparator.comparing(head -> head.rows().getFirst()));

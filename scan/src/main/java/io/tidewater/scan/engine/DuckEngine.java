@@ -121,6 +121,11 @@ public final class DuckEngine implements Engine, AutoCloseable {
     }
 
     @Override
+    public BatchStream sort(BatchStream unsorted, long wanted) {
+        return new DiskSort(spoolBudget, unsorted, wanted);
+    }
+
+    @Override
     public void retireSpillFiles() {
         supervisor.retireSpillFiles();
     }

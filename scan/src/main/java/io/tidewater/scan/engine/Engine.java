@@ -57,6 +57,9 @@ public interface Engine {
     /** An empty spool that takes no heap, for one thread to fill. */
     Spool newSpool(List<ResultColumn> columns);
 
+    /** A stream's rows in the order of the bytes in their last column, as far as they are wanted. See {@link DiskSort}. */
+    BatchStream sort(BatchStream unsorted, long wanted);
+
     /** Works toward deleting the spill files that there are now, even if statements spill without a pause. Call it until they are gone. */
     void retireSpillFiles();
 

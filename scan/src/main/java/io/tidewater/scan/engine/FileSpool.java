@@ -110,6 +110,10 @@ final class FileSpool implements Engine.Spool {
         }
     }
 
+    long diskBytes() {
+        return diskBytes.get();
+    }
+
     private void spill(ColumnBatch batch) {
         try {
             if (file == null) {

@@ -14,6 +14,7 @@ import io.tidewater.scan.split.PartProtocol.Page;
 import io.tidewater.scan.split.PartProtocol.Task;
 import io.tidewater.scan.worker.LocalInputs;
 import io.tidewater.scan.worker.LocalTables;
+import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.node.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,8 +126,12 @@ final class PartWorker implements AutoCloseable {
         }
 
         void produce() {
-            try (LocalInputs inputs = tables.newInputs(deadline, this::check)) {
+            try (LocalInputs inputs = tables.newInputs(deadline, this::check);
+                    HeapBudget.Claim lists = engine.deadRowsBudget().newClaim()) {
                 check();
+                lists.resize(task.tables().values().stream()
+                        .mapToLong(read -> read.mask() == null ? 0 : read.mask().countedBytes())
+                        .sum());
                 started.increment();
                 task.tables().forEach((name, read) -> inputs.add(name, read, task.part()));
                 EngineStatement statement =

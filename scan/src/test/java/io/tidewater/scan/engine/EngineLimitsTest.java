@@ -139,6 +139,18 @@ class EngineLimitsTest {
     }
 
     @Test
+    void aSortOnDiskIsBlamedOnlyIfItAloneHasFilledTheSpace() {
+        try (Engine.Spool _ = spool(8_000_000)) {
+            assertIsToBeRetried(catchThrowableOfType(TidewaterException.class, () -> sortOnDisk(2_500)));
+        }
+        assertThat(sortOnDisk(2_500)).isEqualTo(2_500);
+        assertThat(catchThrowableOfType(TidewaterException.class, () -> sortOnDisk(7_000))
+                        .code())
+                .isEqualTo(ErrorCode.TOO_LARGE);
+        assertThat(node.context().memory().lentBytes()).isZero();
+    }
+
+    @Test
     void whatCannotSpillIsRefusedAtTheMemoryLimit() {
         long process = engine.pid(soon());
 
@@ -211,6 +223,13 @@ class EngineLimitsTest {
 
     private static Engine.Spool spool(int rows) {
         return engine.materialize(engine.run(EngineStatement.of("FROM range(" + rows + ")"), soon()));
+    }
+
+    private static int sortOnDisk(int rows) {
+        EngineStatement wide = EngineStatement.of("SELECT repeat('x', 10000) FROM range(" + rows + ")");
+        return Results.rowsOf(
+                        engine.sort(engine.run(wide, soon()), Long.MAX_VALUE).drain())
+                .size();
     }
 
     private static void assertIsToBeRetried(TidewaterException refusal) {

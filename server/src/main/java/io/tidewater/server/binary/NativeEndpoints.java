@@ -27,7 +27,10 @@ import io.tidewater.server.service.KafkaTokens;
 import io.tidewater.server.service.OpenCalls;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.node.MemoryPool;
+import io.tidewater.spi.node.MemoryShare;
+import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.RequestMemory;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.table.TableDefinition;
@@ -36,6 +39,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Answers {@link ClientProtocol}. Handlers run on network threads, so anything that blocks goes to a worker. */
 public final class NativeEndpoints {
+    /** About what a call holds while it waits for other nodes. */
+    private static final int CALL_BYTES = 3 << 10;
+
     private static final long ROUTE_TIMEOUT_MILLIS = 2_000;
 
     private final Services services;
@@ -43,30 +49,37 @@ public final class NativeEndpoints {
     private final MemoryPool pool;
     private final OpenCalls calls;
     private final Dispatcher<SocketPeers.Caller> dispatcher;
+    private final HeapBudget waiting;
+
+    /** Apart from the waits, so that a flood of those stops no producer from opening. */
+    private final HeapBudget asking;
+
     private final Cursors cursors = new Cursors();
     private final Routes routes = new Routes();
 
     public NativeEndpoints(
             Services services,
             KeyRing keys,
-            MemoryPool pool,
+            NodeContext node,
             NodeReports reports,
             Dispatcher<SocketPeers.Caller> dispatcher) {
         this.kafkaOwners = new KafkaOwners(services.writes(), keys::principals);
-        this.pool = pool;
+        this.pool = node.memory();
+        this.waiting = pool.newCrowdBudget(node.bytesFor(MemoryShare.WAITING_CALLS) / 2);
+        this.asking = pool.newCrowdBudget(waiting.shareBytes());
         this.calls = services.calls();
         this.services = services;
         this.dispatcher = dispatcher;
         serve(ClientProtocol.WRITE, this::write);
         serve(ClientProtocol.ROUTE, this::route);
-        serve(
+        serveCounted(
                 ClientProtocol.STATUS,
                 (request, caller) -> services.tables()
                         .byId(request.tableId(), Deadline.afterMillis(request.timeoutMillis()))
                         .thenCompose(table -> KafkaOwners.isClaim(request)
                                 ? kafkaOwners.claim(table.definition(), request, caller.access())
                                 : status(table.definition(), request, caller.access())));
-        serve(
+        serveCounted(
                 ClientProtocol.RECALL,
                 (request, caller) -> services.tables()
                         .byId(request.tableId(), Deadline.afterMillis(request.timeoutMillis()))
@@ -98,7 +111,7 @@ public final class NativeEndpoints {
                                 Deadline.afterMillis(request.timeoutMillis()),
                                 abandoned)
                         .thenApply(_ -> Empty.VALUE));
-        serve(ClientProtocol.WATERMARKS, (request, caller) -> {
+        serveCounted(ClientProtocol.WATERMARKS, (request, caller) -> {
             if (request.tableId() == null) {
                 throw clientTooOld();
             }
@@ -121,8 +134,15 @@ public final class NativeEndpoints {
         dispatcher.serve(method, (request, caller) -> handler.handle(request, valid(caller)));
     }
 
+    private <Q, R> void serveCounted(Method<Q, R> method, Dispatcher.Handler<Q, R, SocketPeers.Caller> handler) {
+        serve(method, (request, caller) -> asking.during(CALL_BYTES, () -> handler.handle(request, caller)));
+    }
+
     private <Q, R> void serveLong(Method<Q, R> method, Dispatcher.LongHandler<Q, R, SocketPeers.Caller> handler) {
-        dispatcher.serveLong(method, (request, caller, abandoned) -> handler.handle(request, valid(caller), abandoned));
+        dispatcher.serveLong(
+                method,
+                (request, caller, abandoned) ->
+                        waiting.during(CALL_BYTES, () -> handler.handle(request, valid(caller), abandoned)));
     }
 
     private <Q> void servePages(

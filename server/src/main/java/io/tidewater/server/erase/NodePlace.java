@@ -1,5 +1,6 @@
 package io.tidewater.server.erase;
 
+import io.tidewater.core.wire.PeerBuffers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -31,6 +32,7 @@ public enum NodePlace {
             "seen/",
             "seen-records/",
             "scrubbed/",
+            PeerBuffers.FILE_PREFIX,
             "engine/libduckdb",
             "warm-up/");
 

@@ -17,12 +17,14 @@ import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.log.PartitionLogs;
+import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -51,6 +53,9 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
     private final String nodeId;
     private final PartitionLogs logs;
     private final long maxWaitingBytes;
+    private final long shareBytes;
+    private final MemoryPool pool;
+    private final AtomicLong openBytes = new AtomicLong();
     private final LongAdder refusals;
 
     /** Answers come on the log's thread, which should not also do the work of passing on the next writes. */
@@ -68,6 +73,8 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
         this.nodeId = node.nodeId();
         this.logs = logs;
         this.maxWaitingBytes = node.bytesFor(MemoryShare.WAITING_WRITES);
+        this.shareBytes = maxWaitingBytes + node.bytesFor(MemoryShare.WRITE_WINDOW);
+        this.pool = node.memory();
         this.window = new WriteWindow(
                 MIN_WINDOW_BYTES_PER_CORE * node.cores(),
                 node.bytesFor(MemoryShare.WRITE_WINDOW),
@@ -77,6 +84,27 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
                 .counter("log_refusals_total{cause=\"busy\"}", "Writes refused before they were sequenced");
         node.metrics().gauge("write_queue_bytes", "Writes that wait for their turn at the log", this::waitingBytes);
         node.metrics().gauge("write_window_bytes", "How much may be on its way through the log", this::windowBytes);
+    }
+
+    /**
+     * For a write that is not on the heap yet. Each queue on its way takes one write beyond its limit, which on a small node can be many
+     * times that limit. So all of them together take only one, and only if the heap has room for it.
+     */
+    public void requireRoom(int bytes) {
+        if (bytes <= maxWaitingBytes / 2) {
+            return;
+        }
+        long heldBytes = openBytes.get() + waitingBytes();
+        if (heldBytes > shareBytes) {
+            throw refusal();
+        }
+        if (heldBytes + bytes > shareBytes) {
+            try {
+                pool.requireFreeHeap(bytes);
+            } catch (TidewaterException _) {
+                throw refusal();
+            }
+        }
     }
 
     @Override
@@ -172,10 +200,12 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
     private CompletableFuture<WriteAck> pass(WriteRequest request, boolean counted, long nowNanos) {
         int bytes = costBytes(request);
         CompletableFuture<WriteAck> answer = logs.append(request);
-        if (!counted) {
-            return answer;
-        }
+        openBytes.addAndGet(bytes);
         answer.whenComplete((ack, _) -> {
+            openBytes.addAndGet(-bytes);
+            if (!counted) {
+                return;
+            }
             long tookNanos = System.nanoTime() - nowNanos;
             synchronized (this) {
                 window.closed(bytes);

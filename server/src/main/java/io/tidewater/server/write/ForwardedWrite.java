@@ -16,12 +16,16 @@ import io.tidewater.spi.table.TableDefinition;
  * under which definition its names were looked up.
  */
 record ForwardedWrite(String tableName, int schemaVersion, WriteRequest request) {
+    /** Room for the table's name, the producer's and a bookmark. */
+    private static final int NAMES_BYTES = 1 << 10;
+
     static final Codec<ForwardedWrite> CODEC = Codecs.of(
             (write, out) -> {
                 Codecs.TEXT.encode(write.tableName, out);
                 WriteRequest.CODEC.encode(write.request, out.writeInt(write.schemaVersion));
             },
-            in -> new ForwardedWrite(Codecs.TEXT.decode(in), in.readInt(), WriteRequest.CODEC.decode(in)));
+            in -> new ForwardedWrite(Codecs.TEXT.decode(in), in.readInt(), WriteRequest.CODEC.decode(in)),
+            write -> NAMES_BYTES + write.request.batch().sizeBytes());
 
     /** Too long for the gateway to wait out: it would send the same rows, which only their client can look up afresh. */
     private static final long RETRY_MILLIS = WriteGateway.SHORT_HINT_MILLIS + 1;

@@ -66,7 +66,7 @@ public final class WriteGateway implements RowWriter {
     /** Only an operator can mend a store that has gone back. */
     private static final long OLD_STORE_HINT_MILLIS = 5_000;
 
-    private static final Method<ForwardedWrite, WriteAck> FORWARD =
+    public static final Method<ForwardedWrite, WriteAck> FORWARD =
             new Method<>(710, "write", Method.Lane.BULK, ForwardedWrite.CODEC, WriteAck.CODEC).withDetours();
     private static final Method<StatusRequest, WriteStatus> FORWARD_STATUS = Method.of(
                     711, "status", Method.Lane.CONTROL, StatusRequest.class, WriteStatus.class)
@@ -134,10 +134,11 @@ public final class WriteGateway implements RowWriter {
             return times.record(request.level(), startNanos, append(request));
         }
         Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
+        // The wait must not keep the request, whose rows no share counts any more.
         return times.record(
-                request.level(),
+                Level.DURABLE,
                 startNanos,
-                append(request).thenCompose(ack -> reachLevel(ack, request.level(), deadline)));
+                append(request).thenCompose(ack -> reachLevel(ack, Level.DURABLE, deadline)));
     }
 
     /** Writes through whichever node leads the partition, and follows it through a failover where that is safe. */

@@ -1,6 +1,7 @@
 package io.tidewater.server.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -84,6 +85,22 @@ class FairLogsTest implements PartitionLogs {
         write("staying", 0, FLOOD_BYTES, 30_000);
 
         assertThat(passed).hasSize(7);
+    }
+
+    @Test
+    void ofWritesThatAreLargerThanAllItsMemoryOneIsLetInAtATime() throws InterruptedException {
+        logs.requireRoom(1 << 20);
+        write(RECOVERING, "large", 0, 1 << 20, 30_000);
+
+        Problem problem = catchThrowableOfType(TidewaterException.class, () -> logs.requireRoom(1 << 20))
+                .problem();
+        assertThat(problem.code()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(problem.outcome()).isEqualTo(Outcome.NOT_WRITTEN);
+        assertThat(problem.retryAfterMillis()).isPositive();
+        logs.requireRoom(FLOOD_BYTES);
+
+        passed.take().acknowledge();
+        logs.requireRoom(1 << 20);
     }
 
     @Test

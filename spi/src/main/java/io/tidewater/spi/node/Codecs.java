@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 
 /**
  * Plain encodings for parts and answers, of which a query has one for each node. A record in Smile takes ten times as long.
@@ -66,7 +67,17 @@ public final class Codecs {
     }
 
     public static <T> Codec<T> of(BiConsumer<T, ByteBuf> encoder, Function<ByteBuf, T> decoder) {
+        return of(encoder, decoder, _ -> 0);
+    }
+
+    public static <T> Codec<T> of(
+            BiConsumer<T, ByteBuf> encoder, Function<ByteBuf, T> decoder, ToIntFunction<T> expectedBytes) {
         return new Codec<>() {
+            @Override
+            public int expectedBytes(T value) {
+                return expectedBytes.applyAsInt(value);
+            }
+
             @Override
             public void encode(T value, ByteBuf out) {
                 encoder.accept(value, out);

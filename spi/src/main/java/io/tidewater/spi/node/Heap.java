@@ -1,5 +1,8 @@
 package io.tidewater.spi.node;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
+
 /** The JVM's heap as it really is. Nothing is sized by it, since {@link MemoryPlan} could not count that. */
 interface Heap {
     Heap OF_JVM = new Heap() {
@@ -10,6 +13,18 @@ interface Heap {
         }
 
         @Override
+        public double survivingFraction() {
+            // Only the old generation has such a threshold.
+            return ManagementFactory.getMemoryPoolMXBeans().stream()
+                            .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+                            .mapToDouble(pool -> Math.min(
+                                    pool.getCollectionUsage().getUsed(),
+                                    pool.getUsage().getUsed()))
+                            .sum()
+                    / Runtime.getRuntime().maxMemory();
+        }
+
+        @Override
         public void collectGarbage() {
             System.gc();
         }
@@ -17,6 +32,9 @@ interface Heap {
 
     /** Garbage counts as used. */
     long freeBytes();
+
+    /** How much of it the last collection of old objects has left in use. */
+    double survivingFraction();
 
     void collectGarbage();
 }

@@ -1,6 +1,10 @@
 package io.tidewater.spi.node;
 
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * A {@link MemoryShare} for holders that can neither wait nor spill. What they hold comes out of the {@link MemoryPool}'s third that
@@ -11,10 +15,10 @@ public final class HeapBudget {
     private final long shareBytes;
     private final long maxBytes;
 
-    // Guarded by this.
-    private long inShareBytes;
-    private long usedBytes;
-    private long refusals;
+    // The log's thread and the mirrors' give memory back, and must not queue for a lock behind statements.
+    private final AtomicLong inShareBytes = new AtomicLong();
+    private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicLong refusals = new AtomicLong();
 
     HeapBudget(MemoryPool pool, long shareBytes, long maxBytes) {
         this.pool = pool;
@@ -24,30 +28,33 @@ public final class HeapBudget {
 
     /** What one holder has. Any thread may close it, more than once, and then it takes no more. */
     public final class Claim implements AutoCloseable {
-        // Guarded by the budget. At most one of the two amounts is above 0.
+        // Guarded by this. At most one of the two amounts is above 0.
         private long ofShareBytes;
         private long borrowedBytes;
         private boolean isClosed;
 
         /** It fails with {@link ErrorCode#OVERLOADED} or {@link ErrorCode#TOO_LARGE}, and then keeps what it had. */
-        public void resize(long bytes) {
-            synchronized (HeapBudget.this) {
-                long more = bytes - ofShareBytes - borrowedBytes;
-                if (isClosed || more == 0) {
-                    return;
-                }
-                if (usedBytes + more > maxBytes) {
-                    refusals++;
-                    throw MemoryPool.overloaded();
-                }
-                long ofShare = inShareBytes - ofShareBytes + bytes <= shareBytes ? bytes : 0;
-                pool.overdraft().resize(borrowedBytes, bytes - ofShare, true);
-                pool.claim(ofShare - ofShareBytes);
-                inShareBytes += ofShare - ofShareBytes;
-                usedBytes += more;
-                ofShareBytes = ofShare;
-                borrowedBytes = bytes - ofShare;
+        public synchronized void resize(long bytes) {
+            long more = bytes - ofShareBytes - borrowedBytes;
+            if (isClosed || more == 0) {
+                return;
             }
+            if (!addWithin(usedBytes, more, maxBytes)) {
+                refusals.incrementAndGet();
+                throw MemoryPool.overloaded();
+            }
+            boolean fits = addWithin(inShareBytes, bytes - ofShareBytes, shareBytes);
+            long ofShare = fits ? bytes : 0;
+            try {
+                pool.overdraft().resize(borrowedBytes, bytes - ofShare, true);
+            } catch (TidewaterException e) {
+                usedBytes.addAndGet(-more);
+                throw e;
+            }
+            inShareBytes.addAndGet(fits ? 0 : -ofShareBytes);
+            pool.claim(ofShare - ofShareBytes);
+            ofShareBytes = ofShare;
+            borrowedBytes = bytes - ofShare;
         }
 
         /** Fails with {@link ErrorCode#TOO_LARGE} if no holder could ever have so much. */
@@ -56,11 +63,9 @@ public final class HeapBudget {
         }
 
         @Override
-        public void close() {
-            synchronized (HeapBudget.this) {
-                resize(0);
-                isClosed = true;
-            }
+        public synchronized void close() {
+            resize(0);
+            isClosed = true;
         }
     }
 
@@ -69,16 +74,38 @@ public final class HeapBudget {
         return new Claim();
     }
 
+    /** Holds so much until the work is done. Without room it fails like {@link Claim#resize}, and the work does not start. */
+    public <T> CompletableFuture<T> during(long bytes, Supplier<CompletableFuture<T>> work) {
+        Claim claim = newClaim();
+        try {
+            claim.resize(bytes);
+            CompletableFuture<T> done = work.get();
+            var _ = done.whenComplete((_, _) -> claim.close());
+            return done;
+        } catch (RuntimeException e) {
+            claim.close();
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    public long maxBytes() {
+        return maxBytes;
+    }
+
     public long shareBytes() {
         return shareBytes;
     }
 
-    public synchronized long usedBytes() {
-        return usedBytes;
+    public long usedBytes() {
+        return usedBytes.get();
     }
 
     /** How often one of its holders, or any borrower on the node, has found no room. */
-    public synchronized long refusals() {
-        return refusals + pool.overdraft().refusals();
+    public long refusals() {
+        return refusals.get() + pool.overdraft().refusals();
+    }
+
+    private static boolean addWithin(AtomicLong total, long more, long limit) {
+        return total.getAndUpdate(old -> old + more <= limit ? old + more : old) + more <= limit;
     }
 }

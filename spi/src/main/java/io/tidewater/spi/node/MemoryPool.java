@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The heap that all work in flight on a node shares. Background work and requests may each take two thirds of it, so each has
- * a third that the other cannot take. Either may always have one reservation, however large, which then runs alone.
+ * a third that the other cannot take. Either may always have one reservation, however large, which then runs alone. While the heap is
+ * tight, the last third is left to the collector.
  *
  * <p>Reserve once for a step, and never wait for a reservation while holding one. What is held for as long as a client pleases is
  * {@link SpareMemory} instead.
@@ -23,15 +24,19 @@ public final class MemoryPool {
     /** A quarter of the node's memory, which on the smallest node holds the largest write while it is built. */
     private static final int OVERDRAFT_STEPS = 8;
 
+    private static final int CROWD_STEPS = 2;
+
     private final long capacityBytes;
     private final Overdraft overdraft;
     private final Side background = new Side();
     private final Side requests = new Side();
     private final AtomicLong smallRequestBytes = new AtomicLong();
 
-    // Guarded by this.
-    private long lentBytes;
-    private long claimedBytes;
+    // These change without the lock, so those who wait look again now and then.
+    private final AtomicLong lentBytes = new AtomicLong();
+    private final AtomicLong claimedBytes = new AtomicLong();
+
+    private volatile long reservedBytes;
 
     /** Guarded by the pool. */
     private static final class Side {
@@ -57,6 +62,7 @@ public final class MemoryPool {
                     return false;
                 }
                 side.heldBytes += more;
+                reservedBytes = background.heldBytes + requests.heldBytes;
                 bytes = newBytes;
                 if (more < 0) {
                     MemoryPool.this.notifyAll();
@@ -98,13 +104,13 @@ public final class MemoryPool {
         return capacityBytes / 3;
     }
 
-    public synchronized long reservedBytes() {
-        return background.heldBytes + requests.heldBytes;
+    public long reservedBytes() {
+        return reservedBytes;
     }
 
     /** What all its {@link SpareMemory} holds. */
-    public synchronized long lentBytes() {
-        return lentBytes;
+    public long lentBytes() {
+        return lentBytes.get();
     }
 
     public synchronized boolean hasWaitingRequests() {
@@ -117,7 +123,23 @@ public final class MemoryPool {
     }
 
     public SpareMemory newSpare(long maxBytes) {
-        return new SpareMemory(this, maxBytes);
+        return newSpare(0, maxBytes);
+    }
+
+    /** @param shareBytes what it has even while nothing is idle */
+    public SpareMemory newSpare(long shareBytes, long maxBytes) {
+        return new SpareMemory(this, shareBytes, maxBytes);
+    }
+
+    /** For many small holders that stay for long, and so must leave others some of what can be borrowed. */
+    public HeapBudget newCrowdBudget(long shareBytes) {
+        return newBudget(shareBytes, CROWD_STEPS * stepBytes());
+    }
+
+    /** Fails with {@link ErrorCode#OVERLOADED} unless so much could be borrowed now. */
+    public void requireFreeHeap(long bytes) {
+        overdraft.resize(0, bytes, false);
+        overdraft.resize(bytes, 0, false);
     }
 
     public HeapBudget newBudget(long shareBytes) {
@@ -174,26 +196,24 @@ public final class MemoryPool {
         return smallRequestBytes.get();
     }
 
-    synchronized long idleBytes() {
-        return capacityBytes - reservedBytes() - lentBytes - claimedBytes;
+    long idleBytes() {
+        return usableBytes() - reservedBytes() - lentBytes.get() - claimedBytes.get();
+    }
+
+    private long usableBytes() {
+        return overdraft.isHeapTight() ? capacityBytes - stepBytes() : capacityBytes;
     }
 
     Overdraft overdraft() {
         return overdraft;
     }
 
-    synchronized void claim(long bytes) {
-        claimedBytes += bytes;
-        if (bytes < 0) {
-            notifyAll();
-        }
+    void claim(long bytes) {
+        claimedBytes.addAndGet(bytes);
     }
 
-    synchronized void lend(long bytes) {
-        lentBytes += bytes;
-        if (bytes < 0) {
-            notifyAll();
-        }
+    void lend(long bytes) {
+        lentBytes.addAndGet(bytes);
     }
 
     private synchronized Reservation await(
@@ -206,10 +226,9 @@ public final class MemoryPool {
                 if (deadline != null && deadline.hasPassed()) {
                     throw overloaded();
                 }
-                long millis = deadline == null ? 0 : Math.max(1, deadline.remainingMillis());
+                long millis = deadline == null ? CHECK_MILLIS : Math.clamp(deadline.remainingMillis(), 1, CHECK_MILLIS);
                 if (check != null) {
                     check.run();
-                    millis = Math.min(millis, CHECK_MILLIS);
                 }
                 wait(millis);
             }
@@ -225,8 +244,8 @@ public final class MemoryPool {
 
     /** What the other side holds beyond its limit is one large step, and takes nothing from this side's third. Nor does what is lent. */
     private boolean hasRoom(Side side, long more) {
-        long other = reservedBytes() - side.heldBytes + lentBytes + claimedBytes;
-        return side.heldBytes + more <= Math.clamp(capacityBytes - other, stepBytes(), 2 * stepBytes());
+        long other = reservedBytes() - side.heldBytes + lentBytes.get() + claimedBytes.get();
+        return side.heldBytes + more <= Math.clamp(usableBytes() - other, stepBytes(), 2 * stepBytes());
     }
 
     static TidewaterException overloaded() {

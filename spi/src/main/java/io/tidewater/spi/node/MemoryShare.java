@@ -7,9 +7,13 @@ package io.tidewater.spi.node;
 public enum MemoryShare {
     HTTP_BODIES(16, Place.NATIVE),
     UNREAD_ANSWERS(24, Place.NATIVE),
+    /** Messages to and from other nodes. The rest wait in files. */
+    PEER_FRAMES(40, Place.NATIVE),
     WAITING_WRITES(32, Place.HEAP),
     /** Writes that have left the fair queue. */
     WRITE_WINDOW(64, Place.HEAP),
+    /** They have the half of {@link #WAITING_WRITES} that floods leave. */
+    WRITES_AT_RECOVERIES(64, Place.COUNTED_ELSEWHERE),
     /** All writes come to the log's queue through that window. */
     LOG_QUEUE(32, Place.COUNTED_ELSEWHERE),
     LOG_INDEXES(64, Place.HEAP),
@@ -29,11 +33,24 @@ public enum MemoryShare {
     POOL_FOR_BACKGROUND(32, Place.HEAP),
     POOL_FOR_REQUESTS(32, Place.HEAP),
     POOL_FOR_EITHER(32, Place.HEAP),
-    /** The {@link HeapBudget}s, which together may fill that last third. */
-    POSTGRES_CONNECTIONS(128, Place.COUNTED_ELSEWHERE),
-    PAUSED_STATEMENTS(64, Place.COUNTED_ELSEWHERE),
-    /** The lists of dead rows that travel with scans, and rows that are being tested against DELETEs. */
-    DEAD_ROWS_OF_SCANS(128, Place.COUNTED_ELSEWHERE),
+    POSTGRES_CONNECTIONS(128, Place.POOL),
+    PAUSED_STATEMENTS(256, Place.POOL),
+    /** Native clients' waits and status calls. */
+    WAITING_CALLS(1024, Place.POOL),
+    /** All nodes' waits for a stage, at the partitions' leader. */
+    WAITS_AT_LEADER(1024, Place.POOL),
+    /** The producers' states in seals that wait for their commit. */
+    WAITING_SEALS(512, Place.POOL),
+    READS_AT_TOKEN_CHECKS(1024, Place.POOL),
+    READS_AT_MIRRORS(512, Place.POOL),
+    QUESTIONS_AT_HUB(1024, Place.POOL),
+    /** New entries, for nodes that are copying a mirror. */
+    MIRROR_COPIES(1024, Place.POOL),
+    ROWS_OF_BATCHES(512, Place.POOL),
+    /** Those of DELETEs and ERASEs that are running. */
+    FOUND_POSITIONS(1024, Place.POOL),
+    /** The lists of dead rows that travel with scans, rows that are being tested against DELETEs, and what conversions have found. */
+    DEAD_ROWS_OF_SCANS(128, Place.POOL),
     /** A quarter of a third. See {@link RequestMemory}. */
     SMALL_REQUESTS(128, Place.HEAP),
     /** Those that wait for batches. */
@@ -44,7 +61,7 @@ public enum MemoryShare {
     MIRRORED_ROWS(192, Place.HEAP),
     KEPT_ROLLUPS(256, Place.SOFT),
     REPEATED_ROLLUPS(512, Place.SOFT),
-    UNSAVED_PIECES(8, Place.NATIVE),
+    UNSAVED_PIECES(10, Place.NATIVE),
     RESOLVERS(16, Place.HEAP),
     DELETION_VECTORS(128, Place.SOFT),
     /** The positions of DELETEs while the disk takes no copy of them. Otherwise they are mapped. */
@@ -54,6 +71,8 @@ public enum MemoryShare {
 
     enum Place {
         HEAP,
+        /** What a {@link HeapBudget} or {@link SpareMemory} has before it borrows. Together they fit {@link #POOL_FOR_EITHER}. */
+        POOL,
         /** A cache of soft references, which the collector empties before the heap runs out. So it is left out of the sum. */
         SOFT,
         /** Network buffers and arenas. */

@@ -58,7 +58,8 @@ public record NodeContext(
                 () -> background.failing().size());
     }
 
+    /** The shares that give way to definitions also do while the heap is tight, and then as far as they can. */
     public long bytesFor(MemoryShare share) {
-        return share.of(memoryBytes, definitionBytes.get());
+        return share.of(memoryBytes, memory.overdraft().isHeapTight() ? memoryBytes : definitionBytes.get());
     }
 }

@@ -1,8 +1,10 @@
 package io.tidewater.spi.node;
 
+import io.netty.util.concurrent.FastThreadLocalThread;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -14,15 +16,23 @@ final class Overdraft {
     /** Borrowers who keep being refused must not keep the collector busy. */
     private static final long QUIET_MILLIS = 2_000;
 
+    /** The collector needs the rest. */
+    private static final double MAX_SURVIVING_FRACTION = 0.8;
+
+    private static final long LOOK_MILLIS = 100;
+
     private final long ceilingBytes;
     private final Heap heap;
     private final LongSupplier clockMillis;
+    private final AtomicLong lentBytes = new AtomicLong();
+    private final AtomicLong refusals = new AtomicLong();
+
+    private volatile long seenRoomBytes;
+    private volatile long lookAtMillis = Long.MIN_VALUE;
+    private volatile boolean isHeapTight;
 
     // Guarded by this.
-    private long lentBytes;
-    private long seenRoomBytes;
     private long quietUntilMillis = Long.MIN_VALUE;
-    private long refusals;
 
     Overdraft(long ceilingBytes) {
         this(ceilingBytes, Heap.OF_JVM, Deadline::nowMillis);
@@ -54,22 +64,40 @@ final class Overdraft {
         }
     }
 
-    synchronized long refusals() {
-        return refusals;
-    }
-
-    private synchronized void change(long moreBytes, long ownBytes, boolean mayStay) {
-        long allBytes = lentBytes + moreBytes;
-        long limitBytes = !mayStay || 4 * ownBytes > 3 * allBytes ? ceilingBytes : ceilingBytes / 3;
-        if (moreBytes > 0 && (allBytes > limitBytes || !heapHolds(allBytes))) {
-            refusals++;
-            throw MemoryPool.overloaded();
+    /** Whether loans and full shares have left the collector too little room. It takes no lock. */
+    boolean isHeapTight() {
+        long nowMillis = clockMillis.getAsLong();
+        if (nowMillis >= lookAtMillis) {
+            lookAtMillis = nowMillis + LOOK_MILLIS;
+            isHeapTight = heap.survivingFraction() > MAX_SURVIVING_FRACTION;
         }
-        lentBytes = allBytes;
-        seenRoomBytes = moreBytes < 0 ? 0 : seenRoomBytes;
+        return isHeapTight;
     }
 
-    private boolean heapHolds(long bytes) {
+    long refusals() {
+        return refusals.get();
+    }
+
+    private void change(long moreBytes, long ownBytes, boolean mayStay) {
+        if (moreBytes < 0) {
+            lentBytes.addAndGet(moreBytes);
+            seenRoomBytes = 0;
+            return;
+        }
+        // A crowd must not make a network thread wait for the collector.
+        boolean mayCollect = !mayStay || !(Thread.currentThread() instanceof FastThreadLocalThread);
+        long allBytes;
+        do {
+            allBytes = lentBytes.get() + moreBytes;
+            long limitBytes = !mayStay || 4 * ownBytes > 3 * allBytes ? ceilingBytes : ceilingBytes / 3;
+            if (allBytes > limitBytes || !(isSeenToHold(allBytes) || (mayCollect && holdsOnceCollected(allBytes)))) {
+                refusals.incrementAndGet();
+                throw MemoryPool.overloaded();
+            }
+        } while (!lentBytes.compareAndSet(allBytes - moreBytes, allBytes));
+    }
+
+    private synchronized boolean holdsOnceCollected(long bytes) {
         if (isSeenToHold(bytes)) {
             return true;
         }
@@ -84,9 +112,11 @@ final class Overdraft {
 
     /** Borrowers ask for their peak, of which about half is on the heap already. */
     private boolean isSeenToHold(long bytes) {
-        if (bytes > seenRoomBytes) {
-            seenRoomBytes = heap.freeBytes() + lentBytes / 2;
+        if (bytes <= seenRoomBytes) {
+            return true;
         }
-        return bytes <= seenRoomBytes;
+        long roomBytes = heap.freeBytes() + lentBytes.get() / 2;
+        seenRoomBytes = roomBytes;
+        return bytes <= roomBytes;
     }
 }

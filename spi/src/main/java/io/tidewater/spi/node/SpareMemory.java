@@ -1,17 +1,19 @@
 package io.tidewater.spi.node;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
- * Heap that a {@link MemoryPool} lends to rows which wait for a reader, and could wait on disk instead. They may stay for long,
+ * Heap that a {@link MemoryPool} lends to holders that can do with less, such as rows that could wait on disk. They may stay for long,
  * so it never comes out of what the pool's reservations are sure of. Any thread may call.
  */
 public final class SpareMemory {
     private final MemoryPool pool;
+    private final long shareBytes;
     private final long maxBytes;
+    private final AtomicLong heldBytes = new AtomicLong();
 
-    // Guarded by the pool.
-    private long heldBytes;
-
-    SpareMemory(MemoryPool pool, long maxBytes) {
+    SpareMemory(MemoryPool pool, long shareBytes, long maxBytes) {
+        this.shareBytes = shareBytes;
         this.pool = pool;
         this.maxBytes = maxBytes;
     }
@@ -46,23 +48,29 @@ public final class SpareMemory {
         return new Loan();
     }
 
-    /** Never waits. */
+    /** The most that could be taken now. */
+    public long roomBytes() {
+        long held = heldBytes.get();
+        return Math.min(maxBytes - held, Math.max(shareBytes - held, pool.idleBytes()));
+    }
+
+    /** Never waits. Of two that ask for the last room at once, both may fail. */
     public boolean tryTake(long bytes) {
-        synchronized (pool) {
-            boolean fits = heldBytes + bytes <= maxBytes && bytes <= pool.idleBytes();
-            if (fits) {
-                take(bytes);
-            }
-            return fits;
+        if (bytes > roomBytes()) {
+            return false;
         }
+        take(bytes);
+        boolean fits = roomBytes() >= 0;
+        if (!fits) {
+            giveBack(bytes);
+        }
+        return fits;
     }
 
     /** For rows that have no other place, and that something else bounds. */
     public void take(long bytes) {
-        synchronized (pool) {
-            heldBytes += bytes;
-            pool.lend(bytes);
-        }
+        heldBytes.addAndGet(bytes);
+        pool.lend(bytes);
     }
 
     public void giveBack(long bytes) {

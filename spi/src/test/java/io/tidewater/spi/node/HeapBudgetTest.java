@@ -5,10 +5,19 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.task.Background;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HeapBudgetTest {
     private static final class FakeHeap implements Heap {
+        double survivingFraction;
         long freeBytes = 1_000;
         long garbageBytes;
         int collections;
@@ -16,6 +25,11 @@ class HeapBudgetTest {
         @Override
         public long freeBytes() {
             return freeBytes;
+        }
+
+        @Override
+        public double survivingFraction() {
+            return survivingFraction;
         }
 
         @Override
@@ -68,11 +82,54 @@ class HeapBudgetTest {
     }
 
     @Test
-    void allBudgetsFitInTheThirdThatNeitherSideIsSureOf() {
+    void whileTheHeapIsTightTheSharesLeaveAThirdOfItToTheCollector() {
         long node = 384 << 20;
-        assertThat(MemoryShare.POSTGRES_CONNECTIONS.of(node)
-                        + MemoryShare.PAUSED_STATEMENTS.of(node)
-                        + MemoryShare.DEAD_ROWS_OF_SCANS.of(node))
+        MemoryPool large = new MemoryPool(3 * MemoryShare.POOL_FOR_EITHER.of(node), pool.overdraft());
+        NodeContext context = new NodeContext(
+                "n1",
+                1,
+                Path.of(""),
+                1,
+                node,
+                new Settings(Map.of()),
+                new Metrics(),
+                null,
+                new Background(),
+                large,
+                new AtomicLong());
+        LongSupplier promised = () -> Stream.of(MemoryShare.values())
+                        .filter(share -> share.place() == MemoryShare.Place.HEAP)
+                        .mapToLong(context::bytesFor)
+                        .sum()
+                - 3 * large.stepBytes()
+                + large.idleBytes();
+        long usual = promised.getAsLong();
+
+        heap.survivingFraction = 0.85;
+        nowMillis += 100;
+        assertThat(promised.getAsLong()).isLessThan(node / 8 * 3 * 2 / 3);
+        SpareMemory spare = large.newSpare(100, 1_000);
+        try (MemoryPool.Reservation _ = large.forSeal(large.stepBytes());
+                MemoryPool.Reservation _ = large.forRequest(large.stepBytes())) {
+            assertThat(catchThrowableOfType(TidewaterException.class, () -> large.forRequest(1))
+                            .code())
+                    .isEqualTo(ErrorCode.OVERLOADED);
+            assertThat(spare.roomBytes()).isEqualTo(100);
+        }
+
+        heap.survivingFraction = 0.75;
+        nowMillis += 100;
+        assertThat(promised.getAsLong()).isEqualTo(usual);
+        assertThat(spare.roomBytes()).isEqualTo(1_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {384L << 20, 4L << 30, 1L << 40})
+    void allBudgetsFitInTheThirdThatNeitherSideIsSureOf(long node) {
+        assertThat(Stream.of(MemoryShare.values())
+                        .filter(share -> share.place() == MemoryShare.Place.POOL)
+                        .mapToLong(share -> share.of(node))
+                        .sum())
                 .isLessThanOrEqualTo(MemoryShare.POOL_FOR_EITHER.of(node));
     }
 

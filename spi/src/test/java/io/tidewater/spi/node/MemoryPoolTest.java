@@ -65,7 +65,7 @@ class MemoryPoolTest {
                 admitted.add(name);
             }
         });
-        Waiting.await(name + " waits", () -> thread.getState() == Thread.State.WAITING);
+        Waiting.await(name + " waits", () -> thread.getState() == Thread.State.TIMED_WAITING);
         return thread;
     }
 

@@ -9,6 +9,7 @@ import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.lake.ErasureCondition;
+import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.sql.Conversions;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.Erasure;
@@ -22,6 +23,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
@@ -39,12 +41,19 @@ public final class ConditionConverter implements Conversions {
 
     @Override
     public Converted convert(TableDefinition table, Deletion old, Deadline deadline) {
+        try (HeapBudget.Claim memory = engine.deadRowsBudget().newClaim()) {
+            return convertInto(table, old, empty(table, FoundRows.MAX_BYTES, memory), deadline);
+        }
+    }
+
+    private Converted convertInto(TableDefinition table, Deletion old, Supplier<FoundRows> empty, Deadline deadline) {
         ErasureCondition stored = ErasureCondition.upTo(old.boundary(), old.predicate(), old.fieldIds(), List.of());
         List<ErasureCondition> meanings = meaningsOf(stored, table, deadline);
         UnerasedReaders unerased = readers.unerased(engine, List.of(table));
         Cut before = cutAt(table, old.boundary(), old.schemaVersion() - 1);
         Optional<PositionSet> same = meanings.isEmpty()
-                ? amongStoredRows(matches(unerased.withExpiredRows(), before, deadline), stored, table, old)
+                ? amongStoredRows(
+                        matches(unerased.withExpiredRows(), before, deadline), stored, table, old, empty.get())
                 : Optional.empty();
         if (same.isPresent()) {
             return new Converted(withPositions(table, old, same.get(), old.lastTime(), deadline), false);
@@ -52,21 +61,24 @@ public final class ConditionConverter implements Conversions {
         Cut now = deadline.await(readers.cuts().get().choose(table.id(), List.of(), List.of(), false, deadline))
                 .cut();
         ConditionMatches liveThen = matches(live(unerased, table, null), before.withFloors(now.floors()), deadline);
-        ConditionMatches liveNow = matches(live(unerased, table, readers.deadLists()), now, deadline);
+        Predicate<ErasureCondition> tookAll = meaning -> {
+            LiveScans liveNow = live(unerased, table, readers.deadLists());
+            try (HeapBudget.Claim _ = liveNow.countLists()) {
+                return matches(liveNow, now, deadline)
+                                .find(meaning, table, counter(table))
+                                .count()
+                        == 0;
+            }
+        };
         // The lists of dead rows were most likely made on the day of the DELETE.
         ErasureCondition meant = likeliest(meanings, meaning -> {
-                    FoundRows then = liveThen.find(meaning, table, empty(table, 0));
+                    FoundRows then = liveThen.find(meaning, table, counter(table));
                     return then.count() == 0
                             ? 0
-                            : (then.lastTime() == old.lastTime() ? 2 : 0)
-                                    + (liveNow.find(meaning, table, empty(table, 0))
-                                                            .count()
-                                                    == 0
-                                            ? 1
-                                            : 0);
+                            : (then.lastTime() == old.lastTime() ? 2 : 0) + (tookAll.test(meaning) ? 1 : 0);
                 })
                 .orElse(stored);
-        FoundRows found = liveThen.find(meant, table, empty(table, FoundRows.MAX_BYTES));
+        FoundRows found = liveThen.find(meant, table, empty);
         boolean goesFurther = found.hasTimeAfter(old.lastTime());
         return new Converted(
                 withPositions(
@@ -83,10 +95,9 @@ public final class ConditionConverter implements Conversions {
      * condition. Empty if it takes live rows alone to tell.
      */
     private static Optional<PositionSet> amongStoredRows(
-            ConditionMatches all, ErasureCondition condition, TableDefinition table, Deletion old) {
+            ConditionMatches all, ErasureCondition condition, TableDefinition table, Deletion old, FoundRows empty) {
         try {
-            FoundRows found = all.findInPlace(
-                    condition, table, empty(table, FoundRows.MAX_BYTES).get());
+            FoundRows found = all.findInPlace(condition, table, empty);
             return found.positions().filter(_ -> !found.hasTimeAfter(old.lastTime()));
         } catch (TidewaterException e) {
             if (!QueryErrors.isDueToSql(e)) {
@@ -111,17 +122,19 @@ public final class ConditionConverter implements Conversions {
                 deadline);
         List<ErasureCondition> meanings = meaningsOf(stored, table, deadline);
         ErasureCondition meant = likeliest(meanings, meaning -> {
-                    FoundRows some = all.find(meaning, table, empty(table, 0));
+                    FoundRows some = all.find(meaning, table, counter(table));
                     return some.footprint(old.schemaVersion()).equals(old.footprint()) ? 1 : 0;
                 })
                 .orElse(stored);
-        FoundRows found = all.find(meant, table, empty(table, FoundRows.MAX_ERASED_BYTES));
-        return readers.catalog()
-                .prepareErasure(
-                        table.id(),
-                        stored.withPositions(found.requirePositions().toBytes()),
-                        meanings.isEmpty() ? old.footprint() : found.footprint(old.schemaVersion()),
-                        deadline);
+        try (HeapBudget.Claim memory = engine.deadRowsBudget().newClaim()) {
+            FoundRows found = all.find(meant, table, empty(table, FoundRows.MAX_ERASED_BYTES, memory));
+            return readers.catalog()
+                    .prepareErasure(
+                            table.id(),
+                            stored.withPositions(found.requirePositions().toBytes()),
+                            meanings.isEmpty() ? old.footprint() : found.footprint(old.schemaVersion()),
+                            deadline);
+        }
     }
 
     private List<ErasureCondition> meaningsOf(ErasureCondition stored, TableDefinition table, Deadline deadline) {
@@ -142,7 +155,7 @@ public final class ConditionConverter implements Conversions {
         return Optional.of(meanings.get(scores.indexOf(Collections.max(scores))));
     }
 
-    private Scans live(Scans unerased, TableDefinition table, @Nullable DeadLists lists) {
+    private LiveScans live(Scans unerased, TableDefinition table, @Nullable DeadLists lists) {
         return new LiveScans(
                 unerased, new ResolveTools(engine, readers.catalog()), List.of(new LiveScans.Start(table, 0)), lists);
     }
@@ -151,8 +164,12 @@ public final class ConditionConverter implements Conversions {
         return new ConditionMatches(scans, engine, cut, true, UnaryOperator.identity(), deadline);
     }
 
-    private static Supplier<FoundRows> empty(TableDefinition table, int maxBytes) {
-        return () -> new FoundRows(table, Floors.NONE, maxBytes);
+    private static Supplier<FoundRows> empty(TableDefinition table, int maxBytes, HeapBudget.Claim memory) {
+        return () -> new FoundRows(table, Floors.NONE, maxBytes, memory::resize);
+    }
+
+    private static Supplier<FoundRows> counter(TableDefinition table) {
+        return () -> new FoundRows(table, Floors.NONE, 0, _ -> {});
     }
 
     static Cut cutAt(TableDefinition table, List<Long> boundary, int schemaVersion) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ final class FoundRows {
     private final TableDefinition table;
     private final @Nullable Removal removal;
     private final long maxBytes;
+    private final LongConsumer memory;
     private final LongSummaryStatistics[] byPartition;
     private final LongSummaryStatistics times = new LongSummaryStatistics();
 
@@ -48,6 +50,12 @@ final class FoundRows {
     private long count;
 
     FoundRows(TableDefinition table, Floors floors, long maxBytes) {
+        this(table, floors, maxBytes, _ -> {});
+    }
+
+    /** @param memory hears how much heap it needs, and throws if there is no room */
+    FoundRows(TableDefinition table, Floors floors, long maxBytes, LongConsumer memory) {
+        this.memory = memory;
         this.table = table;
         this.removal = Removal.of(table.timeColumn().orElse(null), floors);
         this.maxBytes = maxBytes;
@@ -88,7 +96,10 @@ final class FoundRows {
         unmeasuredRows += batch.rowCount();
         if (positions != null && unmeasuredRows >= ROWS_BETWEEN_MEASURES) {
             unmeasuredRows = 0;
-            positions = positions.compress().sizeBytes() > maxBytes ? null : positions;
+            long bytes = positions.compress().sizeBytes();
+            positions = bytes > maxBytes ? null : positions;
+            // In the end they are there twice: as they were gathered, and as they are stored.
+            memory.accept(positions == null ? 0 : 2 * bytes);
         }
     }
 

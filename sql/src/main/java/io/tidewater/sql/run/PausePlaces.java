@@ -15,18 +15,13 @@ final class PausePlaces {
     /** A statement's connection, its futures and its entry in the list of queries. */
     private static final long BASE_BYTES = 8 << 10;
 
-    /** They stay for long, so they leave others some of what can be borrowed. */
-    private static final int MAX_SHARES = 4;
-
     private static final long RETRY_MILLIS = 1_000;
 
     private final Semaphore places = new Semaphore(MAX_PLACES);
     private final HeapBudget budget;
-    private final long maxBytes;
 
     PausePlaces(MemoryPool pool, long shareBytes) {
-        maxBytes = MAX_SHARES * shareBytes;
-        budget = pool.newBudget(shareBytes, maxBytes);
+        budget = pool.newCrowdBudget(shareBytes);
     }
 
     /** Returns what gives the place back, or null if there is none. */
@@ -49,7 +44,7 @@ final class PausePlaces {
     }
 
     TidewaterException refusalOf(long requestBytes) {
-        return BASE_BYTES + requestBytes > maxBytes
+        return BASE_BYTES + requestBytes > budget.maxBytes()
                 ? new TidewaterException(
                         ErrorCode.TOO_LARGE,
                         "The parameters are too large for this node to keep while it waits for rows")

@@ -39,7 +39,7 @@ public record RewriteCheck(Engine engine, QueryReaders readers) {
                 table, condition.boundary(), table.schema().version());
         return new ConditionMatches(
                         readers.scans().withExpiredRows(), engine, cut, true, UnaryOperator.identity(), deadline)
-                .find(condition, table, () -> new FoundRows(table, Floors.NONE, 0))
+                .find(condition, table, () -> new FoundRows(table, Floors.NONE, 0, _ -> {}))
                 .count();
     }
 }

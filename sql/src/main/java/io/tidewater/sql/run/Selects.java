@@ -11,7 +11,6 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.scan.QueryWait;
 import io.tidewater.scan.engine.BatchStream;
-import io.tidewater.scan.engine.DiskSort;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
@@ -339,8 +338,7 @@ final class Selects {
                                     sort.input(),
                                     new Input.Reopened(
                                             sort.columns(),
-                                            () -> new DiskSort(
-                                                    engine, engine.run(keyed, query.deadline()), sort.wanted())));
+                                            () -> engine.sort(engine.run(keyed, query.deadline()), sort.wanted())));
                         }
                         return run.apply(plan.sql(), named);
                     });

@@ -13,6 +13,7 @@ import io.tidewater.core.wire.Method;
 import io.tidewater.scan.ReadQueue;
 import io.tidewater.scan.batch.BatchScheduler;
 import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.ShortReads;
 import io.tidewater.spi.stage.Cuts;
@@ -62,6 +63,10 @@ public final class ShortReadRouter implements ShortReads {
         this.plans = coordinator.planCache();
         this.log = coordinator.log();
         this.tokenChecks = new TokenChecks(
+                log.node()
+                        .memory()
+                        .newBudget(
+                                log.node().bytesFor(MemoryShare.READS_AT_TOKEN_CHECKS), TokenChecks.MAX_WAITING_BYTES),
                 (tableId, tokens, deadline) -> cuts.get().choose(tableId, tokens, List.of(), false, deadline));
         this.cuts = cuts;
         this.paths = paths;

@@ -1,7 +1,9 @@
 package io.tidewater.sql.run;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.spi.node.HeapBudget;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,7 +21,7 @@ import java.util.concurrent.TimeUnit;
 final class TokenChecks {
     static final int MAX_RUNNING = 16;
 
-    private static final long MAX_WAITING_BYTES = 16 << 20;
+    static final long MAX_WAITING_BYTES = 16 << 20;
 
     /** About what a read holds beside its rows. */
     private static final int READ_BYTES = 4 << 10;
@@ -29,25 +31,28 @@ final class TokenChecks {
         CompletableFuture<?> check(long tableId, List<Token> tokens, Deadline deadline);
     }
 
-    private record Waiter(List<Token> tokens, long bytes, Deadline deadline, CompletableFuture<Boolean> survived) {}
+    private record Waiter(
+            List<Token> tokens, HeapBudget.Claim claim, Deadline deadline, CompletableFuture<Boolean> survived) {}
 
+    private final HeapBudget memory;
     private final Leaders leaders;
     private final SequencedMap<Long, List<Waiter>> waitingByTable = new LinkedHashMap<>();
-    private long waitingBytes;
     private int running;
 
-    TokenChecks(Leaders leaders) {
+    TokenChecks(HeapBudget memory, Leaders leaders) {
+        this.memory = memory;
         this.leaders = leaders;
     }
 
     /** False if it is not known. The read must then run by itself, which also tells whose token was lost. */
     CompletableFuture<Boolean> survived(long tableId, List<Token> tokens, long rowBytes, Deadline deadline) {
-        Waiter waiter = new Waiter(tokens, READ_BYTES + rowBytes, deadline, new CompletableFuture<>());
+        Waiter waiter = new Waiter(tokens, memory.newClaim(), deadline, new CompletableFuture<>());
+        try {
+            waiter.claim().resize(READ_BYTES + rowBytes);
+        } catch (TidewaterException _) {
+            return CompletableFuture.completedFuture(false);
+        }
         synchronized (this) {
-            if (waitingBytes >= MAX_WAITING_BYTES) {
-                return CompletableFuture.completedFuture(false);
-            }
-            waitingBytes += waiter.bytes();
             waitingByTable.computeIfAbsent(tableId, _ -> new ArrayList<>()).add(waiter);
         }
         startNext(0);
@@ -63,9 +68,9 @@ final class TokenChecks {
             }
             running++;
             next = waitingByTable.pollFirstEntry();
-            waitingBytes -= next.getValue().stream().mapToLong(Waiter::bytes).sum();
         }
         List<Waiter> group = next.getValue();
+        group.forEach(waiter -> waiter.claim().close());
         List<Token> tokens = group.stream()
                 .flatMap(waiter -> waiter.tokens().stream())
                 .distinct()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Token;
+import io.tidewater.spi.node.MemoryPool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,10 +15,11 @@ class TokenChecksTest {
     private record Check(List<Token> tokens, CompletableFuture<Void> verdict) {}
 
     private final List<Check> asked = new ArrayList<>();
-    private final TokenChecks checks = new TokenChecks((_, tokens, _) -> {
-        asked.add(new Check(tokens, new CompletableFuture<>()));
-        return asked.getLast().verdict();
-    });
+    private final TokenChecks checks = new TokenChecks(
+            MemoryPool.ofNode(1 << 30).newBudget(1 << 20, TokenChecks.MAX_WAITING_BYTES), (_, tokens, _) -> {
+                asked.add(new Check(tokens, new CompletableFuture<>()));
+                return asked.getLast().verdict();
+            });
 
     @Test
     void readsBeyondAFewShareOneCheckOfAllTheirTokensWithinTheirTable() {

@@ -11,12 +11,10 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -79,8 +77,13 @@ public final class EmbeddedDatabase {
         private final MemorySegment statement = arena.allocate(JAVA_LONG);
         private final MemorySegment pending = arena.allocate(JAVA_LONG);
         private final MemorySegment result = arena.allocate(Duck.RESULT);
-        private final Queue<ColumnBatch> ready = new ArrayDeque<>();
         private final VectorReader reader;
+
+        /** DuckDB's 2,048 rows can be gigabytes, so they come to the heap a batch at a time. */
+        private long chunk;
+
+        private int rows;
+        private int nextRow;
 
         private Cursor(String sql) {
             try {
@@ -110,23 +113,31 @@ public final class EmbeddedDatabase {
 
         /** Null at the end, after which it must not be called. */
         public @Nullable ColumnBatch next() {
-            while (ready.isEmpty()) {
-                long chunk = Duck.FETCH_CHUNK.callWithResult(result);
+            while (nextRow == rows) {
+                dropChunk();
+                chunk = Duck.FETCH_CHUNK.callWithResult(result);
                 if (chunk == 0) {
                     DuckStatement.requireEnded(result);
                     return null;
                 }
-                try {
-                    reader.read(chunk, ready::add);
-                } finally {
-                    Duck.DESTROY_DATA_CHUNK.destroy(chunk);
-                }
+                nextRow = 0;
+                rows = VectorReader.rowsIn(chunk);
             }
-            return ready.remove();
+            List<ColumnBatch> one = new ArrayList<>(1);
+            nextRow = reader.readBatch(chunk, nextRow, rows, one::add);
+            return one.getFirst();
+        }
+
+        private void dropChunk() {
+            if (chunk != 0) {
+                Duck.DESTROY_DATA_CHUNK.destroy(chunk);
+                chunk = 0;
+            }
         }
 
         @Override
         public void close() {
+            dropChunk();
             Duck.DESTROY_RESULT.call(result.address());
             Duck.DESTROY_PENDING.call(pending.address());
             Duck.DESTROY_PREPARE.call(statement.address());

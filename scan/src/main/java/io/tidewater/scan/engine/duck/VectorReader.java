@@ -53,7 +53,18 @@ final class VectorReader {
     }
 
     void read(long chunk, Consumer<ColumnBatch> batches) {
-        int rows = (int) Duck.DATA_CHUNK_GET_SIZE.call(chunk);
+        int rows = rowsIn(chunk);
+        for (int from = 0; from < rows; ) {
+            from = readBatch(chunk, from, rows, batches);
+        }
+    }
+
+    static int rowsIn(long chunk) {
+        return (int) Duck.DATA_CHUNK_GET_SIZE.call(chunk);
+    }
+
+    /** Gives the one batch that starts at this row, and returns the row after it. */
+    int readBatch(long chunk, int from, int rows, Consumer<ColumnBatch> batches) {
         long[] data = new long[columns.size()];
         long[] validity = new long[columns.size()];
         for (int column = 0; column < data.length; column++) {
@@ -61,14 +72,12 @@ final class VectorReader {
             data[column] = Duck.VECTOR_GET_DATA.call(vector);
             validity[column] = Duck.VECTOR_GET_VALIDITY.call(vector);
         }
-        for (int from = 0; from < rows; ) {
-            int to = endOfBatch(data, validity, from, rows);
-            for (int column = 0; column < data.length; column++) {
-                copy(column, data[column], validity[column], from, to);
-            }
-            onDropped.accept(send(batches));
-            from = to;
+        int to = endOfBatch(data, validity, from, rows);
+        for (int column = 0; column < data.length; column++) {
+            copy(column, data[column], validity[column], from, to);
         }
+        onDropped.accept(send(batches));
+        return to;
     }
 
     /** Returns the bytes that it has dropped. */
