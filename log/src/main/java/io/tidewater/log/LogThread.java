@@ -38,11 +38,20 @@ final class LogThread implements Executor {
     /** A turn takes this much from each queue at most, so that its first writes do not wait for a long one. */
     private static final long TURN_BYTES = 1 << 20;
 
+    /** Pings and their answers wait for a turn's end. On starved cores those bytes alone would outlast a lease. */
+    private static final long TURN_NANOS = 2 * TICK_NANOS;
+
+    /** So many writes share a turn's fixed cost, however long the thread has waited for a core. */
+    private static final int LEAST_TURN_WRITES = 16;
+
+    /** Fewer writes are late because of a pause, and not of their number. */
+    private static final int CROWD = 64;
+
     /** What a task counts for beyond the bytes that it carries. */
     private static final int TASK_BYTES = 256;
 
     /** {@code reject} runs instead of {@code work}, on any thread, if the log has stopped. */
-    private record Task(Runnable work, Runnable reject, long bytes, int senderHash) {}
+    private record Task(Runnable work, Runnable reject, long bytes, int senderHash, long sinceNanos) {}
 
     private final EventExecutor loop;
 
@@ -109,6 +118,14 @@ final class LogThread implements Executor {
         return queuedBytes.get();
     }
 
+    /** Whether a crowd of writes is waiting, and the first has done so for this long. */
+    boolean isBehindBy(long millis) {
+        Task first = writes.peek();
+        return first != null
+                && System.nanoTime() - first.sinceNanos() >= TimeUnit.MILLISECONDS.toNanos(millis)
+                && writes.stream().skip(CROWD).findAny().isPresent();
+    }
+
     CompletableFuture<Throwable> failure() {
         return failure;
     }
@@ -135,7 +152,7 @@ final class LogThread implements Executor {
     }
 
     void submit(Runnable work, Runnable reject, long bytes) {
-        enqueue(events, new Task(work, reject, TASK_BYTES + bytes, 0));
+        enqueue(events, new Task(work, reject, TASK_BYTES + bytes, 0, 0));
         wake();
     }
 
@@ -143,7 +160,7 @@ final class LogThread implements Executor {
     void submitWrite(Runnable work, Runnable reject, long bytes, int senderHash) {
         // While small writes linger, the next round is always near, so an extra turn is started only for a full turn's
         // worth of writes.
-        if (enqueue(writes, new Task(work, reject, TASK_BYTES + bytes, senderHash)) >= TURN_BYTES) {
+        if (enqueue(writes, new Task(work, reject, TASK_BYTES + bytes, senderHash, System.nanoTime())) >= TURN_BYTES) {
             urgentWrite = true;
         }
         if (urgentWrite || lingerNanos == 0) {
@@ -206,16 +223,16 @@ final class LogThread implements Executor {
     }
 
     private void work(LogNode node, long now) {
-        runSome(events, _ -> {});
+        runSome(events, _ -> {}, Long.MAX_VALUE);
         // A peer's round sets off this node's if that is nearly due, so nodes fall into step and share their fsyncs.
         if (urgentWrite || now - roundNanos >= lingerNanos * 2 / 3) {
             urgentWrite = false;
             roundNanos = now;
             rounds = new RoundSchedule(now + lingerNanos, lingerNanos);
             long waitingBytes = queuedBytes.get();
-            runSome(writes, linger::noteWrite);
+            boolean isOutOfTime = runSome(writes, linger::noteWrite, TURN_NANOS);
             linger.endRound();
-            if (waitingBytes > TURN_BYTES && !writes.isEmpty()) {
+            if ((isOutOfTime || waitingBytes > TURN_BYTES) && !writes.isEmpty()) {
                 urgentWrite = true;
             }
         }
@@ -247,9 +264,13 @@ final class LogThread implements Executor {
         return syncWanted && syncBy - now > 0 && syncBy - next < 0 ? syncBy : next;
     }
 
-    private void runSome(Queue<Task> queue, IntConsumer senders) {
+    /** Returns whether the time ran out. */
+    private boolean runSome(Queue<Task> queue, IntConsumer senders, long mostNanos) {
+        long startNanos = System.nanoTime();
         long bytes = 0;
-        for (Task task; bytes < TURN_BYTES && (task = queue.poll()) != null; ) {
+        int count = 0;
+        boolean isOutOfTime = false;
+        for (Task task; bytes < TURN_BYTES && !isOutOfTime && (task = queue.poll()) != null; ) {
             senders.accept(task.senderHash());
             bytes += task.bytes();
             try {
@@ -258,10 +279,12 @@ final class LogThread implements Executor {
                 task.reject().run();
                 throw e;
             }
+            isOutOfTime = ++count % LEAST_TURN_WRITES == 0 && System.nanoTime() - startNanos >= mostNanos;
         }
         if (bytes > 0) {
             queuedBytes.addAndGet(-bytes);
         }
+        return isOutOfTime;
     }
 
     private void wakeAt(long nanos) {

@@ -18,6 +18,7 @@ import io.tidewater.log.protocol.LogNode;
 import io.tidewater.log.protocol.PendingCall;
 import io.tidewater.log.replica.HotReader;
 import io.tidewater.log.wal.FileDisk;
+import io.tidewater.spi.log.LateWrites;
 import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.log.PartitionLogs;
@@ -70,6 +71,7 @@ final class QueuedLogs implements PartitionLogs {
         Problem problem = request.batch().rowCount() > 0
                 ? check(request.producer(), bytes <= SMALL_BATCH_BYTES ? maxQueuedBytes : maxQueuedBytes / 2)
                 : refusal(ErrorCode.INVALID_REQUEST, "A batch must have at least one row");
+        problem = problem == null ? checkWait(request.timeoutMillis()) : problem;
         if (problem != null) {
             return CompletableFuture.failedFuture(problem.toException());
         }
@@ -102,6 +104,7 @@ final class QueuedLogs implements PartitionLogs {
         Problem problem = request.producer().isEmpty()
                 ? refusal(ErrorCode.INVALID_REQUEST, "A status call must name its producer")
                 : check(request.producer(), 2 * maxQueuedBytes);
+        problem = problem == null ? checkWait(request.timeoutMillis()) : problem;
         if (problem != null) {
             return CompletableFuture.failedFuture(problem.toException());
         }
@@ -205,6 +208,14 @@ final class QueuedLogs implements PartitionLogs {
                     .withRetryAfterMillis(ThreadLocalRandom.current().nextLong(50, 150));
         }
         return null;
+    }
+
+    private @Nullable Problem checkWait(int timeoutMillis) {
+        if (!thread.isBehindBy(LateWrites.longestWaitMillis(timeoutMillis))) {
+            return null;
+        }
+        refusals.increment();
+        return LateWrites.refusal("The log of node " + nodeId);
     }
 
     private Problem stopped() {

@@ -23,6 +23,7 @@ import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.log.wal.FileDisk;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
+import io.tidewater.spi.task.Threads;
 import io.tidewater.spi.testing.Waiting;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -79,6 +80,62 @@ class LogPartTest {
         assertThat(cluster.log("a").hotTier().ledPositions(TABLE)).containsExactly(at(2 * ROWS));
         assertThat(cluster.log("b").hotTier().ledPositions(TABLE)).containsExactly(-1);
         assertThat(problem(write("b", 2)).code()).isEqualTo(ErrorCode.NOT_LEADER);
+    }
+
+    /** A follower refuses them within the turn, and each refusal takes as long as on a starved core. */
+    @Test
+    void aCrowdOfSlowWritesLeavesTheLogsThreadTimeForPings() {
+        CompletableFuture<Void> resume = holdThreadOf("b");
+        AtomicLong answered = new AtomicLong();
+        CompletableFuture<Long> inFirstTurn = new CompletableFuture<>();
+        for (int write = 0; write < 200; write++) {
+            var _ = writeRow("b", 30_000).whenComplete((_, _) -> {
+                answered.incrementAndGet();
+                cluster.loop("b").execute(() -> inFirstTurn.complete(answered.get()));
+                Threads.backOff(6);
+            });
+        }
+        resume.complete(null);
+        assertThat(inFirstTurn.join()).isLessThan(50);
+    }
+
+    @Test
+    void behindACrowdThatHasWaitedLongOnlyWritesWithTimeToSpareAreTaken() throws InterruptedException {
+        CompletableFuture<Void> resume = holdThreadOf("a");
+        try {
+            var _ = writeRow("a", 30_000);
+            Thread.sleep(300);
+            assertThat(writeRow("a", 1_000)).as("behind a pause").isNotDone();
+            for (int write = 0; write < 100; write++) {
+                assertThat(writeRow("a", 3_600_000)).isNotDone();
+            }
+            StatusRequest status = new StatusRequest(TABLE, "p", 0, 0, 1_000);
+            for (var late :
+                    List.of(writeRow("a", 1_000), cluster.log("a").logs().status(status))) {
+                assertThat(late).isDone();
+                assertThat(problem(late).code()).isEqualTo(ErrorCode.OVERLOADED);
+                assertThat(problem(late).retryAfterMillis()).isPositive();
+            }
+        } finally {
+            resume.complete(null);
+        }
+    }
+
+    private CompletableFuture<Void> holdThreadOf(String node) {
+        CompletableFuture<Void> held = new CompletableFuture<>();
+        CompletableFuture<Void> resume = new CompletableFuture<>();
+        cluster.loop(node).execute(() -> {
+            held.complete(null);
+            resume.join();
+        });
+        held.join();
+        return resume;
+    }
+
+    private CompletableFuture<WriteAck> writeRow(String node, int timeoutMillis) {
+        return cluster.log(node)
+                .logs()
+                .append(new WriteRequest(TABLE, 0, "", 0, 0, Level.REPLICATED, timeoutMillis, Batches.counting(0, 1)));
     }
 
     /** It commits several records at a time, so it need not show the last. */

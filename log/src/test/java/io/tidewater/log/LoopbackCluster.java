@@ -6,6 +6,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PartitionId;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Method;
 import io.tidewater.log.wal.FileDisk;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.spi.cluster.Assignment;
@@ -65,6 +66,10 @@ final class LoopbackCluster implements AutoCloseable {
 
     LogPart log(String nodeId) {
         return nodes.get(nodeId).part;
+    }
+
+    Executor loop(String nodeId) {
+        return nodes.get(nodeId).socket.context().peers().loopOf(Method.Lane.LOG);
     }
 
     double metric(String nodeId, String name) {

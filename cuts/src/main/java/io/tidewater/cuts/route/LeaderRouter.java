@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
@@ -31,6 +32,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LeaderRouter {
     private static final long FIRST_PAUSE_MILLIS = 2;
+
+    /** A pause grows by up to this for each call that waits to ask again, or a crowd's retries would keep its leaders from recovering. */
+    private static final long PAUSE_MILLIS_PER_CALL = 2;
+
+    private static final long MAX_CROWDED_PAUSE_MILLIS = 1_000;
+    private static final int LEAST_ATTEMPTS = 3;
 
     /** The longest pause is a millisecond for each node, within these limits. A large cluster has many that ask again. */
     private static final long MIN_LONGEST_PAUSE_MILLIS = 50;
@@ -57,6 +64,7 @@ public final class LeaderRouter {
     private final Cluster cluster;
     private final ScheduledExecutorService timer;
     private final Set<RoutedCall<?>> calls = ConcurrentHashMap.newKeySet();
+    private final Set<RoutedCall<?>> pausing = ConcurrentHashMap.newKeySet();
     private final Map<Long, Leaders> leadersByTable = new ConcurrentHashMap<>();
 
     /** Whether the controller answered. Guarded by this. */
@@ -132,6 +140,12 @@ public final class LeaderRouter {
         return groups;
     }
 
+    private long crowdedPauseMillis(long timeoutMillis) {
+        long mostMillis = Math.min(MAX_CROWDED_PAUSE_MILLIS, timeoutMillis / LEAST_ATTEMPTS);
+        long millis = Math.min(mostMillis, PAUSE_MILLIS_PER_CALL * pausing.size());
+        return ThreadLocalRandom.current().nextLong(millis / 2, millis + 1);
+    }
+
     private synchronized CompletableFuture<Boolean> askForNews() {
         if (news.isDone()) {
             news = cluster.refresh(Deadline.afterMillis(NEWS_MILLIS)).handle((_, failure) -> failure == null);
@@ -163,6 +177,7 @@ public final class LeaderRouter {
         private final Set<Attempt<T>> open = new HashSet<>();
         private final List<Attempt<T>> resting = new ArrayList<>();
         private long pauseMillis;
+        private long timeoutMillis;
         private @Nullable Future<?> retry;
 
         private long retriedAtMillis = Deadline.nowMillis();
@@ -176,6 +191,7 @@ public final class LeaderRouter {
         }
 
         CompletableFuture<List<T>> start(Function<TablePlacement, Map<String, List<T>>> group, Deadline deadline) {
+            timeoutMillis = deadline.remainingMillis();
             calls.add(this);
             done.whenComplete((_, _) -> calls.remove(this));
             send(group);
@@ -192,7 +208,7 @@ public final class LeaderRouter {
             open.removeIf(attempt -> hasMoved(attempt, now) && resting.add(attempt));
             if (resting.stream().anyMatch(attempt -> hasMoved(attempt, now))) {
                 pauseMillis = 0;
-                scheduleRetry();
+                scheduleRetry(0);
             }
         }
 
@@ -245,7 +261,7 @@ public final class LeaderRouter {
                     if (!left.isEmpty()) {
                         resting.add(new Attempt<>(attempt.placement, attempt.leader, left));
                         if (retry == null) {
-                            scheduleRetry();
+                            scheduleRetry(crowdedPauseMillis(timeoutMillis));
                         }
                     }
                     if (!open.isEmpty() || !resting.isEmpty()) {
@@ -260,17 +276,19 @@ public final class LeaderRouter {
             }
         }
 
-        private void scheduleRetry() {
+        private void scheduleRetry(long leastMillis) {
             if (retry != null) {
                 retry.cancel(false);
             }
             long longestMillis =
                     Math.clamp(cluster.state().members().size(), MIN_LONGEST_PAUSE_MILLIS, MAX_LONGEST_PAUSE_MILLIS);
             pauseMillis = Math.clamp(pauseMillis * 2, FIRST_PAUSE_MILLIS, longestMillis);
-            retry = timer.schedule(this::sendAgain, pauseMillis, TimeUnit.MILLISECONDS);
+            pausing.add(this);
+            retry = timer.schedule(this::sendAgain, Math.max(pauseMillis, leastMillis), TimeUnit.MILLISECONDS);
         }
 
         private void sendAgain() {
+            pausing.remove(this);
             if (isInDoubt()) {
                 askForNews().thenAccept(this::hear);
             }

@@ -13,11 +13,15 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.table.TableDefinition;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -48,9 +52,33 @@ class LeaderRouterTest {
         assertThat(ask(CompletableFuture.completedFuture(STATE))).isEmpty();
     }
 
+    @Test
+    void aCrowdThatIsRefusedAsksAgainSeldomAndALoneCallSoon() {
+        List<Long> pausesMillis = new ArrayList<>();
+        ScheduledExecutorService stopped = new ScheduledThreadPoolExecutor(0) {
+            @Override
+            public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+                pausesMillis.add(unit.toMillis(delay));
+                return timer.schedule(task, 1, TimeUnit.DAYS);
+            }
+        };
+        LeaderRouter router = new LeaderRouter(cluster(new CompletableFuture<>(), new AtomicBoolean()), stopped);
+        for (int call = 0; call < 1_000; call++) {
+            var _ = askUntil(router, new AtomicBoolean());
+        }
+        pausesMillis.removeIf(untilDeadline -> untilDeadline > 60_000);
+        assertThat(pausesMillis.getFirst()).isEqualTo(2);
+        assertThat(pausesMillis.getLast()).isBetween(500L, 1_000L);
+    }
+
     private List<Integer> ask(CompletableFuture<ClusterState> refreshed) {
         AtomicBoolean hasAsked = new AtomicBoolean();
-        Cluster cluster = (Cluster) Proxy.newProxyInstance(
+        return askUntil(new LeaderRouter(cluster(refreshed, hasAsked), timer), hasAsked)
+                .join();
+    }
+
+    private static Cluster cluster(CompletableFuture<ClusterState> refreshed, AtomicBoolean hasAsked) {
+        return (Cluster) Proxy.newProxyInstance(
                 Cluster.class.getClassLoader(), new Class<?>[] {Cluster.class}, (_, method, arguments) -> {
                     if (method.getName().equals("refresh")) {
                         hasAsked.set(true);
@@ -58,13 +86,14 @@ class LeaderRouterTest {
                     }
                     return method.getName().equals("explain") ? arguments[0] : STATE;
                 });
-        return new LeaderRouter(cluster, timer)
-                .ask(
-                        1,
-                        List.of(0),
-                        Integer::intValue,
-                        Deadline.afterMillis(3_600_000),
-                        (_, asked) -> CompletableFuture.completedFuture(hasAsked.get() ? List.of() : asked))
-                .join();
+    }
+
+    private static CompletableFuture<List<Integer>> askUntil(LeaderRouter router, AtomicBoolean hasAsked) {
+        return router.ask(
+                1,
+                List.of(0),
+                Integer::intValue,
+                Deadline.afterMillis(3_600_000),
+                (_, asked) -> CompletableFuture.completedFuture(hasAsked.get() ? List.of() : asked));
     }
 }

@@ -23,6 +23,7 @@ import io.tidewater.server.service.Services;
 import io.tidewater.server.write.NamedRows;
 import io.tidewater.server.write.RowLosses;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.log.LateWrites;
 import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.node.RequestMemory;
 import io.tidewater.spi.sql.Access;
@@ -42,9 +43,9 @@ public final class WriteEndpoints {
     public WriteEndpoints(Services services, HttpRoutes routes) {
         this.services = services;
         routes.add("GET", "/v1/tables/*", this::describe);
-        routes.add("POST", "/v1/tables/*/rows", this::write);
+        routes.addPaced("POST", "/v1/tables/*/rows", this::write);
         routes.add("POST", "/v1/tables/*/check", this::check);
-        routes.add("POST", "/v1/tables/*/status", this::status);
+        routes.addPaced("POST", "/v1/tables/*/status", this::status);
         routes.add("POST", "/v1/tables/*/recall", this::recall);
     }
 
@@ -89,6 +90,7 @@ public final class WriteEndpoints {
                     "bookmark",
                     "blobs",
                     "table_id");
+            requireTime(exchange, arguments.deadline());
             write = parse(exchange, arguments, names.getFirst());
         } catch (RuntimeException e) {
             throw NamedWrite.notWritten(e);
@@ -173,6 +175,7 @@ public final class WriteEndpoints {
         RequestArguments arguments = RequestArguments.ofBody(
                 exchange, "producer", "sequence", "generation", "holder", "incarnation", "level", "table_id");
         Deadline deadline = arguments.deadline();
+        requireTime(exchange, deadline);
         TableDefinition table = services.tables()
                 .byNameOrId(names.getFirst(), arguments.tableId(), deadline)
                 .join()
@@ -232,6 +235,13 @@ public final class WriteEndpoints {
                         .put("partition", PartitionId.ofProducer(producer, table.partitionCount()))
                         .put("position", batch.position())
                         .put("rows", batch.rows()));
+    }
+
+    private static void requireTime(Exchange exchange, Deadline deadline) {
+        boolean hasLeft = exchange.whenAbandoned().isDone();
+        if (exchange.heldMillis() >= LateWrites.longestWaitMillis(hasLeft ? 0 : deadline.remainingMillis())) {
+            throw LateWrites.refusal("This node").toException();
+        }
     }
 
     private static long incarnationOf(RequestArguments arguments) {

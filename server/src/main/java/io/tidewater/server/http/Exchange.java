@@ -63,6 +63,7 @@ public final class Exchange {
     private @Nullable List<String> path;
     private boolean keepAlive;
     private boolean streaming;
+    private long heldMillis;
 
     Exchange(Channel channel, HttpRequest request, ClientBuffers buffers, RequestMemory memory) {
         this.channel = channel;
@@ -145,6 +146,15 @@ public final class Exchange {
     /** Completes if the client goes away before it has its answer. */
     public CompletableFuture<Void> whenAbandoned() {
         return abandoned;
+    }
+
+    /** For how long a crowd of other requests kept its handler from starting. */
+    public long heldMillis() {
+        return heldMillis;
+    }
+
+    void noteHeld(long millis) {
+        heldMillis = millis;
     }
 
     public void setHeader(CharSequence name, Object value) {

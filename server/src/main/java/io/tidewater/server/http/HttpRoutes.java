@@ -33,6 +33,8 @@ public final class HttpRoutes {
     private static final Logger LOG = LoggerFactory.getLogger(HttpRoutes.class);
     private static final ThreadLocal<EventLoopCongestion> CONGESTION =
             ThreadLocal.withInitial(EventLoopCongestion::new);
+    private static final ThreadLocal<PacedStarts> STARTS =
+            ThreadLocal.withInitial(() -> new PacedStarts(Thread::startVirtualThread));
 
     /** Runs on a virtual thread of its own, and may block. */
     public interface Handler {
@@ -95,6 +97,15 @@ public final class HttpRoutes {
 
     public void add(String method, String pattern, Handler handler) {
         routes.add(new Route(method, segments(pattern), Audience.CLIENTS, blocking(handler)));
+    }
+
+    /** Adds a call that can come by the thousand. See {@link PacedStarts} and {@link Exchange#heldMillis}. */
+    public void addPaced(String method, String pattern, Handler handler) {
+        Starter starter = (exchange, names, done) -> STARTS.get().start(exchange::onConnectionThread, heldMillis -> {
+            exchange.noteHeld(heldMillis);
+            run(exchange, () -> handler.handle(exchange, names), done);
+        });
+        routes.add(new Route(method, segments(pattern), Audience.CLIENTS, starter));
     }
 
     public void addPrompt(String method, String pattern, PromptHandler handler) {
@@ -221,19 +232,21 @@ public final class HttpRoutes {
     }
 
     private static void finish(Exchange exchange, Reply reply, Runnable done) {
-        Runnable work = () -> {
-            try {
-                reply.work().run();
-            } catch (IOException | RuntimeException | StackOverflowError e) {
-                fail(exchange, known(e));
-            } finally {
-                done.run();
-            }
-        };
+        Runnable work = () -> run(exchange, reply.work(), done);
         if (reply.blocks()) {
             Thread.startVirtualThread(work);
         } else {
             exchange.onConnectionThread(work);
+        }
+    }
+
+    private static void run(Exchange exchange, Work work, Runnable done) {
+        try {
+            work.run();
+        } catch (IOException | RuntimeException | StackOverflowError e) {
+            fail(exchange, known(e));
+        } finally {
+            done.run();
         }
     }
 

@@ -14,6 +14,7 @@ import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.core.wire.Method;
 import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.log.PartitionLogs;
@@ -22,6 +23,7 @@ import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -52,6 +54,7 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
 
     private final String nodeId;
     private final PartitionLogs logs;
+    private final Executor peersLoop;
     private final long maxWaitingBytes;
     private final long shareBytes;
     private final MemoryPool pool;
@@ -72,6 +75,7 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
     public FairLogs(NodeContext node, PartitionLogs logs) {
         this.nodeId = node.nodeId();
         this.logs = logs;
+        this.peersLoop = node.peers().loopOf(Method.Lane.BULK);
         this.maxWaitingBytes = node.bytesFor(MemoryShare.WAITING_WRITES);
         this.shareBytes = maxWaitingBytes + node.bytesFor(MemoryShare.WRITE_WINDOW);
         this.pool = node.memory();
@@ -109,6 +113,10 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
 
     @Override
     public CompletableFuture<WriteAck> append(WriteRequest request) {
+        if (Thread.currentThread().isVirtual()) {
+            // The log's thread needs this lock, and would stand in line behind virtual threads that wait for a carrier.
+            return CompletableFuture.completedFuture(request).thenComposeAsync(this::append, peersLoop);
+        }
         long nowNanos = System.nanoTime();
         boolean counted;
         synchronized (this) {

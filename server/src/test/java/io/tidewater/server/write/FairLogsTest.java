@@ -3,6 +3,7 @@ package io.tidewater.server.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.netty.util.concurrent.GlobalEventExecutor;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
@@ -22,8 +23,11 @@ import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.log.PartitionLogs;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.node.Settings;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +44,8 @@ import org.junit.jupiter.api.Timeout;
 class FairLogsTest implements PartitionLogs {
     private static final int FLOOD_BYTES = 100_000;
     private static final int RECOVERING = 1;
+    private static final Peers PEERS = (Peers) Proxy.newProxyInstance(
+            Peers.class.getClassLoader(), new Class<?>[] {Peers.class}, (_, _, _) -> GlobalEventExecutor.INSTANCE);
 
     private record Passed(WriteRequest request, CompletableFuture<WriteAck> answer) {
         void acknowledge() {
@@ -51,7 +57,16 @@ class FairLogsTest implements PartitionLogs {
 
     @AutoClose
     private final FairLogs logs = new FairLogs(
-            new NodeContext("n1", 1, Path.of(""), 1, 16 << 20, new Settings(Map.of()), new Metrics(), null), this);
+            new NodeContext("n1", 1, Path.of(""), 1, 16 << 20, new Settings(Map.of()), new Metrics(), PEERS), this);
+
+    @Test
+    void aVirtualThreadNeverWaitsInLineForTheLockThatTheLogNeeds() throws InterruptedException {
+        synchronized (logs) {
+            Thread caller = Thread.startVirtualThread(() -> write("quiet", 0, 10, 30_000));
+            assertThat(caller.join(Duration.ofSeconds(30))).isTrue();
+        }
+        assertThat(passed.take().request().producer()).isEqualTo("quiet");
+    }
 
     @Test
     void aQuietWriteOvertakesAFloodWhoseWritesKeepTheirOrder() throws InterruptedException {
