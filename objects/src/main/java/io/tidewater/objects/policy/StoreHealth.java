@@ -21,6 +21,8 @@ final class StoreHealth {
     /** A store that takes longer than this for a probe is of no use, and may as well count as down. */
     private static final long MAX_DELAY_MILLIS = 10_000;
 
+    private static final int FADING_PROBES = 32;
+
     private long delayMillis;
     private int slowInARow;
     private boolean inDoubt;
@@ -59,19 +61,23 @@ final class StoreHealth {
 
     /** A probe moves no data, so its time is what every request has to wait. One that took too long is no answer. */
     void probed(long millis) {
-        delayMillis = millis < SLOW_MILLIS || millis > MAX_DELAY_MILLIS ? 0 : millis;
+        delayMillis -= Math.ceilDiv(delayMillis, FADING_PROBES);
         if (millis <= MAX_DELAY_MILLIS) {
+            delayMillis = millis < SLOW_MILLIS ? 0 : Math.max(delayMillis, millis);
             answered();
         }
     }
 
-    /** How long the store is known to take before it answers anything. That much silence is no sign of failure. */
+    /**
+     * How long the store has lately taken, at worst, before it answered anything. That much silence is no sign of failure. A late
+     * store's times scatter widely, so by the last or the least of them many sound requests would time out.
+     */
     long delayMillis() {
         return delayMillis;
     }
 
     void timed(long millis) {
-        delayMillis = millis < SLOW_MILLIS ? 0 : Math.min(delayMillis, millis);
+        delayMillis = millis < SLOW_MILLIS ? 0 : delayMillis;
         slowInARow = millis < SLOW_MILLIS ? 0 : Math.min(SLOW_IN_A_ROW, slowInARow + 1);
     }
 

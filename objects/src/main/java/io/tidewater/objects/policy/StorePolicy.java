@@ -43,6 +43,9 @@ public final class StorePolicy implements AutoCloseable {
     /** A copy gets at least this share of the time that its upload has had, in case the link is narrow as well. */
     private static final int TRIAL_DIVISOR = 4;
 
+    /** A store that has turned late explains an upload's silence for so many of its delays. A copy would only halve the link. */
+    private static final int COPY_DELAYS = 4;
+
     private static final int OFFER_TIMEOUTS = 6;
 
     private static final long RESUME_SPREAD_MILLIS = 250;
@@ -308,8 +311,7 @@ public final class StorePolicy implements AutoCloseable {
         long sizeBytes = request.sizeBytes();
         long startMillis = Deadline.nowMillis();
         long outages = health.outages();
-        Deadline offer =
-                pace.offerDeadline(sizeBytes, OFFER_TIMEOUTS * attemptTimeoutMillis + 2 * health.delayMillis());
+        Deadline offer = pace.offerDeadline(sizeBytes, OFFER_TIMEOUTS * attemptTimeoutMillis + health.delayMillis());
         Deadline nextCopy = Deadline.afterMillis(pace.patienceMillis(sizeBytes));
         Deadline trial = Deadline.afterMillis(0);
         Deadline grace = null;
@@ -337,7 +339,7 @@ public final class StorePolicy implements AutoCloseable {
                 notePace(request, spentMillis);
                 throw timedOut();
             }
-            if (trial.hasPassed() && nextCopy.hasPassed()) {
+            if (trial.hasPassed() && nextCopy.hasPassed() && spentMillis >= COPY_DELAYS * health.delayMillis()) {
                 grace = Objects.requireNonNullElse(grace, Deadline.afterMillis(UploadPace.graceMillis(sizeBytes)));
                 long neededMillis = Math.max(firstTimeoutMillis(sizeBytes), pace.patienceMillis(sizeBytes));
                 trial = Deadline.afterMillis(Math.max(neededMillis, spentMillis / TRIAL_DIVISOR));
@@ -357,7 +359,8 @@ public final class StorePolicy implements AutoCloseable {
 
     private void notePace(Request<?> request, long millis) {
         pace.record(request.sizeBytes(), millis);
-        pace.fitTo(request.sizeBytes(), millis, firstTimeoutMillis(0));
+        // A late store's commits are slow as well, so its files get no more time than their latency needs.
+        pace.fitTo(request.sizeBytes(), millis, Math.max(attemptTimeoutMillis, health.delayMillis() / 2));
     }
 
     private static TidewaterException tooLarge(Request<?> request) {

@@ -15,9 +15,12 @@ final class UploadPace {
     /** An upload's share of the link changes with the number of others. */
     private static final int MARGIN = 3;
 
+    /** A slower upload raises the fitting size only with that margin, since it may have had a narrow link to itself. */
+    private static final long QUICK_MILLIS = 1_000;
+
     private static final long LEAST_BYTES_PER_MILLI = 10;
 
-    /** A file fits the link if it takes this many of a request's timeouts, which allow for the store's latency. */
+    /** A file fits the link if it takes this many of a request's timeouts. */
     private static final int FITTING_TIMEOUTS = 4;
 
     /** Each file costs a commit, whose metadata takes the same link. */
@@ -45,7 +48,7 @@ final class UploadPace {
         long fittingMillis = FITTING_TIMEOUTS * timeoutMillis;
         long carriedBytes = (long) ((double) sizeBytes * fittingMillis / Math.max(1, millis));
         if (millis <= fittingMillis) {
-            fittingBytes = Math.max(fittingBytes, carriedBytes);
+            fittingBytes = Math.max(fittingBytes, millis < QUICK_MILLIS ? carriedBytes : carriedBytes / MARGIN);
             isNarrow &= millis > timeoutMillis || sizeBytes < MIN_TELLING_BYTES;
         } else if (sizeBytes >= MIN_TELLING_BYTES) {
             narrowTo(carriedBytes);

@@ -22,6 +22,20 @@ class StoreHealthTest {
     }
 
     @Test
+    void aLateStoreIsGivenTheTimeOfItsSlowAnswersAndNotOfItsLast() {
+        health.probed(9_000);
+        health.probed(2_000);
+        health.timed(1_500);
+        health.probed(12_000);
+        assertThat(health.delayMillis()).isGreaterThan(8_000);
+
+        for (int probe = 0; probe < 60; probe++) {
+            health.probed(2_000);
+        }
+        assertThat(health.delayMillis()).isEqualTo(2_000);
+    }
+
+    @Test
     void aStoreWhoseProbesTakeOverTenSecondsStaysDown() {
         health.stalled(0);
         health.probed(12_000);

@@ -12,11 +12,14 @@ import io.tidewater.objects.policy.StorePolicy.Request;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.objects.ObjectStore.Priority;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -243,6 +246,24 @@ class StorePolicyTest {
         }
     }
 
+    /** The first probe is answered after 2.5 s, and the upload is overdue after 3.5. */
+    @Test
+    void noCopyIsSentWhileTheStoresNewDelayExplainsTheWait() {
+        AtomicInteger attempts = new AtomicInteger();
+        LongConsumer pause = millis -> new CompletableFuture<>()
+                .completeOnTimeout(null, millis, TimeUnit.MILLISECONDS)
+                .join();
+        Supplier<Integer> upload = () -> {
+            attempts.incrementAndGet();
+            pause.accept(4_500);
+            return attempts.get();
+        };
+        try (StorePolicy policy = new StorePolicy(8, 3_500, () -> pause.accept(1_500), new Metrics(), "")) {
+            assertThat(policy.perform(new Request<>(Mode.UPLOAD, "write", 1, upload), BACKLOG, NEVER))
+                    .isOne();
+        }
+    }
+
     @Test
     void anOfferedFileIsGivenUpAsTheLinkTurnsNarrowAndItsLikeAreNotSent() {
         AtomicInteger attempts = new AtomicInteger();
@@ -273,6 +294,14 @@ class StorePolicyTest {
         pace.fitTo(2_000_000, 100, 5_000);
         assertThat(pace.fittingBytes()).isEqualTo(400_000_000);
         assertThat(pace.isNarrow()).isFalse();
+    }
+
+    @Test
+    void aFileThatHadANarrowLinkToItselfDoesNotMakeTheNextTooLargeToShareIt() {
+        UploadPace pace = new UploadPace();
+        pace.fitTo(1_000_000, 40_000, 5_000);
+        pace.fitTo(500_000, 7_000, 5_000);
+        assertThat(pace.fittingBytes()).isEqualTo(500_000);
     }
 
     /** Its grace would outlast the test. */
