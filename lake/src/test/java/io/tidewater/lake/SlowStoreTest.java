@@ -8,7 +8,10 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.Tables;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.objects.CheckedFile;
+import io.tidewater.spi.task.Threads;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -163,6 +166,60 @@ class SlowStoreTest {
         refused.take().join();
 
         assertThat(cluster.node(0).metric("lake_merged_rows_total")).isEqualTo(mergedRows);
+    }
+
+    /** As when a query reads the pointer while the committer takes its last look. */
+    @Test
+    void aVersionFromThePointerReplacesTheKnownOneOnlyWithItsManifests() {
+        start(false);
+        cluster.writeDurably(0, 1);
+        long before;
+        try (TableVersion version = cluster.pinCurrent(0)) {
+            before = version.version();
+        }
+        cluster.store.beforeGet = key -> pause(key.contains("manifest") ? 1 : 0);
+        CompletableFuture<List<DataFile>> atHand = new CompletableFuture<>();
+        cluster.store.beforeLook = _ -> {
+            try (TableVersion version = cluster.pinCurrent(0)) {
+                if (version.version() > before) {
+                    atHand.complete(version.filesAtHand(List.of(), 10));
+                }
+            }
+        };
+        cluster.writeDurably(0, 2);
+        assertThat(atHand.join()).hasSize(2);
+    }
+
+    @Test
+    void theFileOfASealThatAnotherLeaderHasOvertakenLeavesTheLink() {
+        cluster = new LakeCluster(directory, 2, Tables.readings(1), "seal.interval", "1h");
+        cluster.awaitDurable();
+        CompletableFuture<Void> sending = new CompletableFuture<>();
+        CompletableFuture<Void> cancelled = new CompletableFuture<>();
+        route(List.of("fittingFileBytes"), new FaultyStore() {
+            @Override
+            public long fittingFileBytes() {
+                return FITTING_BYTES;
+            }
+        });
+        cluster.store.beforeUpload = _ -> {
+            if (sending.complete(null)) {
+                try {
+                    Threads.backOff(3_600_000);
+                } finally {
+                    cancelled.complete(null);
+                }
+            }
+        };
+        cluster.write(0, new long[50_000]);
+        cluster.sealNow();
+        LakeCluster.deadline().await(sending);
+
+        cluster.nodes().forEach(node -> node.leader().led.add(0));
+        cluster.sealNow();
+        LakeCluster.deadline().await(cancelled);
+        cluster.writeDurably(0, 1);
+        cluster.assertAllDurable();
     }
 
     private static void pause(int seconds) {

@@ -2,12 +2,14 @@ package io.tidewater.lake.catalog;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Position;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.task.Threads;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -126,6 +128,28 @@ public final class KnownVersion {
         return root.manifests().stream()
                 .filter(ref -> isResident(ref) && !resident.containsKey(ref.key()))
                 .toList();
+    }
+
+    /**
+     * Reads, by key, the few small manifests that a later root adds. If it replaced this version without them, every read of recent
+     * rows would wait for the store, also on the nodes that hear of it from here.
+     */
+    Map<String, List<FileEntry>> fetchNewManifests(Root later, Deadline deadline) {
+        List<ManifestRef> added = smallManifests(later).stream()
+                .filter(ref -> ObjectKeys.version(ref.key()) > version())
+                .limit(MANIFESTS_AHEAD)
+                .toList();
+        try {
+            return Threads.inParallel(added, ref -> Map.entry(ref.key(), cache.fetch(later.table(), ref, deadline)))
+                    .stream()
+                    .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        } catch (TidewaterException e) {
+            if (!TableStore.isMissingOrDamaged(e)) {
+                throw e;
+            }
+            // Waiting would not help, and only the reads that need it should fail.
+            return Map.of();
+        }
     }
 
     /** The recent files that an older version had and this one lacks, as far as memory shows. */

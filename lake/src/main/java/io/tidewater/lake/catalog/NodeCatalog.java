@@ -205,7 +205,10 @@ public final class NodeCatalog {
                             .isPresent()) {
                 throw store.missing(key);
             }
-            found.ifPresent(root -> adopt(Root.fromBytes(key, root.bytes()), Map.of()));
+            if (found.isPresent()) {
+                Root root = Root.fromBytes(key, found.get().bytes());
+                adopt(root, known == null ? Map.of() : known.fetchNewManifests(root, deadline));
+            }
             known = newest(tableId);
         }
         return known != null && known.version() >= pointer.commit().version() ? known : null;

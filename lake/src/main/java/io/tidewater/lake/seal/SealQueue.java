@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each seal starts where the one before it ends, so several can be on their way. Only the catalog's ends say how a
  * seal fared: it is done once they cover it, whoever's file did that, and it is lost if the committer has answered and
- * they do not. A lost seal takes those that follow with it.
+ * they do not, or if another's file has taken a part of it. A lost seal takes those that follow with it.
  */
 public final class SealQueue {
     static final int MAX_IN_FLIGHT = 4;
@@ -354,12 +354,19 @@ public final class SealQueue {
         while (!seals.isEmpty() && covers(root, seals.getFirst())) {
             seals.removeFirst();
         }
-        if (seals.isEmpty() || seals.getFirst().answeredVersion > root.version()) {
-            return 0;
+        int before = seals.size();
+        if (!seals.isEmpty() && seals.getFirst().answeredVersion <= root.version()) {
+            loseFrom(firstPendingId());
         }
-        int lost = seals.size();
-        loseFrom(firstPendingId());
-        return lost;
+        seals.stream().filter(seal -> isOvertaken(root, seal)).findFirst().ifPresent(seal -> loseFrom(seal.id));
+        return before - seals.size();
+    }
+
+    /** The committer is sure to refuse it, but on a slow store only after minutes. */
+    private static boolean isOvertaken(Root root, Seal seal) {
+        return !covers(root, seal)
+                && seal.spans.stream()
+                        .anyMatch(span -> span.from().recordNumber() < root.recordNumbers()[span.partition()]);
     }
 
     private void loseFrom(long sealId) {

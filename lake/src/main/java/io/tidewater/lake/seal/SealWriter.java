@@ -15,7 +15,9 @@ import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.FailureTracker;
 import io.tidewater.spi.task.Threads;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -79,6 +81,10 @@ public final class SealWriter implements AutoCloseable {
     private final LongAdder files;
     private final LongAdder rows;
     private final LongAdder bytes;
+
+    /** The threads that are sending a file. Guarded by itself. */
+    private final Map<Thread, Owner> sending = new HashMap<>();
+
     private volatile Deadline behind = Deadline.afterMillis(0);
 
     public SealWriter(NodeContext node, ParquetFiles parquet, FileCache cache, Uploader uploader) {
@@ -192,16 +198,48 @@ public final class SealWriter implements AutoCloseable {
         behind = Deadline.afterMillis(BEHIND_MILLIS);
     }
 
-    private DataFile upload(Owner owner, ParquetFiles.Written written, Consumer<DataFile> onStart) {
-        ObjectStore.Priority priority =
-                written.sizeBytes() <= URGENT_QUICK_BYTES ? ObjectStore.Priority.URGENT : ObjectStore.Priority.BACKLOG;
-        Supplier<DataFile> upload = () -> {
+    /** On a narrow link, the file of a lost seal would keep the one that replaces it waiting. */
+    void cancelLostUploads() {
+        if (uploads.isNarrow()) {
+            synchronized (sending) {
+                sending.forEach((thread, owner) -> {
+                    if (!owner.wanted().getAsBoolean()) {
+                        thread.interrupt();
+                    }
+                });
+            }
+        }
+    }
+
+    private DataFile unlessCancelled(Owner owner, Supplier<DataFile> send) {
+        synchronized (sending) {
             if (!owner.wanted().getAsBoolean()) {
                 throw new TidewaterException(ErrorCode.UNAVAILABLE, "The seal was lost while it waited for its turn");
             }
-            return uploader.upload(
-                    owner.tableId(), owner.basis().getAsLong(), 0, written, priority, owner.isDivisible(), onStart);
-        };
+            sending.put(Thread.currentThread(), owner);
+        }
+        try {
+            return send.get();
+        } finally {
+            synchronized (sending) {
+                sending.remove(Thread.currentThread());
+            }
+        }
+    }
+
+    private DataFile upload(Owner owner, ParquetFiles.Written written, Consumer<DataFile> onStart) {
+        ObjectStore.Priority priority =
+                written.sizeBytes() <= URGENT_QUICK_BYTES ? ObjectStore.Priority.URGENT : ObjectStore.Priority.BACKLOG;
+        Supplier<DataFile> upload = () -> unlessCancelled(
+                owner,
+                () -> uploader.upload(
+                        owner.tableId(),
+                        owner.basis().getAsLong(),
+                        0,
+                        written,
+                        priority,
+                        owner.isDivisible(),
+                        onStart));
         while (true) {
             try {
                 return uploads.run(owner.tableId(), written.sizeBytes(), upload);

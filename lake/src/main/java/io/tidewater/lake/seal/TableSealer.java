@@ -312,6 +312,7 @@ public final class TableSealer implements AutoCloseable {
             chain.bases.headMap(chain.queue.firstPendingId()).clear();
         }
         lostSeals.add(lost);
+        services.writer().cancelLostUploads();
         if (lost > 0 || root.version() != markedVersion || latest != placement) {
             services.source().markDurable(tableId, root.ends());
             markedVersion = root.version();

@@ -112,14 +112,19 @@ class SealQueueTest {
     void aSealThatLosesToADeposedLeaderIsMadeAgainAtOnceWithThoseAfterIt() {
         take(0, 5, 0);
         take(5, 9, 0);
-        List<SealQueue.Attempt> sent = queue.toSend(0);
-        assertThat(queue.settle(endingAt(3)))
-                .as("nothing is lost before the committer has answered")
-                .isZero();
-        queue.answered(sent.getFirst(), 1);
         assertThat(queue.settle(endingAt(3))).isEqualTo(2);
         assertThat(queue.marks(endingAt(3))).containsEntry(0, new LogMark(3, 3));
         assertThat(queue.shouldTake(SOME_ROWS, 1)).isTrue();
+    }
+
+    @Test
+    void aSealThatCouldStillBeTakenIsLostOnlyByTheCommittersAnswer() {
+        take(3, 5, 0);
+        take(5, 9, 0);
+        List<SealQueue.Attempt> sent = queue.toSend(0);
+        assertThat(queue.settle(endingAt(3))).isZero();
+        queue.answered(sent.getFirst(), 1);
+        assertThat(queue.settle(endingAt(3))).isEqualTo(2);
     }
 
     @Test
