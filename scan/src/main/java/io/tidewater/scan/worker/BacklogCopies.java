@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +44,9 @@ final class BacklogCopies {
     private static final int HURRIED_SWEEPS = 2;
 
     private static final int MAX_IDLE_SWEEPS = 600;
+
+    /** By then a node that has restarted knows by itself whether the store is slow. */
+    private static final int RESUMED_SWEEPS = 90;
 
     /** Idle tables get a quarter of a core, which sealing and merging do not need meanwhile. */
     private static final int REST_FACTOR = 3;
@@ -77,6 +81,10 @@ final class BacklogCopies {
         final TableCopies copies;
         volatile boolean read;
         volatile boolean hurried;
+
+        /** For so many more, an earlier run's copies show that the backlog is late. This node will lead before it sees that itself. */
+        final AtomicInteger resumedSweeps = new AtomicInteger();
+
         int idleSweeps = MAX_IDLE_SWEEPS;
         long @Nullable [] lastBoundary;
 
@@ -127,6 +135,7 @@ final class BacklogCopies {
                             && copy.label().liesWithin(logEnds)) {
                         Watch table = watchOf(copy.label().tableId());
                         table.copies.add(copy);
+                        table.resumedSweeps.set(RESUMED_SWEEPS);
                         table.read = true;
                     } else {
                         CopyFolder.delete(copy.path());
@@ -204,12 +213,14 @@ final class BacklogCopies {
         if (table.copies.sizeBytes() > 0 && !hasRoom(SPARE_STRETCHES)) {
             table.copies.dropOutside(isIdle ? PositionRanges.EMPTY : led);
         }
+        boolean resumes =
+                table.resumedSweeps.getAndUpdate(left -> Math.max(0, left - 1)) > 0 && table.copies.sizeBytes() > 0;
         // A backlog that is late for want of CPU must not be encoded by its followers too.
-        PositionRanges backlog = parts.catalog().isStoreSlow()
+        PositionRanges backlog = resumes || parts.catalog().isStoreSlow()
                 ? PositionRanges.between(boundary, parts.hotTier().heldPositions(tableId))
                 : led;
         table.waiting = table.waiting.intersect(backlog);
-        boolean hurried = table.hurried || parts.catalog().isStoreDown();
+        boolean hurried = resumes || table.hurried || parts.catalog().isStoreDown();
         table.hurried = false;
         if (table.waiting.isEmpty()) {
             table.waiting = backlog;

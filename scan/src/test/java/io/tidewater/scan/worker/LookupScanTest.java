@@ -262,10 +262,32 @@ class LookupScanTest extends ScanFixture {
         assertThat(copiedBy(restarted(node))).isEqualTo(PositionRanges.EMPTY);
     }
 
+    /** It has not yet seen for itself that the store is slow. */
+    @Test
+    void aRestartedFollowerSoonCopiesWhatItHasMissed() {
+        FakeNode node = nodes.getFirst();
+        write(50, 30);
+        assertExact(table.cut());
+        copyBacklog();
+        PositionRanges before = copiedBy(node.worker.copies);
+
+        node.leads = _ -> false;
+        write(50, 30);
+        BacklogCopies copies = restarted(node, 1_000);
+        for (int sweep = 0; sweep < 3; sweep++) {
+            copies.sweep();
+        }
+        assertThat(copiedBy(copies).minus(before)).isNotEqualTo(PositionRanges.EMPTY);
+    }
+
     private BacklogCopies restarted(FakeNode node) {
+        return restarted(node, 1 << 20);
+    }
+
+    private BacklogCopies restarted(FakeNode node, long stretchBytes) {
         TableFiles files = new TableFiles(node.cache::scratchFile, 1 << 20);
         Path disk = node.network.context().directory();
-        return new BacklogCopies(new BacklogCopies.Parts(cluster.controller, node, node, files, disk, 1 << 20));
+        return new BacklogCopies(new BacklogCopies.Parts(cluster.controller, node, node, files, disk, stretchBytes));
     }
 
     private PositionRanges copiedBy(BacklogCopies copies) {
