@@ -430,6 +430,14 @@ final class Backend {
     /** Gives the work the cut to read at: the one that is set, the block's, or none for the newest. */
     private <T> T atCut(Statement.Sql sql, String text, Deadline deadline, BiFunction<List<Token>, Access, T> work) {
         TransactionBlock block = session.block();
+        return block == null || !session.variables().since().isEmpty()
+                ? onceAtCut(sql, text, deadline, work)
+                : block.withLiveCut(() -> onceAtCut(sql, text, deadline, work));
+    }
+
+    private <T> T onceAtCut(
+            Statement.Sql sql, String text, Deadline deadline, BiFunction<List<Token>, Access, T> work) {
+        TransactionBlock block = session.block();
         List<Token> at = cutThatIsSet(text, deadline);
         boolean atBlocksCut = block != null && at.isEmpty();
         if (block != null && atBlocksCut) {

@@ -2,6 +2,7 @@ package io.tidewater.server.postgres.session;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction block. It reads every table at the cut that its first read chose, and holds its writes until it commits. */
@@ -26,6 +28,7 @@ final class TransactionBlock {
     /** How long the first read waits for tables that it does not name. */
     private static final long OTHER_TABLES_MILLIS = 2_000;
 
+    private static final int MAX_CUTS = 5;
     private static final int MAX_SAVEPOINTS = 1_000;
 
     /**
@@ -101,6 +104,24 @@ final class TransactionBlock {
         });
         pinnedNames.learn(all);
         hasCut = true;
+    }
+
+    /** Runs a read. If it chooses the block's cut, and an ERASE or retention overtakes that, nobody has seen the cut, so it takes a newer one. */
+    <T> T withLiveCut(Supplier<T> read) {
+        boolean isFirst = !hasCut;
+        for (int attempt = 0; attempt < MAX_CUTS; attempt++) {
+            try {
+                return read.get();
+            } catch (TidewaterException e) {
+                if (!isFirst || !hasCut || e.code() != ErrorCode.CUT_EXPIRED) {
+                    throw e;
+                }
+                cuts.clear();
+                hasCut = false;
+            }
+        }
+        throw SqlState.SERIALIZATION_FAILURE.error(
+                "Rows kept being removed as this block's first read began; start a new block");
     }
 
     /** The block's cut of those of these tables that it has. */
