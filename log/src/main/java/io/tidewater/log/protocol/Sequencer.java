@@ -93,7 +93,7 @@ final class Sequencer {
     void status(Leadership leadership, StatusRequest request, PendingCall<WriteStatus> call) {
         Writer writer = leadership.writer(request.producer());
         ProducerStateEntry producer = writer.producer;
-        int fenced = request.generation() == null ? highestGenerationOf(producer) : request.generation();
+        int fenced = request.generation() == null ? producer.generation() : request.generation();
         if (request.sequence() == StatusRequest.LATEST_SEQUENCE) {
             reportLatest(leadership, writer, request, call);
         } else if (request.sequence() < 0 || !isPlausible(fenced, producer)) {
@@ -103,7 +103,9 @@ final class Sequencer {
         } else if (fenced < producer.generation() || hasPassedOn(request, producer)) {
             reportFenced(leadership, writer, request, call);
         } else {
-            Problem problem = fence(leadership, writer, request, fenced + 1);
+            boolean fencesAll = request.generation() == null || request.holder() != 0;
+            Problem problem =
+                    fence(leadership, writer, request, Math.max(fenced, fencesAll ? lastLostGeneration() : 0) + 1);
             if (problem != null) {
                 call.refuse(problem);
             } else {
@@ -113,10 +115,9 @@ final class Sequencer {
         leadership.forgetIfIdle(request.producer(), writer);
     }
 
-    /** At least any that the producer can have been given, also by a fence that a restore has lost. */
-    private int highestGenerationOf(ProducerStateEntry producer) {
-        long lost = (context.wal().incarnation() - 1) * GENERATIONS_PER_INCARNATION;
-        return Math.max(producer.generation(), Math.clamp(lost, 0, MAX_CLAIMED_GENERATION));
+    /** At least any that was given out by a fence which a restore has lost. */
+    private int lastLostGeneration() {
+        return Math.clamp((context.wal().incarnation() - 1) * GENERATIONS_PER_INCARNATION, 0, MAX_CLAIMED_GENERATION);
     }
 
     void recall(Leadership leadership, StatusRequest request, PendingCall<OriginalBatch> call) {

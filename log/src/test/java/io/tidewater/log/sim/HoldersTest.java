@@ -92,7 +92,7 @@ class HoldersTest {
         }
     }
 
-    /** The rival is a holder that gets the lost generation again, or a plain writer that goes on under generation 0. */
+    /** The rival gets the lost generation again from a plain status call, or goes on under generation 0. */
     @ParameterizedTest
     @CsvSource({"7, 1", "0, 1", "7, 0", "0, 0"})
     void aBatchFromAfterARestoreIsNotThatOfACallerFromBefore(int holder, int rivalsGeneration) {
@@ -104,7 +104,7 @@ class HoldersTest {
         restart(scene, () -> scene.controller.restore(5_000));
         scene.lake.seals = _ -> true;
         if (rivalsGeneration > 0) {
-            assertThat(status(scene, opening(8)).value().generation()).isEqualTo(lost.generation());
+            assertThat(status(scene, opening(0)).value().generation()).isEqualTo(lost.generation());
         }
         write(scene, scene.world.promises.newWrite(0, ID, 1, 1), rivalsGeneration, 0);
         restore(scene, 2);
@@ -119,8 +119,9 @@ class HoldersTest {
                 .isFalse();
     }
 
-    @Test
-    void aStatusWithoutAGenerationFencesThoseThatRestoresHaveLost() {
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aStatusWithoutAGenerationOrATakeoverFencesThoseThatRestoresHaveLost(boolean takesOver) {
         Scene scene = new Scene(1);
         write(scene, scene.world.promises.newWrite(0, ID, 0, 1), 0, 0);
         awaitDurable(scene);
@@ -130,8 +131,9 @@ class HoldersTest {
         for (int restores = 1; restores <= 2; restores++) {
             int epochFloor = 5_000 * restores;
             restart(scene, () -> scene.controller.restore(epochFloor));
-            WriteStatus settled =
-                    status(scene, new StatusRequest(TABLE, ID, 1, null, 700)).value();
+            WriteStatus settled = status(
+                            scene, takesOver ? opening(restores) : new StatusRequest(TABLE, ID, 1, null, 700))
+                    .value();
             var late = write(scene, scene.world.promises.newWrite(0, ID, 1, 1), lost, 0);
 
             assertThat(List.of(settled.written(), late.is(ErrorCode.FENCED)))
@@ -183,11 +185,17 @@ class HoldersTest {
         write(scene, scene.world.promises.newWrite(0, ID, 1, 1), second.generation(), second.incarnation());
 
         for (int restores = 0; restores < 2; restores++) {
-            assertThat(status(scene, new StatusRequest(TABLE, ID, 1, 1, 7, first.incarnation(), null, 700))
+            assertThat(status(
+                                    scene,
+                                    new StatusRequest(
+                                            TABLE, ID, 1, first.generation(), 7, first.incarnation(), null, 700))
                             .value()
                             .written())
                     .isFalse();
-            assertThat(status(scene, new StatusRequest(TABLE, ID, 1, 1, 9, second.incarnation(), null, 700))
+            assertThat(status(
+                                    scene,
+                                    new StatusRequest(
+                                            TABLE, ID, 1, second.generation(), 9, second.incarnation(), null, 700))
                             .value()
                             .written())
                     .as("its writer has restarted, and drawn another holder")
