@@ -8,4 +8,6 @@
 
 **Fix.** Each survey is reduced at once to the types that each column fits, and equal columns are kept once. Dropping only the reader would have left kilobytes for each column of each file. It costs nothing.
 
-**Test.** `WholeFilesTest.aTableIsMadeFromMoreFilesThanTheHeapHolds`.
+**The same kind.** The Parquet reader copied each 2,048 rows to the heap at once, whatever their size. It now takes 4 MiB at a time, though DuckDB still holds them all outside the heap.
+
+**Tests.** `WholeFilesTest.aTableIsMadeFromMoreFilesThanTheHeapHolds` and `aParquetFileLoadsAlthoughTheHeapCannotHoldOneOfDuckDbsChunks`.

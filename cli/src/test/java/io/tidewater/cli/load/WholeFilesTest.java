@@ -490,6 +490,26 @@ class WholeFilesTest {
     @Test
     void aTableIsMadeFromMoreFilesThanTheHeapHolds() throws Exception {
         Path part = Path.of(parquet("part.parquet", "SELECT 1 AS id, repeat('x', 1000) AS pad FROM range(1100)"));
+        List<String> parts = new ArrayList<>();
+        for (int number = 0; number < 80; number++) {
+            parts.add(Files.copy(part, files.resolve(number + ".parquet")).toString());
+        }
+
+        createOnSmallHeap("parts", "--skip=pad", parts);
+
+        assertThat(rowsOf("SELECT count(*) FROM parts")).isEqualTo("[[88000]]");
+    }
+
+    @Test
+    void aParquetFileLoadsAlthoughTheHeapCannotHoldOneOfDuckDbsChunks() throws Exception {
+        String file = parquet("pages.parquet", "SELECT 1 AS id, repeat('x', 70000) AS page FROM range(2000)");
+
+        createOnSmallHeap("pages", "--skip=id", List.of(file));
+
+        assertThat(rowsOf("SELECT count(*) FROM pages")).isEqualTo("[[2000]]");
+    }
+
+    private void createOnSmallHeap(String table, String option, List<String> paths) throws Exception {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "@src/main/resources/jvm.options",
@@ -500,18 +520,13 @@ class WholeFilesTest {
                 Tidewater.class.getName(),
                 "load",
                 "--create",
-                "--skip=pad",
+                option,
                 "--dir=" + cluster.processes().directory(),
-                "parts"));
-        for (int number = 0; number < 80; number++) {
-            command.add(Files.copy(part, files.resolve(number + ".parquet")).toString());
-        }
-
+                table));
+        command.addAll(paths);
         Process load = new ProcessBuilder(command).redirectErrorStream(true).start();
         String printed = new String(load.getInputStream().readAllBytes(), UTF_8);
-
         assertThat(load.waitFor()).as(printed).isZero();
-        assertThat(rowsOf("SELECT count(*) FROM parts")).isEqualTo("[[88000]]");
     }
 
     /** Its first batch ends at the same row whether that row is kept or not, and 32 more follow. */
