@@ -8,8 +8,8 @@
 
 **Fix.** `FairLogs.requireRoom` sees a large write's size before it is decoded. All queues together take one beyond their shares, and only if the heap is seen to have room. Writes that wait for a recovery have a 64th of `node.memory`.
 
-**What failed or was guessed wrong.** With the [network's buffers](messages-between-nodes-had-no-share.md) bounded, two runs passed, and the work looked done.
+**What failed or was guessed wrong.** With the [network's buffers](messages-between-nodes-had-no-share.md) bounded, two runs passed, and the work looked done. A test of six such batches at once on real nodes passed without the fix too, so it was dropped.
 
 **Cost.** Under about 700 MiB, a second large batch gets `OVERLOADED` while one of the largest is being replicated. Under 4 GiB, fewer writes wait through a failover, and the rest are sent again.
 
-**Test.** `LeastNodeTest.theLargestBatchesAllAtOnceEndNoNodeOfTheLeastMemory` and `FairLogsTest.ofWritesThatAreLargerThanAllItsMemoryOneIsLetInAtATime`.
+**Test.** `FairLogsTest.ofWritesThatAreLargerThanAllItsMemoryOneIsLetInAtATime`.

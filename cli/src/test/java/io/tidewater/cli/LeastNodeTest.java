@@ -6,14 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.cli.api.Api;
 import io.tidewater.cli.api.Http;
-import io.tidewater.client.Producer;
 import io.tidewater.client.Query;
 import io.tidewater.client.QueryResult;
-import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.spi.testing.Waiting;
 import java.io.IOException;
@@ -199,33 +196,6 @@ class LeastNodeTest {
 
         assertThat(rowsOf("FROM readings")).isEqualTo(meters);
         assertThat(rowsOf("SELECT 1 FROM bulk")).isEqualTo(40_002);
-        assertAllRunAndHoldNothing();
-    }
-
-    @Test
-    void theLargestBatchesAllAtOnceEndNoNodeOfTheLeastMemory(@TempDir Path directory) throws IOException {
-        start(directory, "384MiB");
-        create("bulk", "note TEXT");
-        Table table = client.table("bulk");
-        BatchBuilder rows = table.newBatch();
-        IntStream.range(0, 3_000).forEach(_ -> rows.addRow("x".repeat(10_000)));
-        ColumnBatch batch = rows.build();
-
-        try (TidewaterClient roomy = TidewaterClient.builder(cluster.nativeAddresses())
-                .bufferBytes(1 << 30)
-                .build()) {
-            List<Producer> all = IntStream.range(0, 6)
-                    .mapToObj(number -> roomy.table("bulk").producer("p" + number))
-                    .toList();
-            var acks = all.stream().map(producer -> producer.send(batch)).toList();
-            Waiting.await(
-                    "all are written",
-                    Deadline.afterMillis(TIMEOUT.toMillis()),
-                    () -> !allRun() || acks.stream().allMatch(CompletableFuture::isDone));
-            assertThat(allRun()).isTrue();
-        }
-
-        assertThat(rowsOf("SELECT 1 FROM bulk")).isEqualTo(18_000);
         assertAllRunAndHoldNothing();
     }
 
