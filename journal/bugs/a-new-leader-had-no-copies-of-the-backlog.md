@@ -20,6 +20,10 @@ No file mixes two leaders' rows, so a leader's queries open no more files than b
 
 **Cost.** In an outage each row is encoded three times, where it was once. Copies took 91 MB beside a log of 340, where they took 30. The added ones are deleted when the disk runs short.
 
+**Again after a restart.** On a late store, lookups were refused for 27 s when a node that had just returned took over from one that was leaving. It had its old copies, but none of the 2.5 million rows that it had missed.
+It first waited 30 s to see that the backlog was late, and by then it led, and shared its core with the lookups that read its log. They were answered again once the copies were made.
+Now an earlier run's copies count as that proof for three minutes, so it begins after 4 s. `LookupScanTest.aRestartedFollowerSoonCopiesWhatItHasMissed` shows it.
+
 **What is left.** A replica that is made anew during the outage has to copy all that it has fetched, and may be given the leadership first. That was not run.
 
 **Tests.** `LookupScanTest.onASlowStoreAFollowerHasItsCopiesBeforeItLeads` and `aTableThatNobodyReadsIsCopiedOnlyOnASlowStore`. Deleting the added copies has none.

@@ -79,11 +79,37 @@ class CrowdedHttpTest {
         assertThat(answer(later)).startsWith("HTTP/1.1 200");
     }
 
+    /** The second request spends two seconds in its socket. A write that was known to have waited so long could be refused. */
+    @Test
+    void expectedFailureAWaitForTheConnectionsThreadIsNotCounted() throws IOException, InterruptedException {
+        InetSocketAddress address = listen();
+        Socket socket = new Socket(address.getAddress(), address.getPort());
+        sockets.add(socket);
+        send(socket, "PUT");
+        assertThat(answer(socket)).startsWith("HTTP/1.1 200");
+
+        CompletableFuture<Void> held = new CompletableFuture<>();
+        CompletableFuture<Void> resume = new CompletableFuture<>();
+        network.loops().execute(() -> {
+            held.complete(null);
+            resume.join();
+        });
+        held.join();
+        send(socket, "PUT");
+        Thread.sleep(2_000);
+        resume.complete(null);
+        assertThat(answer(socket)).contains("late: false");
+    }
+
     /** A POST is a statement that takes 10 ms of the connections' thread, and a GET stands for a write. Neither needs a lease. */
     private InetSocketAddress listen() {
         SecuritySettings security = new SecuritySettings(new Settings(Map.of()), true);
         HttpRoutes routes = new HttpRoutes(security.newAuthenticator(true), new OpenCalls());
         routes.addForOperators("GET", "/work", (exchange, _) -> exchange.send(200, "text/plain", new byte[0]));
+        routes.addPaced("PUT", "/work", (exchange, _) -> {
+            exchange.setHeader("late", exchange.heldMillis() >= 2_000);
+            exchange.send(200, "text/plain", new byte[0]);
+        });
         routes.addPrompt("POST", "/work", exchange -> {
             Threads.backOff(10);
             return CompletableFuture.completedFuture(
