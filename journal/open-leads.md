@@ -92,7 +92,7 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | PostgreSQL | Refused: `jsonb`, `json_agg`, `#>>`, `to_date`, `make_interval`, `initcap`, `width_bucket`, `every`, `LIKE ANY`, `OVERLAPS`, `unnest(a, b)`, ISO 8601 intervals, `'today'`, `date_part($1, ts)` and `EXISTS (SELECT FROM ...)` | Seen |
 | PostgreSQL | A label is not cut at 63 bytes, and a `varchar(n)` column takes longer text. DDL and session statements are compared only by examples. The catalog shows a view's columns with DuckDB's types | Seen; reading |
 | Outages | A replica that is made anew in a long outage may lead before it has sorted copies. Many tables on one narrow link, and backlogs of over 1 GB a node, have not been run with seals that are cut to fit | Reading |
-| Retention | A due floor waits for a partition without a quorum, and the others refuse batches with expired rows meanwhile | Reading |
+| Retention | A leader that has not heard of a due floor's time goes by its own clock, so a slow one might let in a row that the floor must reach | Reading |
 | Views | `follow` with `changes` on a plain view is refused even without `since`, once its table has had a DELETE | Seen |
 | Outside readers | A filter on `REAL = inf` misses rows in pyiceberg and polars, perhaps by their own fault | Seen |
 | Controller | With three voters, moving one to a new address fails writes while the next restarts | Seen once |
@@ -105,7 +105,8 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Views | Each different dead row on which a view fails still takes one small statement | Reading |
 | Memory | With every share full the collector has no room. `DiskSort` takes about 8 MiB outside the pools, and calls a spill space that others have filled `TOO_LARGE`. `MemoryCeiling` may refuse a statement that reserves much and touches little | Reading |
 | SQL | `OuterAsOfJoins` can go with a DuckDB that has its commit `fe9ee98b391` | Reading |
-| Tokens | `/v1/progress` can say `waiting` for `resolved` if the watermark's own token names a DELETE that is not yet listed | Reading |
+| Tokens | `/v1/progress` can say `waiting` for `resolved` after it has said `reached`, if the watermark's own token names a DELETE that is not yet listed. It can call rows durable just before a watermark does | Ten times each in a record of 30 minutes |
+| Producers | If a restore loses a takeover, the live holder may be shut out in favour of its dead predecessor | Reading |
 | Overload | A leader's proof could rest on any pong to a ping sent after the question, so that late round trips need no lease. With thread priorities on, [one flood](runs-floods.md) of 24 starved nodes did not recover | Reading; seen once |
 | Restores | On an old copy from before the raise to level 6 that also lacks an ERASE, rows of an earlier DELETE may return, since its positions omit the erased rows | Reading |
 | ERASE | One with 4,900 values and a row that fails its cast timed out in place of giving the error | Seen once |

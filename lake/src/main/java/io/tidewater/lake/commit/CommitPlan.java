@@ -91,6 +91,7 @@ public final class CommitPlan {
             case TableUpdate.Define(TableDefinition next) -> define(next);
             case TableUpdate.ProposeFloor floor -> proposeFloor(floor);
             case TableUpdate.ExtendFloor(TableUpdate.ProposeFloor later) -> extendFloor(later);
+            case TableUpdate.DropFloor() -> dropFloor();
             case TableUpdate.AdoptFloor(long number) -> adoptFloor(number);
             case TableUpdate.Expire(List<FileEntry> files) -> !floors.isEmpty() && layout.remove(files);
             case TableUpdate.Fold fold -> fold(fold);
@@ -218,6 +219,14 @@ public final class CommitPlan {
         proposal = later.micros() < proposal.micros()
                 ? null
                 : new Root.Proposal(proposal.number(), proposal.micros(), later.through(), later.basis());
+        return true;
+    }
+
+    private boolean dropFloor() {
+        if (proposal == null || proposal.isInForceUnder(table)) {
+            return false;
+        }
+        proposal = null;
         return true;
     }
 

@@ -20,6 +20,7 @@ public sealed interface TableUpdate {
             case Define _,
                     ProposeFloor _,
                     ExtendFloor _,
+                    DropFloor _,
                     AdoptFloor _,
                     Expire _,
                     Condemn _,
@@ -61,6 +62,9 @@ public sealed interface TableUpdate {
 
     /** Extends the proposed floor to a later version, or drops it if retention would not reach its time there. */
     record ExtendFloor(ProposeFloor later) implements TableUpdate {}
+
+    /** Takes the proposed floor away, unless it is in force. */
+    record DropFloor() implements TableUpdate {}
 
     /** Lets rows be removed under the proposed floor, which the controller has put in force. */
     record AdoptFloor(long number) implements TableUpdate {}

@@ -64,7 +64,14 @@ final class FloorKeeper implements AutoCloseable {
     private boolean prepareWithKey(FloorStep step, TableDefinition table, Deadline deadline) {
         return switch (step) {
             case ANNOUNCE -> makeAllDurable(table, deadline);
-            case ENFORCE -> makeAllDurable(table, deadline) && extend(deadline);
+            case ENFORCE -> {
+                if (makeAllDurable(table, deadline)) {
+                    yield extend(deadline);
+                }
+                // While it stays due, the partitions that do answer refuse expired rows.
+                duty.committer().commit(new TableUpdate.DropFloor());
+                yield false;
+            }
             default -> true;
         };
     }

@@ -25,7 +25,7 @@ enum FloorStep {
     CONFIRM,
     /** The controller holds it back until the announcement has settled. */
     ENFORCE,
-    /** A change of retention has taken the proposal away. */
+    /** A change of retention, or a partition that does not answer, has taken the proposal away. */
     WITHDRAW,
     ADOPT;
 

@@ -1,0 +1,89 @@
+package io.tidewater.lake;
+
+import static io.tidewater.lake.testing.LakeCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.Floors;
+import io.tidewater.core.Level;
+import io.tidewater.core.Position;
+import io.tidewater.core.Token;
+import io.tidewater.core.protocol.Watermarks;
+import io.tidewater.lake.testing.LakeCluster;
+import io.tidewater.lake.testing.Tables;
+import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.table.Erasures;
+import io.tidewater.spi.table.PrimaryKey;
+import io.tidewater.spi.table.TableDefinition;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Leaders refuse a keyed table's expired rows while a floor is due, so none may stay due for long. */
+class KeyedFloorsTest {
+    private static final TableDefinition TABLE = new TableDefinition(
+            Tables.ID,
+            "readings",
+            1,
+            3,
+            Tables.readings(3).schemas(),
+            Tables.TIME.fieldId(),
+            Tables.KEY.fieldId(),
+            TimeUnit.DAYS.toMillis(10),
+            List.of(),
+            List.of(),
+            List.of(),
+            0,
+            false,
+            null,
+            new PrimaryKey(List.of(Tables.KEY.fieldId(), Tables.TIME.fieldId()), TableDefinition.NO_FIELD),
+            List.of(),
+            Erasures.NONE);
+
+    @Test
+    void aDueFloorIsWithdrawnWhileAPartitionIsStoppedAndEnforcedOnceItIsBack(@TempDir Path directory) {
+        try (LakeCluster cluster = new LakeCluster(directory, 3, TABLE, "compaction.enabled", "false")) {
+            AtomicBoolean isBack = new AtomicBoolean();
+            // The first count only confirms that the floor is due.
+            Cuts cuts = cuts(() -> tableOf(cluster).floorCount() == 0 || isBack.get());
+            cluster.nodes().forEach(node -> node.lake().useCuts(cuts));
+            cluster.writeDurably(0, TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()) - 30 * Tables.DAY);
+
+            await(
+                    "the floor is withdrawn",
+                    () -> tableOf(cluster).floorCount() == 1
+                            && !tableOf(cluster).floorIsDue());
+            try (TableVersion version = cluster.pinCurrent(0)) {
+                assertThat(version.floors()).isEqualTo(Floors.NONE);
+                assertThat(cluster.rows(version)).hasSize(1);
+            }
+
+            isBack.set(true);
+            await("the expired row is gone", () -> cluster.currentFiles().isEmpty());
+        }
+    }
+
+    private static TableDefinition tableOf(LakeCluster cluster) {
+        return cluster.state().table(Tables.ID).definition();
+    }
+
+    /** Every wait is over at once. */
+    private static Cuts cuts(BooleanSupplier allAnswer) {
+        return (Cuts) Proxy.newProxyInstance(
+                Cuts.class.getClassLoader(), new Class<?>[] {Cuts.class}, (_, method, _) -> {
+                    Token ends = allAnswer.getAsBoolean() ? Token.of(Tables.ID, 0, Position.of(1, 1)) : null;
+                    return CompletableFuture.completedFuture(
+                            method.getName().equals("watermarks")
+                                    ? new Watermarks(Map.of(
+                                            Level.ACCEPTED.label(), new Watermarks.Stage(ends, new long[0], List.of())))
+                                    : null);
+                });
+    }
+}
