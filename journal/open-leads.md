@@ -105,7 +105,7 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Views | Each different dead row on which a view fails still takes one small statement | Reading |
 | Memory | With every share full the collector has no room. `DiskSort` takes about 8 MiB outside the pools, and calls a spill space that others have filled `TOO_LARGE`. `MemoryCeiling` may refuse a statement that reserves much and touches little | Reading |
 | SQL | `OuterAsOfJoins` can go with a DuckDB that has its commit `fe9ee98b391` | Reading |
-| Tokens | `/v1/progress` can say `waiting` for `resolved` after it has said `reached`, if the watermark's own token names a DELETE that is not yet listed. It can call rows durable just before a watermark does | Ten times each in a record of 30 minutes |
+| Tokens | `/v1/progress` can say `waiting` for `resolved` after it has said `reached`, if the watermark's own token names a DELETE that is not yet listed | Ten times in a record of 30 minutes |
 | Producers | If a restore loses a takeover, the live holder may be shut out in favour of its dead predecessor | Reading |
 | Overload | A leader's proof could rest on any pong to a ping sent after the question, so that late round trips need no lease. With thread priorities on, [one flood](runs-floods.md) of 24 starved nodes did not recover | Reading; seen once |
 | Restores | On an old copy from before the raise to level 6 that also lacks an ERASE, rows of an earlier DELETE may return, since its positions omit the erased rows | Reading |

@@ -18,7 +18,7 @@ public record TokenProgress(String table, Map<String, OfStage> stages) {
 
     /**
      * @param unchecked the partitions whose marks have not been checked against their epochs' ends, so that no figure passes them
-     * @param committed the boundary of any committed version. It may be too old for a watermark, but what it holds is durable
+     * @param committed the boundary of any committed version. What it holds is durable, so it stands in for a watermark that has no figure
      */
     static TokenProgress of(
             TableProgress progress, long @Nullable [] committed, List<Token.Mark> marks, Set<Integer> unchecked) {
@@ -29,7 +29,9 @@ public record TokenProgress(String table, Map<String, OfStage> stages) {
             long[] passed = committed != null && upToDurable ? committed : positions;
             List<Integer> waiting = marks.stream()
                     .filter(mark -> unchecked.contains(mark.partition())
-                            || Math.max(positions[mark.partition()], passed[mark.partition()]) < mark.position())
+                            || (positions[mark.partition()] == Watermarks.UNPROVEN ? passed : positions)
+                                            [mark.partition()]
+                                    < mark.position())
                     .map(Token.Mark::partition)
                     .distinct()
                     .sorted()

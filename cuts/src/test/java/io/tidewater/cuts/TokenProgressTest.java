@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Floors;
 import io.tidewater.core.Token;
+import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.table.TableDefinition;
@@ -15,15 +16,26 @@ import org.junit.jupiter.api.Test;
 class TokenProgressTest {
     @Test
     void noFigurePassesAMarkThatMayBeLost() {
+        assertThat(durableProgress(9, 9, Set.of(1))).isEqualTo(new TokenProgress.OfStage(List.of(1), List.of(1)));
+    }
+
+    @Test
+    void aCommitCountsAheadOfItsWatermarkOnlyWhereThereIsNone() {
+        assertThat(durableProgress(4, Watermarks.UNPROVEN, Set.of()))
+                .isEqualTo(new TokenProgress.OfStage(List.of(0), List.of()));
+    }
+
+    /** Of position 5 in two partitions with these watermarks, where this node has seen a commit up to 9. */
+    private static TokenProgress.OfStage durableProgress(long first, long second, Set<Integer> unchecked) {
         TableDefinition table =
                 new TableDefinition(1, "t", 1, 2, List.of(new Schema(1, List.of(), 0)), 0, 0, 0, List.of(), List.of());
-        var durable = new TableProgress.OfStage(Stage.DURABLE, new long[] {9, 9}, new int[2], new String[2]);
+        var durable = new TableProgress.OfStage(Stage.DURABLE, new long[] {first, second}, new int[2], new String[2]);
         var progress = new TableProgress(
                 new TablePlacement(table, List.of(), "n1", 1), List.of(durable), 1, Floors.NONE, Map.of());
         List<Token.Mark> marks = List.of(new Token.Mark(1, 0, 5), new Token.Mark(1, 1, 5));
 
-        assertThat(TokenProgress.of(progress, new long[] {9, 9}, marks, Set.of(1))
-                        .stages())
-                .containsEntry("durable", new TokenProgress.OfStage(List.of(1), List.of(1)));
+        return TokenProgress.of(progress, new long[] {9, 9}, marks, unchecked)
+                .stages()
+                .get("durable");
     }
 }
