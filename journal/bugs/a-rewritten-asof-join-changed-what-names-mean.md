@@ -13,7 +13,7 @@ That struct was never NULL, and the binder could not see that its fields were th
 | Failed attempt | Why |
 |---|---|
 | Joining the padding by all of USING, with a NULL time | After an earlier `ASOF RIGHT JOIN`, the merged time became the left side's. A mark now keeps the rows apart |
-| Hiding the padding from each `COLUMNS('pattern')` with a lambda | For a column that a FULL join merges, a lambda gets the text of a `COALESCE` |
+| Hiding the padding from each `COLUMNS('pattern')` with a lambda | For a column that a FULL join merges, a lambda gets the text of a `COALESCE`. Beside `_position`, patterns had the same fault. The lambda now takes the name out of that text |
 
 **Cost.** A few rare forms are still refused.
 

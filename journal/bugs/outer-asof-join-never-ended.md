@@ -18,6 +18,6 @@ The join and its relations keep their names, so DuckDB's binder decides what eac
 | DuckDB 2.0.1 | Its source has the same stages. The fix, `fe9ee98b391`, is later, and says that the join can also lose rows |
 | `debug_asof_iejoin` | By reading, it needs a type with an infinity |
 
-**Cost.** The right side is stored once, and the left passes one more hash join. `expectedFailureOfRareForms` has the five forms that are refused.
+**Cost.** The right side is stored once, and the left passes one more hash join. `expectedFailureOfRareForms` has the three forms that are refused. So is a random key on the right side, which the padding would draw again.
 
 **Test.** `OuterAsOfJoinTest`.

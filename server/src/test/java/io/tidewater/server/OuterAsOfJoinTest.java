@@ -139,6 +139,30 @@ class OuterAsOfJoinTest {
                 .containsOnlyNulls();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT COLUMNS('.*') FROM readings ASOF FULL JOIN tariffs USING (k, t) ORDER BY 1",
+                "SELECT COLUMNS('^(k|t)$'), l._position FROM readings l FULL JOIN tariffs USING (k) ORDER BY 1",
+                "SELECT COLUMNS('^k$'), l._position FROM readings l ASOF FULL JOIN tariffs USING (k, t) ORDER BY 1",
+                "SELECT r.k FROM readings ASOF RIGHT JOIN tariffs r USING (k, t) UNION SELECT 1 ORDER BY r.k"
+            })
+    void patternsAndAUnionsOrderFindTheKey(String sql) {
+        assertThat(client.query(sql).toList()).map(row -> row.get(0)).containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
+    void aRandomKeyMustBeComputedInASubquery() {
+        String join = "FROM readings l ASOF RIGHT JOIN %s r ON l.k = %s AND l.t >= r.t";
+
+        assertThatThrownBy(() -> client.query(join.formatted("tariffs", "r.k + floor(random())"))
+                        .toList())
+                .hasMessageContaining("compute it in a subquery");
+        assertThat(client.query(join.formatted("(SELECT random() AS k, t FROM tariffs)", "r.k"))
+                        .toList())
+                .hasSize(3);
+    }
+
     /** A known issue: DuckDB alone takes these. */
     @ParameterizedTest
     @CsvSource(
@@ -146,9 +170,7 @@ class OuterAsOfJoinTest {
             quoteCharacter = '"',
             value = {
                 "SELECT k FROM readings l ASOF FULL JOIN tariffs r USING (k, t) GROUP BY l.k, r.k | must appear in the GROUP BY",
-                "SELECT COLUMNS('.*') FROM readings ASOF FULL JOIN tariffs USING (k, t) | make the join a subquery",
                 "FROM (SELECT k::TEXT AS k, t FROM readings) ASOF RIGHT JOIN tariffs USING (k, t) | explicit cast",
-                "SELECT r.k FROM readings ASOF RIGHT JOIN tariffs r USING (k, t) UNION ALL SELECT 1 ORDER BY r.k | Could not ORDER BY",
                 "SELECT (SELECT count(*) FROM (FROM readings WHERE k = o.k) ASOF RIGHT JOIN tariffs USING (t)) FROM tariffs o | enclosing query"
             })
     void expectedFailureOfRareForms(String sql, String message) {

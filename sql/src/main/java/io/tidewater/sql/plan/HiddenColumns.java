@@ -28,6 +28,13 @@ final class HiddenColumns {
     private static final List<Column> HIDDEN = List.of(Column.PARTITION, Column.POSITION, Column.SIGN);
     private static final Expr.Name LAMBDA_COLUMN = Expr.Name.of("column_name");
 
+    /** The last name in {@code COALESCE(l.k, r.k)}, and any other column's own. */
+    private static final Expr MERGED_NAME = Expr.Call.of(
+            "regexp_replace",
+            LAMBDA_COLUMN,
+            Expr.Literal.of("(?s)^COALESCE\\(.*\\.(?:\"(.*)\"|([^\".]*))\\)$"),
+            Expr.Literal.of("\\1\\2"));
+
     /** A table of the block, with the names of its own columns and of those that it gains. */
     private record Exposed(String alias, List<String> own, List<String> gained) {}
 
@@ -36,6 +43,9 @@ final class HiddenColumns {
     private final List<Exposed> exposed = new ArrayList<>();
     /** Whether a regular expression in COLUMNS must stay one. */
     private boolean keepsPatterns;
+
+    /** Whether a FULL join merges columns. A lambda in COLUMNS then gets the text of a COALESCE for their names. */
+    private boolean coalesces;
 
     private HiddenColumns(Map<String, Source> sources, Binder binder) {
         this.binder = binder;
@@ -52,15 +62,22 @@ final class HiddenColumns {
      * Makes a block's stars leave out these columns of one of its relations. Empty if a pattern cannot be made to.
      *
      * @param unmerged those of them that USING has not merged with a column that stays
-     * @param coalesces whether a FULL join merges columns. A lambda in COLUMNS then gets the text of a COALESCE for their names
      */
-    static Optional<Query> hide(
-            Query block, String alias, List<String> columns, List<String> unmerged, boolean coalesces, Binder binder) {
+    static Optional<Query> hide(Query block, String alias, List<String> columns, List<String> unmerged, Binder binder) {
         HiddenColumns hiding = new HiddenColumns(Map.of(), binder);
-        hiding.keepsPatterns = coalesces || (block.body() instanceof Select select && usesGroups(select));
+        hiding.keepsPatterns = block.body() instanceof Select select && usesGroups(select);
+        hiding.coalesces = block.body() instanceof Select select && coalesces(select);
         return hiding.keepsPatterns && hiding.hasPatternFor(block, unmerged)
                 ? Optional.empty()
                 : Optional.of(hiding.hide(block, List.of(new Exposed(alias, List.of(), columns)), true));
+    }
+
+    private static boolean coalesces(Select select) {
+        return select.from()
+                .nodes(Relation.Join.class)
+                .anyMatch(join -> join.type() == Relation.Join.Type.FULL
+                        && (join.match() == Relation.Join.Match.NATURAL
+                                || !join.using().isEmpty()));
     }
 
     /** Whether an alias has the groups of a regular expression. */
@@ -115,6 +132,7 @@ final class HiddenColumns {
         }
         requireUnshifted(select);
         keepsPatterns = usesGroups(select);
+        coalesces = coalesces(select);
         if (keepsPatterns
                 && hasPatternFor(
                         block,
@@ -289,7 +307,7 @@ final class HiddenColumns {
     /** What stands in COLUMNS. The parser has made a lambda into a filter of a star, which leaves the hidden columns out already. */
     private Expr narrow(Expr pattern, List<Exposed> tables) {
         if (pattern instanceof Expr.Literal && !keepsPatterns) {
-            Expr matches = Expr.Call.of("regexp_matches", LAMBDA_COLUMN, pattern);
+            Expr matches = Expr.Call.of("regexp_matches", coalesces ? MERGED_NAME : LAMBDA_COLUMN, pattern);
             return Expr.Call.of(
                     "list_filter", exclude(Expr.Star.ALL, tables), Operator.LAMBDA.of(LAMBDA_COLUMN, matches));
         }

@@ -10,6 +10,7 @@ import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Relation.Join;
 import io.tidewater.sql.tree.Select;
+import io.tidewater.sql.tree.SetOperationKeys;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,8 +39,15 @@ final class OuterAsOfJoins {
     }
 
     private Query padAll(Query block, List<Query.Cte> outerCtes) {
+        if (nameCount > 0 && block.body() instanceof Query.SetOperation) {
+            return SetOperationKeys.numbered(
+                    block,
+                    key -> key instanceof Expr.Name name
+                            ? name.path().size() > 1
+                            : key.contains(Expr.Name.class::isInstance));
+        }
         return block.body() instanceof Select select && select.from().nodes().anyMatch(OuterAsOfJoins::isOuterAsOf)
-                ? new Block(outerCtes, block.ctes(), select.from()).padAll(block, select)
+                ? new Block(outerCtes, block.ctes()).padAll(block, select)
                 : block;
     }
 
@@ -57,16 +65,11 @@ final class OuterAsOfJoins {
     private final class Block {
         private final List<Query.Cte> outerCtes;
         private final List<Query.Cte> ctes;
-        private final boolean coalesces;
 
         /** The columns of each padding, by its alias. */
         private final Map<String, List<String>> paddings = new HashMap<>();
 
-        Block(List<Query.Cte> outerCtes, List<Query.Cte> ownCtes, Relation from) {
-            coalesces = from.nodes(Join.class)
-                    .anyMatch(join -> join.type() == Join.Type.FULL
-                            && (join.match() == Join.Match.NATURAL
-                                    || !join.using().isEmpty()));
+        Block(List<Query.Cte> outerCtes, List<Query.Cte> ownCtes) {
             this.outerCtes = outerCtes;
             ctes = new ArrayList<>(ownCtes);
         }
@@ -101,6 +104,7 @@ final class OuterAsOfJoins {
                     Expr ofLeft = comparable(operands.get(place), ofRight, join);
                     Expr ofPadding = Expr.Literal.NULL;
                     if (operator == Operator.EQUAL || operator == Operator.NOT_DISTINCT_FROM) {
+                        requireRepeatable(ofRight);
                         items.add(new Item(comparable(ofRight, ofLeft, join), newName()));
                         ofPadding = Expr.Name.of(alias, items.getLast().name());
                     }
@@ -160,6 +164,7 @@ final class OuterAsOfJoins {
         /** The same relations under the same names, with rows that stay the same when they are read twice. */
         private Relation repeatable(Relation relation) {
             if (relation instanceof Join(var left, var right, var type, var match, var on, var using)) {
+                Exprs.conjuncts(on).forEach(OuterAsOfJoins::requireRepeatable);
                 return new Join(repeatable(left), repeatable(right), type, match, on, using);
             }
             if (relation instanceof Relation.TableFunction function
@@ -190,7 +195,7 @@ final class OuterAsOfJoins {
                     List<String> unmerged = columns.stream()
                             .filter(name -> name.startsWith(NAME_PART))
                             .toList();
-                    hidden = HiddenColumns.hide(hidden.withBody(shifted), alias, columns, unmerged, coalesces, binder)
+                    hidden = HiddenColumns.hide(hidden.withBody(shifted), alias, columns, unmerged, binder)
                             .orElseThrow(
                                     () -> SqlErrors.invalid(
                                             "This pattern of COLUMNS is not supported beside an ASOF RIGHT or FULL join; make the join a subquery"));
@@ -224,6 +229,14 @@ final class OuterAsOfJoins {
 
         private Relation derived(Query rows) {
             return new Relation.Derived(rows, Relation.Alias.of(newName()));
+        }
+    }
+
+    /** The padding computes it a second time. */
+    private static void requireRepeatable(Expr ofRightSide) {
+        if (select(Item.of(ofRightSide), new Relation.None()).allNodes().anyMatch(Functions::isVolatile)) {
+            throw SqlErrors.invalid(
+                    "A random key on the right side of an ASOF RIGHT or FULL join is not supported; compute it in a subquery");
         }
     }
 
