@@ -147,6 +147,8 @@ class SecondPlansTest {
                 "SELECT id, repeat(body, 125) AS text FROM notes ORDER BY g DESC NULLS FIRST, hash(id)",
                 "SELECT id, repeat(body, 125) FROM notes ORDER BY -id::INTEGER LIMIT 20000",
                 "SELECT id, g AS body, repeat(body, 125) FROM notes ORDER BY body, 1 DESC LIMIT 5 OFFSET 29000",
+                "WITH n AS (FROM notes ORDER BY id LIMIT 29000) SELECT id, length(text) FROM (SELECT -id AS id, repeat(body, 125) AS text FROM n ORDER BY ALL OFFSET 1)",
+                "WITH n AS (SELECT id FROM notes ORDER BY id LIMIT 1) SELECT id + (FROM n), length(text) FROM (SELECT -id AS id, repeat(body, 125) AS text FROM notes ORDER BY ALL OFFSET 1)",
                 "WITH n AS (FROM notes) SELECT id, length(text) FROM (SELECT -id AS id, repeat(body, 125) AS text FROM n ORDER BY ALL OFFSET 1)"
             })
     void manyWideRowsAreSorted(String sql) throws SQLException {

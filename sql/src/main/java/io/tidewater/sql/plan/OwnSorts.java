@@ -11,8 +11,11 @@ import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -25,12 +28,16 @@ final class OwnSorts {
     private final Arguments arguments;
     private final List<SecondPlan.Sort> sorts = new ArrayList<>();
 
+    /** The name of each table or CTE that the statement reads, once for each place. */
+    private List<String> allReads = List.of();
+
     OwnSorts(Binder binder, Arguments arguments) {
         this.binder = binder;
         this.arguments = arguments;
     }
 
     Query apply(Query statement) {
+        allReads = readsOf(statement);
         // A collation would not survive the way out of the engine.
         return statement.allNodes().anyMatch(Expr.Collate.class::isInstance)
                 ? statement
@@ -43,16 +50,45 @@ final class OwnSorts {
 
     private Query takeIfAble(Query block, List<Query.Cte> outerCtes) {
         try {
-            return block.orderBy().isEmpty() ? block : take(block, outerCtes);
+            return block.orderBy().isEmpty() ? block : take(block, ctesFor(block, outerCtes));
         } catch (NotPushable _) {
             return block;
         }
     }
 
+    /** Those that the block reads. The sort's statement computes them for itself, so any that others read too must come out the same each time. */
+    private List<Query.Cte> ctesFor(Query block, List<Query.Cte> visible) {
+        List<String> reads = new ArrayList<>(readsOf(block));
+        List<Query.Cte> needed = new ArrayList<>();
+        for (Query.Cte cte : visible.reversed()) {
+            if (reads.contains(cte.name())) {
+                needed.addFirst(cte);
+                reads.addAll(readsOf(cte.query()));
+            }
+        }
+        Set<String> varying = new HashSet<>();
+        for (Query.Cte cte : needed) {
+            NotPushable.unless(!cte.recursive());
+            if (cte.query().blocks().anyMatch(this::mayVary)
+                    || readsOf(cte.query()).stream().anyMatch(varying::contains)) {
+                NotPushable.unless(
+                        Collections.frequency(reads, cte.name()) == Collections.frequency(allReads, cte.name()));
+                varying.add(cte.name());
+            }
+        }
+        return needed;
+    }
+
+    private static List<String> readsOf(Query query) {
+        return query.blocks()
+                .flatMap(block -> block.body() instanceof Select select
+                        ? select.from().nodes(Relation.Table.class)
+                        : Stream.empty())
+                .map(Relation.Table::name)
+                .toList();
+    }
+
     private Query take(Query block, List<Query.Cte> outerCtes) {
-        // The sort's statement computes these for itself, so they must come out the same each time.
-        NotPushable.unless(outerCtes.stream()
-                .noneMatch(cte -> cte.recursive() || cte.query().blocks().anyMatch(this::mayVary)));
         NotPushable.unless(!(block.body() instanceof Select select
                 && select.distinctOn() != null
                 && !select.distinctOn().isEmpty()));
