@@ -8,10 +8,22 @@
 
 **Fix.** `Intervals` divides the sum by the count, and takes the extreme of a list. Instants and their series are moved as timestamps, since the zone is always UTC. Adding the negated interval did not help: DuckDB chooses the order by the sign.
 
-The first two are wrong by any reading, so they are rewritten in DuckDB's dialect too. `IntervalCalls` sends only statements that may have them through the translator. The order of units stays DuckDB's there, and so do the insides of lambdas and `list_avg`.
+The first two are wrong by any reading, so they are rewritten in DuckDB's dialect too. `IntervalCalls` sends only statements that may have them through the translator. The order of units stays DuckDB's there.
+
+Testers (models) then found what that had left or broken. DuckDB 2.0.1 still averages wrongly, so the rewrite stays.
+
+| How it showed | Fix |
+|---|---|
+| `list_avg`, and calls in a lambda, stayed wrong. A lambda that repeated a rewritten group key was refused | A lambda's body is translated too, with its parameters' types |
+| Calls over `COLUMNS(...)` stayed wrong | Each column may have another type, so `typeof` chooses between the call and its correction |
+| The average of 49 times `1 month` was `30 days`, as was `interval '49 months' / 49` | DuckDB multiplies by the reciprocal. The lost month or microsecond is added back. A first try made a division by zero null |
+| PIVOT refused the average, which takes four aggregates | A window over each cell computes it in the source |
+| A union's ORDER BY no longer found its item | It gets the column's number |
+| Labels changed | DuckDB is asked for the label of the item as written |
+| 5,000 rows of VALUES took 44 s to plan, with one binding for each constant | Constants of one type share a binding: 2 to 4 s |
 
 `list_aggregate` counts as an aggregate, so views with it did not compile. `list_min` does not.
 
-**Cost.** A materialized view in DuckDB's dialect is rebuilt once if its text has `least` or `greatest`, and a minus or another word that may make an interval. A series of instants whose step may have several units is made as a list. A PIVOT now refuses an average of intervals, since it takes only one aggregate.
+**Cost.** A materialized view in DuckDB's dialect is rebuilt once if its text has `least` or `greatest`, and a minus or another word that may make an interval. A series of instants whose step may have several units is made as a list. A rewritten item with a subquery, a parameter or a second relation's name can still have other spaces and parentheses in its label.
 
-**Test.** `postgres_intervals.sql`, which compares the averages' text, and `PostgresDialectTest.averagesAndExtremesOfIntervalsAreRightInDuckDbsDialectToo`.
+**Test.** `postgres_intervals.sql`, which compares the averages' text, and `PostgresDialectTest.averagesAndExtremesOfIntervalsAreRightInDuckDbsDialectToo`, `aPivotAveragesIntervals` and `thousandsOfValuesArePlannedInTime`.

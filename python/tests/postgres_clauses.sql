@@ -78,3 +78,5 @@ SELECT {{round|trunc}}({{qty|qty * 0.5|amount|coalesce(amount, 0)|extract(year F
 
 -- What DuckDB folds to a null keeps its type
 SELECT raw || NULL FROM orders
+SELECT {{json_build_object('a', id)::text|(json_build_object('a', id))::json::text|CAST(json_build_object('a', id) AS text)|version()::text}} FROM orders LIMIT 0
+REFUSED SELECT 1 AS long_labellong_labellong_labellong_labellong_labellong_labellong_label

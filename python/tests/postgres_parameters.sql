@@ -15,3 +15,4 @@ SELECT doc::json {{->|->>}} $1 FROM orders ORDER BY id <- {{*|k}}
 SELECT {{length($1) > $2|octet_length($1) = $2|nullif($1, status) = $2|nullif($1, encode(raw, 'hex')) >= $2}} FROM orders ORDER BY id <- {{new|012}}; 2
 SELECT {{round(amount, $1)|round(amount, $1) = ANY(ARRAY[round(amount, $1), 1])|coalesce(round(amount, $1), 0)|sum(round(amount, $1)) OVER ()}} FROM orders ORDER BY id <- {{1|NULL}}
 SELECT round(amount, $1), count(*) FROM orders GROUP BY {{1|round(amount, $1)}} ORDER BY 1 <- 1
+SELECT 3 * round({{$1|$1::numeric|amount * $1}}, id::int) FROM orders {{|UNION ALL SELECT rate FROM orders}} ORDER BY 1 <- 1.26

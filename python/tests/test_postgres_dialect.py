@@ -501,6 +501,8 @@ def test_parameters_have_the_types_that_asyncpg_expects(real: psycopg.Connection
         "extract(epoch FROM $1 - ts)": noon,
         "age(ts, $1)": noon,
         "ts::date - $1": noon.date(),
+        "ts::date IN ($1, ts), $1": noon.date(),
+        "d::int NOT IN (d, $1), $1 / 2": 3,
         "$1::numeric, $1::numeric(38,0)": Decimal("2.46"),
         "$1::numeric, $1::numeric(12,1)": Decimal("2.46"),
         "d < $1::numeric, d < $1, $1::numeric": Decimal("2.54"),
@@ -727,10 +729,22 @@ def test_every_admitted_construct(real: psycopg.Connection, port: psycopg.Connec
 
 def test_arrays_that_json_would_misspell(real: psycopg.Connection, port: psycopg.Connection) -> None:
     sql = r"SELECT ARRAY['\x5c61ff'::bytea, NULL, ''], ARRAY[0.1::real], ARRAY[interval '1 month'], ARRAY[]::bytea[]"
+    sql += ", ARRAY[ARRAY[0.1::real, NULL], ARRAY[2::real, 3::real]], ARRAY[ARRAY[ARRAY[interval '1 month']]]"
     for binary in False, True:
         assert port.execute(sql, binary=binary).fetchall() == real.execute(sql, binary=binary).fetchall()
     with port.cursor().copy(f"COPY ({sql}) TO STDOUT") as got, real.cursor().copy(f"COPY ({sql}) TO STDOUT") as want:
         assert list(got.rows()) == list(want.rows())
+
+
+@pytest.mark.usefixtures("orders")
+@pytest.mark.parametrize("kind", ["", "materialized"])
+def test_the_catalog_has_the_types_of_a_view(real: psycopg.Connection, port: psycopg.Connection, kind: str) -> None:
+    items = "sum(qty::int) a, avg(qty) b, date_part('year', min(ts)) c, extract(year FROM min(ts)) d, min(day) e"
+    items += "" if kind else ", array_agg(qty::real) f, NULL g"
+    catalog = f"SELECT atttypid FROM pg_attribute WHERE attrelid = '{kind}_sums'::regclass AND attnum > 0"
+    for each in real, port:
+        ask(each, f"CREATE {kind} VIEW {kind}_sums AS SELECT {items} FROM orders")
+    assert ask(port, f"{catalog} ORDER BY attnum").rows == ask(real, f"{catalog} ORDER BY attnum").rows
 
 
 def test_an_isolation_level_without_begin_gives_its_request_one_cut(port: psycopg.Connection) -> None:

@@ -1,7 +1,6 @@
 package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.StringWriter;
@@ -11,6 +10,8 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,22 +76,66 @@ class PostgresDialectTest extends PostgresFixture {
                 "SELECT DISTINCT mean(b - a) OVER () FROM spans",
                 "SELECT avg(span) FROM lengths",
                 "SELECT avg(span) FROM longest",
+                "SELECT list_avg(list(span)) FROM lengths",
+                "SELECT [least(id, INTERVAL 48 HOUR) FOR id IN [span]][1] FROM lengths WHERE id = 9",
+                "SELECT list_reduce([span, INTERVAL 48 HOUR], lambda x, y: least(x, y)) FROM lengths WHERE id = 9",
+                "SELECT [x * least(span, span) FOR x IN [1]][1] FROM lengths WHERE id > 5 GROUP BY least(span, span)",
+                "SELECT span FROM (SELECT avg(COLUMNS(*)) FROM lengths) WHERE id = 4.5",
+                "SELECT least(*COLUMNS(*)) FROM (SELECT span, INTERVAL 48 HOUR FROM lengths WHERE id = 9)",
+                "SELECT avg(span) FROM lengths UNION SELECT INTERVAL 2 DAY ORDER BY avg(span) LIMIT 1",
                 "SELECT least(span, '48 hours', NULL) FROM lengths WHERE id = 9",
                 "SELECT min(b - a) FROM spans WHERE greatest(b - a, INTERVAL 48 HOUR) = INTERVAL 2 DAY")) {
             assertThat(run(query)).as(query).containsExactly("1 day 06:00:00");
         }
         assertThat(run("SELECT \"avg(span)\" FROM (SELECT avg(span) FROM lengths)"))
                 .hasSize(1);
+        assertThat(run("SELECT \"CAST(avg(span) AS VARCHAR)\" FROM (SELECT avg(span)::VARCHAR FROM lengths)"))
+                .hasSize(1);
         assertThat(run("SELECT capped / 3600 FROM longest WHERE id = 9")).containsExactly("30");
         run("DELETE FROM spans WHERE least(b - a, INTERVAL 48 HOUR) > INTERVAL 40 HOUR");
         assertThat(run("SELECT count(*) FROM spans")).containsExactly("10");
     }
 
-    /** The average is made of four aggregates, and a PIVOT takes one. */
+    @ParameterizedTest
+    @CsvSource({"duckdb", "postgres"})
+    void aPivotAveragesIntervals(String dialect) throws SQLException {
+        run("SET tidewater.dialect = " + dialect);
+        run(
+                ("CREATE VIEW cells_%s AS FROM (SELECT n // 4 AS lot, n %% 2 AS k, to_hours(n) AS span FROM readings, range(8) r(n) WHERE wh = 7)"
+                                + " PIVOT (avg(span), count(*) FOR k IN (0, 1, 2))")
+                        .formatted(dialect));
+
+        assertThat(run("SELECT lot, \"1_avg(span)\", \"2_avg(span)\" FROM cells_" + dialect + " ORDER BY 1"))
+                .containsExactly("0|02:00:00|null", "1|06:00:00|null");
+        assertThat(run("SELECT list_avg(list(to_microseconds(n // 7))) FROM range(10) r(n)"))
+                .containsExactly("00:00:00");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"duckdb", "postgres"})
+    void thousandsOfValuesArePlannedInTime(String dialect) throws SQLException {
+        String rows = IntStream.range(0, 8_000)
+                .mapToObj(n -> "(%s, %s)".formatted(2 * n, 2 * n + 1))
+                .collect(Collectors.joining(", "));
+        run("SET statement_timeout = '20s'; SET tidewater.dialect = " + dialect);
+
+        assertThat(run("SELECT max(least(b - a, 5)) FROM (VALUES " + rows + ") v(a, b)"))
+                .containsExactly("1");
+    }
+
+    /** PostgreSQL refuses the row. A column has no place for a length. */
     @Test
-    void expectedFailureAPivotRefusesAnAverageOfIntervals() {
-        String pivot = "SELECT * FROM (SELECT 1 AS k, INTERVAL '1 day' AS span) PIVOT (avg(span) FOR k IN (1))";
-        assertThatThrownBy(() -> run(pivot)).hasMessageContaining("exactly one aggregate");
+    void expectedFailureAVarcharTakesLongerText() throws SQLException {
+        run("CREATE TABLE coded (code varchar(2)); INSERT INTO coded VALUES ('abc')");
+
+        assertThat(run("FROM coded")).containsExactly("abc");
+    }
+
+    /** PostgreSQL has {@code current_date} and 0.1. */
+    @Test
+    void expectedFailureOfTheLabelOfACastClockAndARealInARow() throws SQLException {
+        assertThat(run("SELECT text FROM (SELECT current_date::text) q")).hasSize(1);
+        assertThat(run("SELECT q FROM (SELECT 0.1::real AS r) q")).containsExactly("{\"r\":0.10000000149011612}");
     }
 
     @Test

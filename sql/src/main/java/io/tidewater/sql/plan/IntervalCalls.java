@@ -1,12 +1,12 @@
 package io.tidewater.sql.plan;
 
+import io.tidewater.sql.postgres.Translator;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Select;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -19,14 +19,10 @@ enum IntervalCalls {
     ONLY_OF_SOURCES,
     POSSIBLE;
 
-    private static final Set<String> WRONG = Set.of("avg", "mean", "least", "greatest");
     private static final Pattern MAKERS = Pattern.compile("-|subtract|age|normalized_interval|to_(\\w+s|millennia)");
 
     static IntervalCalls in(Query query) {
-        List<Expr> calls = query.allNodes()
-                .map(node -> node instanceof Expr.Window window ? window.call() : node)
-                .filter(node -> node instanceof Expr.Call call && WRONG.contains(call.name()))
-                .toList();
+        List<Expr> calls = query.allNodes().filter(Translator::mayCorrect).toList();
         if (calls.isEmpty()) {
             return NONE;
         }

@@ -128,6 +128,16 @@ final class CallRules {
 
     private Term rounded(Expr.Call call, Term value, Term given) {
         Term places = terms.describedAs(given, "INTEGER");
+        if (places.expr().contains(node -> node instanceof Expr.Name || node instanceof Expr.Subquery)
+                && (value.kind() == TypeKind.UNKNOWN
+                        || (value.kind() == TypeKind.NUMERIC
+                                && !TypeKind.of(value.sqlType()).isWhole()))) {
+            // DuckDB rounds a decimal only to constant places.
+            Optional<Term> exact = numerics.call(call.name(), List.of(numerics.of(numerics.digits(value)), places));
+            if (exact.isPresent()) {
+                return exact.get();
+            }
+        }
         Term result = rounded(call, List.of(value, terms.withStandIn(places)));
         if (result.kind() != TypeKind.NUMERIC) {
             return result;
@@ -320,6 +330,13 @@ final class CallRules {
         TypeKind kind = terms.require(left).with(terms.require(right));
         if (divides && kind == TypeKind.UNKNOWN) {
             return terms.fill("$1 // $2", operands);
+        }
+        if (divides
+                && left.kind() == TypeKind.INTERVAL
+                && (right.kind().isNumber() || right.kind() == TypeKind.UNKNOWN)
+                && !left.traits().isVolatile()
+                && !right.traits().isVolatile()) {
+            return intervals.quotient(left, right.orDigits());
         }
         if (!kind.isNumber()) {
             List<Term> typed = List.of(left, right);

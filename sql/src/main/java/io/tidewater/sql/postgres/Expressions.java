@@ -357,7 +357,7 @@ final class Expressions {
                 && TAKES_LIST.matcher(call.name()).matches();
         Expr rebuilt = expr.mapChildren(child -> {
             if (isLambda(child)) {
-                return lambda(child, names, operands);
+                return lambda(corrected(child, expr, names), names, operands);
             }
             // There generate_series can only be DuckDB's, which makes a list.
             operands.add(
@@ -372,8 +372,16 @@ final class Expressions {
         if (expr.children().stream().anyMatch(Expressions::isLambda)) {
             return terms.over(rebuilt, operands);
         }
+        if (Intervals.mayBeWrong(expr) && BoundColumns.expands(expr) && mayGiveIntervals(rebuilt, names)) {
+            return new Intervals(terms).correctedWhereInterval(rebuilt, operands);
+        }
         if (!isRewritten) {
             return new Intervals(terms).corrected(rebuilt, operands).orElseGet(() -> terms.over(rebuilt, operands));
+        }
+        Optional<Term> corrected =
+                Intervals.isOnlyDuckDbs(expr) ? new Intervals(terms).corrected(rebuilt, operands) : Optional.empty();
+        if (corrected.isPresent()) {
+            return corrected.get();
         }
         boolean isLastSubscript = Exprs.isOperation(expr, Operator.SLICE)
                 || (Exprs.isOperation(expr, Operator.ELEMENT) && !subscripted.contains(expr));
@@ -429,7 +437,33 @@ final class Expressions {
         return expr.mapChildren(_ -> next.next().expr());
     }
 
-    /** PostgreSQL has no lambdas, so one stays as it is. The columns that it names are operands of its function. */
+    /** For an expression with COLUMNS, which does not bind alone if it names a parameter or another relation. */
+    private boolean mayGiveIntervals(Expr expr, Namespace names) {
+        List<Namespace.Column> found = new BoundColumns(terms).of(Item.of(expr), names.from());
+        return (found.isEmpty() ? names.from() : found)
+                .stream()
+                        .anyMatch(column ->
+                                column.value().sqlType().matches(found.isEmpty() ? "(INTERVAL|TIME).*" : "INTERVAL"));
+    }
+
+    /** The lambda with {@link Intervals#corrected} calls. It runs over the first argument of {@code call}. */
+    private Expr corrected(Expr lambda, Expr call, Namespace names) {
+        if (!lambda.contains(Intervals::mayBeWrong)) {
+            return lambda;
+        }
+        Expr head = lambda.children().getFirst();
+        String element = translate(call.children().getFirst(), names).sqlType().replaceFirst("\\[\\d*]$", "");
+        int elementCount = call instanceof Expr.Call named && named.name().endsWith("reduce") ? 2 : 1;
+        List<Namespace.Column> parameters = new ArrayList<>();
+        head.nodes(Expr.Name.class)
+                .forEach(name -> parameters.add(Namespace.Column.of(
+                        name.path().getFirst(), parameters.size() < elementCount ? element : "BIGINT")));
+        Term body = new Expressions(terms, blocks, SqlDialect.DUCKDB)
+                .translate(lambda.children().getLast(), new Namespace(Namespace.Columns.of(parameters), names));
+        return Operator.LAMBDA.of(head, body.expr());
+    }
+
+    /** PostgreSQL has no lambdas, so one keeps DuckDB's meaning. The columns that it names are operands of its function. */
     private Expr lambda(Expr lambda, Namespace names, List<Term> operands) {
         List<String> own = lambda.nodes()
                 .filter(Expressions::isLambda)

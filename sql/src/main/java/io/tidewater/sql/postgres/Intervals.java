@@ -4,6 +4,7 @@ import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Item;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
@@ -15,22 +16,74 @@ record Intervals(Terms terms) {
             "date_part('day', $1)",
             "(60 * date_part('hour', $1) + date_part('minute', $1)) * 60000000 + date_part('microseconds', $1)");
 
+    private static final Set<String> WRONG = Set.of("avg", "mean", "list_avg", "least", "greatest");
+
+    /** Whether DuckDB gets this call or window wrong if it is of intervals. */
+    static boolean mayBeWrong(Expr expr) {
+        return WRONG.contains(nameOf(expr));
+    }
+
+    /** Whether it is one of those that PostgreSQL lacks. */
+    static boolean isOnlyDuckDbs(Expr expr) {
+        return nameOf(expr).equals("mean") || nameOf(expr).equals("list_avg");
+    }
+
+    private static String nameOf(Expr expr) {
+        return (expr instanceof Expr.Window window ? window.call() : expr) instanceof Expr.Call call ? call.name() : "";
+    }
+
     Term sum(Term value, boolean isDistinct, BiFunction<String, Term, Term> over) {
-        Stream<Term> sums = FIELDS.stream()
-                .map(field -> isDistinct
-                        ? terms.fill(
-                                "list_sum(list_transform($1, lambda pg_span: %s))"
-                                        .formatted(field.replace("$1", "pg_span")),
-                                over.apply("list", value))
-                        : over.apply("sum", terms.fill(field, value)));
-        return terms.fill(
-                "to_months(CAST($1 AS INTEGER)) + to_days(CAST($2 AS INTEGER)) + to_microseconds(CAST($3 AS BIGINT))",
-                sums.toList());
+        return ofFields(sums(value, isDistinct, over));
     }
 
     /** DuckDB's own adds the division's remainder to the microseconds. */
     Term average(Term value, boolean isDistinct, BiFunction<String, Term, Term> over) {
-        return terms.fill("$1 / $2", sum(value, isDistinct, over), over.apply("count", value));
+        List<Term> sums = sums(value, isDistinct, over);
+        return quotient(ofFields(sums), sums, terms.fill("nullif($1, 0)", over.apply("count", value)));
+    }
+
+    Term quotient(Term value, Term divisor) {
+        return quotient(
+                value, FIELDS.stream().map(field -> terms.fill(field, value)).toList(), divisor);
+    }
+
+    /** DuckDB multiplies by the reciprocal, which can fall just short of a whole month or half a microsecond. */
+    private Term quotient(Term value, List<Term> fields, Term divisor) {
+        return terms.fill(
+                        "$1 / $2 + CAST(trunc($3 / $2) - trunc($3 * (1 / $2)) AS BIGINT) * (to_months(1) - to_days(30))"
+                                + " + to_microseconds(CAST($4 / $2 AS BIGINT) - CAST($4 * (1 / $2) AS BIGINT))",
+                        value,
+                        terms.cast(divisor, "DOUBLE"),
+                        fields.getFirst(),
+                        fields.getLast())
+                .withKind(TypeKind.INTERVAL);
+    }
+
+    private List<Term> sums(Term value, boolean isDistinct, BiFunction<String, Term, Term> over) {
+        return isDistinct
+                ? sumsOfList(over.apply("list", value))
+                : FIELDS.stream()
+                        .map(field -> over.apply("sum", terms.fill(field, value)))
+                        .toList();
+    }
+
+    private List<Term> sumsOfList(Term list) {
+        return FIELDS.stream()
+                .map(field -> terms.fill(
+                        "list_sum(list_transform($1, lambda pg_span: %s))".formatted(field.replace("$1", "pg_span")),
+                        list))
+                .toList();
+    }
+
+    private Term ofFields(List<Term> fields) {
+        return terms.fill(
+                "to_months(CAST($1 AS INTEGER)) + to_days(CAST($2 AS INTEGER)) + to_microseconds(CAST($3 AS BIGINT))",
+                fields);
+    }
+
+    private Term averageOfList(Term list) {
+        List<Term> sums = sumsOfList(list);
+        return quotient(ofFields(sums), sums, terms.fill("nullif(list_count($1), 0)", list));
     }
 
     /**
@@ -41,14 +94,17 @@ record Intervals(Terms terms) {
         List<Term> values = given.reversed().stream()
                 .map(value -> Signatures.as(value, TypeKind.INTERVAL, terms))
                 .toList();
-        return terms.fill(
-                        name.equals("least") ? "list_min($1)" : "list_max($1)",
-                        terms.over(
-                                Expr.Call.of(
-                                        "list_value",
-                                        values.stream().map(Term::expr).toArray(Expr[]::new)),
-                                values))
+        return extremeOfList(name, listOf(values));
+    }
+
+    private Term extremeOfList(String name, Term list) {
+        return terms.fill(name.equals("least") ? "list_min($1)" : "list_max($1)", list)
                 .withKind(TypeKind.INTERVAL);
+    }
+
+    private Term listOf(List<Term> values) {
+        return terms.over(
+                Expr.Call.of("list_value", values.stream().map(Term::expr).toArray(Expr[]::new)), values);
     }
 
     /** For DuckDB's dialect. Empty if DuckDB computes the expression rightly. The operands are its children. */
@@ -56,7 +112,47 @@ record Intervals(Terms terms) {
         if (!((expr instanceof Expr.Window window ? window.call() : expr) instanceof Expr.Call call)) {
             return Optional.empty();
         }
-        BiFunction<String, Term, Term> over = (name, argument) -> {
+        return Optional.ofNullable(
+                switch (call.name()) {
+                    case "least", "greatest" -> areAmong(operands) ? extreme(call.name(), operands) : null;
+                    case "avg", "mean" ->
+                        call.arguments().size() == 1 && canAverage(call, operands.getFirst())
+                                ? average(operands.getFirst(), call.distinct(), overSameRows(expr, call, operands))
+                                : null;
+                    case "list_avg" ->
+                        operands.size() == 1
+                                        && operands.getFirst().sqlType().matches("INTERVAL\\[\\d*]")
+                                        && terms.mayUseLambdas()
+                                ? averageOfList(operands.getFirst())
+                                : null;
+                    default -> null;
+                });
+    }
+
+    /** For a call that {@link #mayBeWrong} over COLUMNS, which may have several types. Only by way of text does one expression bind for all. */
+    Term correctedWhereInterval(Expr expr, List<Term> operands) {
+        Expr.Call call = expr instanceof Expr.Window window ? window.call() : (Expr.Call) expr;
+        String asIntervals = "TRY_CAST(CAST($1 AS TEXT[]) AS INTERVAL[])";
+        Term right = switch (call.name()) {
+            case "least", "greatest" ->
+                extremeOfList(call.name(), terms.fill(asIntervals, listOf(operands.reversed())));
+            case "list_avg" -> averageOfList(terms.fill(asIntervals, operands.getFirst()));
+            default ->
+                average(
+                        terms.fill(
+                                "CAST(CASE WHEN typeof($1) = 'INTERVAL' THEN CAST($1 AS TEXT) END AS INTERVAL)",
+                                operands.getFirst()),
+                        call.distinct(),
+                        overSameRows(expr, call, operands));
+        };
+        return terms.fill(
+                "CASE WHEN typeof($1) = 'INTERVAL' THEN cast_to_type(CAST($2 AS TEXT), $1) ELSE $1 END",
+                terms.over(expr, operands),
+                right);
+    }
+
+    private BiFunction<String, Term, Term> overSameRows(Expr expr, Expr.Call call, List<Term> operands) {
+        return (name, argument) -> {
             Expr.Call other = new Expr.Call(
                     name, List.of(Item.of(argument.expr())), call.distinct(), call.orderBy(), call.filter());
             return terms.over(
@@ -67,15 +163,6 @@ record Intervals(Terms terms) {
                     Stream.concat(Stream.of(argument), operands.stream().skip(1))
                             .toList());
         };
-        return Optional.ofNullable(
-                switch (call.name()) {
-                    case "least", "greatest" -> areAmong(operands) ? extreme(call.name(), operands) : null;
-                    case "avg", "mean" ->
-                        call.arguments().size() == 1 && canAverage(call, operands.getFirst())
-                                ? average(operands.getFirst(), call.distinct(), over)
-                                : null;
-                    default -> null;
-                });
     }
 
     boolean canAverage(Expr.Call call, Term value) {

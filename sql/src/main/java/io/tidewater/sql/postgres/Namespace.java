@@ -38,6 +38,10 @@ final class Namespace {
             this("", name, name, value, false);
         }
 
+        static Column of(String name, String sqlType) {
+            return new Column(name, Term.of(Expr.Name.of(name), sqlType));
+        }
+
         Column hidden() {
             return new Column(relation, name, label, value, true, presence);
         }

@@ -4,7 +4,9 @@ import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Operator;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -133,7 +135,8 @@ final class OperationRules {
     }
 
     /** @param isFilter whether null and false have the same effect, as for an IN that is a condition of WHERE */
-    Term among(Operator operator, List<Term> operands, boolean isFilter) {
+    Term among(Operator operator, List<Term> given, boolean isFilter) {
+        List<Term> operands = describedWithoutColumns(given);
         Term value = operands.getFirst();
         List<Term> list = operands.subList(1, operands.size());
         boolean areRows = !value.fields().isEmpty()
@@ -183,6 +186,20 @@ final class OperationRules {
                     terms.operation(Operator.IN, operands));
         }
         return operator == Operator.IN ? any : terms.operation(Operator.NOT, List.of(any));
+    }
+
+    /** Each item of IN that names a column is compared by itself, and so gives no other its type. */
+    private List<Term> describedWithoutColumns(List<Term> operands) {
+        IntPredicate isUnited = place -> place == 0 || !operands.get(place).namesColumn();
+        Iterator<Term> united = conversions
+                .describedAlike(IntStream.range(0, operands.size())
+                        .filter(isUnited)
+                        .mapToObj(operands::get)
+                        .toList())
+                .iterator();
+        return IntStream.range(0, operands.size())
+                .mapToObj(place -> isUnited.test(place) ? united.next() : operands.get(place))
+                .toList();
     }
 
     private Term all(Operator operator, List<Term> conditions) {

@@ -4,7 +4,6 @@ import static io.tidewater.core.schema.Column.PARTITION;
 import static io.tidewater.core.schema.Column.POSITION;
 import static io.tidewater.core.schema.Column.SIGN;
 
-import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.sql.postgres.Namespace.Column;
@@ -18,7 +17,6 @@ import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import io.tidewater.sql.tree.SqlErrors;
-import io.tidewater.sql.tree.SqlPrinter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -41,13 +39,13 @@ final class SelectTranslator {
         }
     }
 
-    private record From(Relation relation, Columns columns) {}
+    record From(Relation relation, Columns columns) {}
 
     private final List<Column> hidden = Stream.of(PARTITION, POSITION)
-            .map(field -> column(field.name(), field.type().toString()).hidden())
+            .map(field -> Column.of(field.name(), field.type().toString()).hidden())
             .toList();
 
-    private final Column sign = column(SIGN.name(), SIGN.type().toString()).hidden();
+    private final Column sign = Column.of(SIGN.name(), SIGN.type().toString()).hidden();
 
     private final Terms terms;
     private final Translator.Catalog catalog;
@@ -186,7 +184,7 @@ final class SelectTranslator {
         for (Item item : select.items()) {
             Term value = expressions.item(item.value(), names);
             values.add(value);
-            items.add(new Item(value.expr(), nameOf(item, value.expr())));
+            items.add(new Item(value.expr(), nameOf(item, value.expr(), names)));
             if (!item.name().isEmpty()) {
                 names.addAlias(item.name(), value);
             }
@@ -209,16 +207,14 @@ final class SelectTranslator {
     }
 
     /** An item keeps the name that it would have had as it was written. */
-    private String nameOf(Item item, Expr translated) {
+    private String nameOf(Item item, Expr translated, Namespace names) {
         if (item.value() instanceof Expr.Name && !(translated instanceof Expr.Name)) {
             return item.columnName();
         }
-        return dialect == SqlDialect.DUCKDB
-                        && item.name().isEmpty()
-                        && !hasStar(translated)
-                        && !translated.equals(item.value())
-                ? SqlPrinter.display(item.value())
-                : item.name();
+        if (dialect == SqlDialect.POSTGRES || !item.name().isEmpty() || translated.equals(item.value())) {
+            return item.name();
+        }
+        return new BoundColumns(terms).labelOf(item.value(), names.from());
     }
 
     private Select withNamesAsMeant(Query query, Select written, Namespace names) {
@@ -315,7 +311,7 @@ final class SelectTranslator {
             if (isPlainStar(item.value())) {
                 columns.addAll(columnsOfStar(item.value(), names));
             } else if (hasStar(item.value())) {
-                columns.addAll(bound(Select.of(List.of(item), stub(names.from()), null)));
+                columns.addAll(new BoundColumns(terms).of(item, names.from()));
             } else {
                 columns.add(new Column(item.columnName(), values.get(index)));
             }
@@ -363,28 +359,12 @@ final class SelectTranslator {
                 From source = relation(pivot.source(), outer);
                 DigitColumns.forbidBeside(source.columns().list());
                 Namespace names = new Namespace(source.columns(), outer);
-                Relation.Pivot own = (Relation.Pivot) pivot.mapExpressions(
-                        expr -> expressions.translate(expr, names).expr());
-                Columns columns = new Columns(() -> bound(Select.of(
-                        List.of(Item.of(Expr.Star.ALL)),
-                        withSource(own, stub(source.columns().list())),
-                        null)));
+                From own = new PivotTranslator(terms, expressions, names).translate(pivot, source.relation());
                 yield new From(
-                        withSource(own, source.relation()),
-                        named(columns, Relation.Alias.of(pivot.alias().name())));
+                        own.relation(),
+                        named(own.columns(), Relation.Alias.of(pivot.alias().name())));
             }
         };
-    }
-
-    private static Relation withSource(Relation.Pivot pivot, Relation source) {
-        return new Relation.Pivot(
-                source,
-                pivot.aggregates(),
-                pivot.valueNames(),
-                pivot.axes(),
-                pivot.groups(),
-                pivot.includeNulls(),
-                pivot.alias());
     }
 
     private Columns columnsOf(String name) {
@@ -409,7 +389,7 @@ final class SelectTranslator {
                     case Translator.Stored stored ->
                         Stream.concat(
                                         stored.columns().stream().map(field -> {
-                                            Term value = column(field.name(), field.sqlType())
+                                            Term value = Column.of(field.name(), field.sqlType())
                                                     .value();
                                             return new Column(
                                                     field.name(),
@@ -438,9 +418,15 @@ final class SelectTranslator {
                     rows.forEach(row -> row.set(index, scaled.next()));
                 });
         Columns columns = new Columns(() -> IntStream.range(0, width)
-                .mapToObj(index -> new Column(
-                        "col" + index,
-                        terms.anyOf(rows.stream().map(row -> row.get(index)).toList())))
+                .mapToObj(index -> {
+                    List<Term> all = rows.stream().map(row -> row.get(index)).toList();
+                    return new Column(
+                            "col" + index,
+                            terms.anyOf(
+                                    dialect == SqlDialect.POSTGRES
+                                            ? all
+                                            : new BoundColumns(terms).withConstantsAsOne(all)));
+                })
                 .toList());
         return new From(
                 new Relation.Values(
@@ -477,10 +463,10 @@ final class SelectTranslator {
             } else {
                 Relation any = new Relation.TableFunction(
                         Expr.Call.of(name, Expr.Literal.of("{}")), false, Relation.Alias.of(""));
-                own.addAll(bound(Select.of(List.of(Item.of(Expr.Star.ALL)), any, null)));
+                own.addAll(new BoundColumns(terms).of(any));
             }
             if (function.withOrdinality()) {
-                own.add(column("ordinality", "BIGINT"));
+                own.add(Column.of("ordinality", "BIGINT"));
             }
             return own;
         });
@@ -523,27 +509,5 @@ final class SelectTranslator {
             }
             return named;
         });
-    }
-
-    /** The columns of what PostgreSQL lacks, and only DuckDB can list. */
-    private List<Column> bound(Select select) {
-        List<ResultColumn> found = terms.bind(Query.of(select));
-        return found.stream()
-                .map(column -> column(column.name(), column.sqlType()))
-                .toList();
-    }
-
-    private static Relation stub(List<Column> columns) {
-        List<Item> items = columns.stream()
-                .filter(column ->
-                        !column.isHidden() && !column.value().sqlType().isEmpty())
-                .map(column ->
-                        new Item(Expr.Cast.of(Expr.Literal.NULL, column.value().sqlType()), column.name()))
-                .toList();
-        return Terms.row(items, columns.isEmpty() ? "" : columns.getFirst().relation());
-    }
-
-    private static Column column(String name, String sqlType) {
-        return new Column(name, Term.of(Expr.Name.of(name), sqlType));
     }
 }

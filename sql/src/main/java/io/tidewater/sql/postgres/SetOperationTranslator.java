@@ -10,6 +10,7 @@ import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
+import io.tidewater.sql.tree.SetOperationKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,7 +46,8 @@ record SetOperationTranslator(Terms terms, SqlDialect dialect, Expressions expre
         });
         List<Query> sides = parts.stream().map(Block::query).toList();
         Namespace names = new Namespace(columns, outer);
-        Query rest = query.withBody(new Query.SetOperation(operation.operator(), sides));
+        Query rest = SetOperationKeys.numbered(query, key -> key.contains(Intervals::mayBeWrong))
+                .withBody(new Query.SetOperation(operation.operator(), sides));
         return new Block(
                 rest.mapExpressions(expr -> expressions.translate(expr, names).expr()), columns);
     }

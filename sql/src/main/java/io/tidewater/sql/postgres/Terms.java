@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class Terms {
     private static final long MAX_NODES = 2_000_000;
     private static final int LONG_DIGITS = 18;
+    private static final Pattern TYPED_BY_LENGTH =
+            Pattern.compile("-?(\\d{1,9}|[1-9]\\d{10,17}|(0|[1-9]\\d{0,17})\\.\\d{1,18})");
 
     /** Stands for a {@code numeric} parameter, so that what is computed from one never looks whole. See {@link Term#hasOpenScale}. */
     private static final String ANY_DECIMAL = "DECIMAL(1,0)";
@@ -158,7 +161,7 @@ final class Terms {
     }
 
     Term literal(Expr.Literal literal) {
-        Term plain = new Term(literal, Term.Traits.CONSTANT, () -> bind(literal, List.of()), null);
+        Term plain = new Term(literal, Term.Traits.CONSTANT, () -> bind(ofSameType(literal), List.of()), null);
         return switch (literal.kind()) {
             case STRING -> new Term(literal, Term.Traits.CONSTANT, () -> "TEXT", () -> TypeKind.UNKNOWN);
             case NULL_LITERAL -> plain.withKind(TypeKind.UNKNOWN);
@@ -241,7 +244,11 @@ final class Terms {
             throw SqlErrors.tooDeep();
         }
         return scaledLike(
-                new Term(expr, new Term.Traits(nodes, isConstant, isVolatile, false), () -> bind(expr, operands), null),
+                new Term(
+                        expr,
+                        new Term.Traits(nodes, isConstant, isVolatile, false),
+                        () -> bind(ofSameType(expr), operands),
+                        null),
                 operands);
     }
 
@@ -308,6 +315,18 @@ final class Terms {
         IdentityHashMap<Expr, Term> byExpr = new IdentityHashMap<>(operands.size());
         operands.forEach(operand -> byExpr.put(operand.expr(), operand));
         return byExpr;
+    }
+
+    /** One constant stands for all of its type, so that thousands of them take few bindings. */
+    private static Expr ofSameType(Expr expr) {
+        return switch (expr) {
+            case Expr.Cast(Expr.Literal _, String type, boolean orNull) ->
+                new Expr.Cast(Expr.Literal.NULL, type, orNull);
+            case Expr.Literal(Expr.Literal.Kind kind, String text)
+            when (kind == Expr.Literal.Kind.INTEGER || kind == Expr.Literal.Kind.NUMERIC)
+                    && TYPED_BY_LENGTH.matcher(text).matches() -> new Expr.Literal(kind, text.replaceAll("\\d", "1"));
+            default -> expr;
+        };
     }
 
     /** Each operand but a constant becomes a column, since DuckDB folds a function of a NULL into a NULL without a type. */

@@ -99,6 +99,11 @@ public final class Translator {
                 : 0;
     }
 
+    /** Whether this call or window is rewritten in DuckDB's dialect too, if it is of intervals. */
+    public static boolean mayCorrect(Expr expr) {
+        return Intervals.mayBeWrong(expr);
+    }
+
     /** Whether this dialect has a rule for the function, be it one that DuckDB lacks. */
     public static boolean knows(String function) {
         return Overloads.has(function) || function.equals(BareNames.UNQUOTED);

@@ -6,6 +6,7 @@ import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.table.PrimaryKey;
 import io.tidewater.spi.table.Stemming;
@@ -21,6 +22,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +61,7 @@ final class CatalogTables {
         return new ComputedTable(
                 "columns",
                 "table_name TEXT, column_name TEXT, ordinal INTEGER, type TEXT, nullable BOOLEAN,"
-                        + " primary_key_ordinal INTEGER",
+                        + " primary_key_ordinal INTEGER, postgres_dialect_type TEXT",
                 (access, deadline) -> names.all(access).stream().flatMap(entry -> columnRows(entry, access, deadline)));
     }
 
@@ -72,15 +74,50 @@ final class CatalogTables {
                         .toList();
             case VIEW ->
                 describe(views.compile(entry.table(), entry.view(), deadline).columns());
-            case PLAIN_VIEW ->
-                describe(selects.get()
-                        .describe(
-                                selects.get().parse("FROM " + Identifiers.quote(entry.name()), 0, deadline),
-                                access,
-                                deadline)
-                        .columns());
+            case PLAIN_VIEW -> describe(columnsOfQuery(entry, SqlDialect.DUCKDB, access, deadline));
             case INDEX -> List.of();
         };
+    }
+
+    private List<ResultColumn> columnsOfQuery(Entry view, SqlDialect dialect, Access access, Deadline deadline) {
+        String sql = dialect.mark("SELECT * FROM " + Identifiers.quote(view.name()));
+        return selects.get()
+                .describe(selects.get().parse(sql, 0, deadline), access, deadline)
+                .columns();
+    }
+
+    /** As a query in PostgreSQL's dialect has them, where a sum of INTEGERs is a BIGINT. */
+    private List<String> typesInPostgres(Entry entry, List<Described> columns, Access access, Deadline deadline) {
+        List<ResultColumn> shown = shownInPostgres(entry, access, deadline);
+        return IntStream.range(0, columns.size())
+                .mapToObj(index -> {
+                    String own = columns.get(index).type();
+                    String other =
+                            shown.size() == columns.size() ? shown.get(index).postgresType() : null;
+                    if (ResultColumn.UNKNOWN_TYPE.equals(other)) {
+                        return "TEXT";
+                    }
+                    boolean differs = other != null
+                            && !other.isEmpty()
+                            && (own.endsWith("]") || own.matches("INTEGER|BIGINT|HUGEINT|DOUBLE|DECIMAL\\(38, ?0\\)"))
+                            && !(own.startsWith("DECIMAL") && other.startsWith("DECIMAL"));
+                    return other != null && differs ? other.replaceFirst("^DECIMAL\\(.*\\)$", "DECIMAL") : own;
+                })
+                .toList();
+    }
+
+    /** None for a table, and for a view that the dialect refuses to read whole. */
+    private List<ResultColumn> shownInPostgres(Entry entry, Access access, Deadline deadline) {
+        try {
+            return entry.kind() == ObjectKind.VIEW || entry.kind() == ObjectKind.PLAIN_VIEW
+                    ? columnsOfQuery(entry, SqlDialect.POSTGRES, access, deadline)
+                    : List.of();
+        } catch (TidewaterException e) {
+            if (e.code().isTransient()) {
+                throw e;
+            }
+            return List.of();
+        }
     }
 
     static List<Described> describe(List<ResultColumn> columns) {
@@ -97,8 +134,10 @@ final class CatalogTables {
     private Stream<List<@Nullable Object>> columnRows(Entry entry, Access access, Deadline deadline) {
         List<List<@Nullable Object>> rows = new ArrayList<>();
         List<Described> columns;
+        List<String> inPostgres;
         try {
             columns = describe(entry, access, deadline);
+            inPostgres = typesInPostgres(entry, columns, access, deadline);
         } catch (TidewaterException e) {
             // One view that cannot be read, as when its sources are gone or closed to this caller, must not hide all
             // columns.
@@ -116,7 +155,8 @@ final class CatalogTables {
                     rows.size() + 1,
                     column.type(),
                     column.nullable(),
-                    inKey < 0 ? null : inKey + 1));
+                    inKey < 0 ? null : inKey + 1,
+                    inPostgres.get(rows.size())));
         }
         return rows.stream();
     }

@@ -22,6 +22,7 @@ final class PostgresSyntax {
     private static final String NO_LABEL = "?column?";
     private static final int SPELLING_BYTES = 40;
     private static final Pattern COUNT_OF_ROWS = Pattern.compile("(?i)\\d\\s++rows\\s*+[()]");
+    private static final int MAX_LABEL_BYTES = 63;
     private static final int REAL_BITS = 24;
     private static final Set<String> ONE_COLUMN_FUNCTIONS = Set.of("generate_series", "unnest");
     private static final Map<String, String> TYPE_LABELS = Map.of(
@@ -241,6 +242,8 @@ final class PostgresSyntax {
                     && spelling(item).equals("0")) {
                 // DuckDB reads 0x10 as 0 AS x10.
                 throw SqlErrors.notAsInPostgres("The number 0" + given, "write it in decimal");
+            } else if (isNew && given.getBytes(UTF_8).length > MAX_LABEL_BYTES) {
+                throw SqlErrors.notAsInPostgres("A label of over %s bytes".formatted(MAX_LABEL_BYTES), "shorten it");
             } else if (!given.isEmpty()) {
                 boolean isQuoted = sql.contains(Identifiers.quote(given)) || sql.contains("'" + given + "'");
                 ((ObjectNode) item).put("alias", isQuoted ? given : Identifiers.fold(given));

@@ -45,6 +45,7 @@ final class CatalogDefinitions {
         StringBuilder oids = new StringBuilder("CASE $1");
         for (PostgresType type : PostgresType.values()) {
             names.append(" WHEN %s THEN %s".formatted(type.oid(), Lexer.quote(type.displayName())));
+            names.append(" WHEN %s THEN %s".formatted(type.arrayOid(), Lexer.quote(type.displayName() + "[]")));
             type.sqlNames().forEach(name -> oids.append(" WHEN %s THEN %s".formatted(Lexer.quote(name), type.oid())));
         }
         functions.put("pg_name_of_type", names + " END");

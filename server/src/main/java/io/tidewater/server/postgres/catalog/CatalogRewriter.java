@@ -5,6 +5,7 @@ import io.tidewater.server.postgres.statement.Lexer;
 import io.tidewater.server.postgres.statement.StatementParser;
 import io.tidewater.server.postgres.wire.SqlState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -37,7 +38,6 @@ public final class CatalogRewriter {
     private static final Set<String> BARE_FUNCTIONS =
             Set.of("current_user", "session_user", "current_role", "current_schema", "current_catalog");
     private static final Set<String> ROW_FUNCTIONS = Set.of("generate_series", "unnest", "string_to_array");
-    private static final Set<String> AFTER_ITEMS = Set.of(",", "from", "union", "where", "order", "limit");
     private static final Map<String, String> TYPES =
             Map.of("oid", "BIGINT", "name", "TEXT", "regproc", "TEXT", "regnamespace", "TEXT", "char", "TEXT");
 
@@ -183,6 +183,10 @@ public final class CatalogRewriter {
         private final String sql;
         private final List<Lexeme> lexemes;
         private final Lexeme end;
+
+        /** The functions that were replaced, by the item that has its label from each. */
+        private final Map<WholeItems.Span, String> labels = new HashMap<>();
+
         private int next;
 
         Pass(String sql, List<Lexeme> lexemes, int start) {
@@ -200,11 +204,17 @@ public final class CatalogRewriter {
             List<String> parts = new ArrayList<>();
             long length = 0;
             boolean inItems = false;
+            int itemStart = -1;
             boolean inCast = namesRelation && peek(-2).is("cast") && peek(-1).is("(");
             while (next < lexemes.size() && !(depth > 1 && (closes(peek(0)) || (argument && peek(0).is(","))))) {
                 boolean beginsItem = inItems && (peek(-1).is("select") || peek(-1).is(","));
                 inItems = peek(0).is("select") || (inItems && !peek(0).is("from"));
+                itemStart = beginsItem ? next : itemStart;
                 step(parts, beginsItem, inCast);
+                String label = labels.get(new WholeItems.Span(itemStart, next));
+                if (label != null) {
+                    parts.add(" AS \"%s\"".formatted(label));
+                }
                 length += parts.isEmpty() ? 0 : parts.getLast().length();
                 if (length > StatementParser.MAX_CHARS) {
                     throw SqlState.LIMIT_EXCEEDED.error("The catalog query is too large");
@@ -295,10 +305,8 @@ public final class CatalogRewriter {
             boolean bare = word && (BARE_FUNCTIONS.contains(path) || (namesRelation && path.equals("user")));
             if ((peek(0).is("(") && isFunction(path) && !alias) || bare) {
                 String expanded = expand(path.equals("user") ? "current_user" : path, arguments());
-                boolean wholeItem = beginsItem
-                        && (peek(0).kind() == Lexeme.Kind.END
-                                || AFTER_ITEMS.stream().anyMatch(peek(0)::is));
-                return wholeItem ? "%s AS \"%s\"".formatted(expanded, path) : expanded;
+                WholeItems.around(lexemes, start, next).ifPresent(item -> labels.put(item, path));
+                return expanded;
             }
             if (namesRelation && peek(0).is("(") && ROW_FUNCTIONS.contains(path) && !beginsItem) {
                 return rowSource(path);

@@ -13,12 +13,14 @@ import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.server.postgres.wire.SqlState;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +29,13 @@ record ArrayResults(PostgresType element, ColumnType carrier, Function<String, O
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final Pattern ESCAPED_BYTE = Pattern.compile("\\\\x(..)");
 
+    /** @param lengths of each dimension. An empty array has none */
+    private record Parsed(List<Integer> lengths, ColumnVector elements) {}
+
     /** Null for any other column. */
     static @Nullable ArrayResults of(ResultColumn column) {
-        return switch (column.postgresType()) {
+        String type = column.postgresType();
+        return switch (type == null || !type.endsWith("][]") ? type : type.replaceFirst("(\\[])+$", "[]")) {
             case "BLOB[]" -> new ArrayResults(PostgresType.BYTEA, ColumnType.BLOB, ArrayResults::bytesOf);
             case "FLOAT[]" -> new ArrayResults(PostgresType.FLOAT4, ColumnType.REAL, Float::valueOf);
             case "INTERVAL[]" -> new ArrayResults(PostgresType.INTERVAL, ColumnType.TEXT, text -> text);
@@ -38,8 +44,9 @@ record ArrayResults(PostgresType element, ColumnType carrier, Function<String, O
     }
 
     void writeText(String json, ByteBuf out) {
-        ColumnVector elements = elementsOf(json);
-        StringJoiner array = new StringJoiner(",", "{", "}");
+        Parsed parsed = parsed(json);
+        ColumnVector elements = parsed.elements;
+        List<String> array = new ArrayList<>();
         ByteBuf scratch = Unpooled.buffer();
         for (int index = 0; index < elements.rowCount(); index++) {
             String text = "NULL";
@@ -49,17 +56,22 @@ record ArrayResults(PostgresType element, ColumnType carrier, Function<String, O
             }
             array.add(text.contains(" ") || text.contains("\\") ? '"' + text + '"' : text);
         }
-        out.writeCharSequence(array.toString(), US_ASCII);
+        for (int length : parsed.lengths.reversed()) {
+            array = array.stream()
+                    .gather(Gatherers.windowFixed(length))
+                    .map(part -> "{" + String.join(",", part) + "}")
+                    .toList();
+        }
+        out.writeCharSequence(array.isEmpty() ? "{}" : array.getFirst(), US_ASCII);
     }
 
     void writeBinary(String json, ByteBuf out) {
-        ColumnVector elements = elementsOf(json);
+        Parsed parsed = parsed(json);
+        ColumnVector elements = parsed.elements;
         int count = elements.rowCount();
         boolean hasNulls = IntStream.range(0, count).anyMatch(elements::isNull);
-        out.writeInt(Math.min(count, 1)).writeInt(hasNulls ? 1 : 0).writeInt(element.oid());
-        if (count > 0) {
-            out.writeInt(count).writeInt(1);
-        }
+        out.writeInt(parsed.lengths.size()).writeInt(hasNulls ? 1 : 0).writeInt(element.oid());
+        parsed.lengths.forEach(length -> out.writeInt(length).writeInt(1));
         for (int index = 0; index < count; index++) {
             int lengthAt = out.writerIndex();
             out.writeInt(-1);
@@ -70,16 +82,26 @@ record ArrayResults(PostgresType element, ColumnType carrier, Function<String, O
         }
     }
 
-    private ColumnVector elementsOf(String json) {
-        BatchBuilder elements = new BatchBuilder(List.of(new Column(0, "element", carrier, true)));
+    private Parsed parsed(String json) {
+        List<JsonNode> level;
         try {
-            for (JsonNode node : JSON.readTree(json)) {
-                elements.column(0).add(node.isNull() ? null : parse.apply(node.asText()));
-            }
+            level = List.of(JSON.readTree(json));
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException(e);
         }
-        return elements.build().column(0);
+        List<Integer> lengths = new ArrayList<>();
+        while (level.stream().anyMatch(JsonNode::isArray)) {
+            int length = level.getFirst().size();
+            if (level.stream().anyMatch(part -> part.size() != length)) {
+                throw SqlState.DATA_EXCEPTION.error("The parts of an array of several dimensions must have one length");
+            }
+            lengths.add(length);
+            level = level.stream().flatMap(JsonNode::valueStream).toList();
+        }
+        BatchBuilder elements = new BatchBuilder(List.of(new Column(0, "element", carrier, true)));
+        level.forEach(node -> elements.column(0).add(node.isNull() ? null : parse.apply(node.asText())));
+        return new Parsed(
+                level.isEmpty() ? List.of() : lengths, elements.build().column(0));
     }
 
     /** From DuckDB's spelling. */

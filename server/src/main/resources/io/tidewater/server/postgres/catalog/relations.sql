@@ -7,10 +7,12 @@ pg_relations = SELECT CAST(16384 + hash(table_id, name) % 2000000000 AS BIGINT) 
 
 pg_fields = SELECT r.oid AS relation_oid, c.table_name, c.column_name, c.ordinal, c.nullable, c.primary_key_ordinal,
     coalesce(pg_oid_of_type(regexp_replace(c.type, '\(\d+, ?\d+\)$', '')),
-             CASE WHEN regexp_matches(c.type, '^(STRUCT|MAP|UNION)|\]$') THEN 114 ELSE 25 END) AS type_oid,
+             CASE WHEN starts_with(c.type, 'BLOB[]') THEN 1001 WHEN starts_with(c.type, 'FLOAT[]') THEN 1021
+                  WHEN starts_with(c.type, 'INTERVAL[]') THEN 1187
+                  WHEN regexp_matches(c.type, '^(STRUCT|MAP|UNION)|\]$') THEN 114 ELSE 25 END) AS type_oid,
     TRY_CAST(regexp_extract(c.type, '^DECIMAL\((\d+), ?\d+\)$', 1) AS INTEGER) AS digits,
     TRY_CAST(regexp_extract(c.type, '^DECIMAL\(\d+, ?(\d+)\)$', 1) AS INTEGER) AS fraction_digits
-  FROM system.columns c JOIN pg_relations r ON r.name = c.table_name;
+  FROM (SELECT * REPLACE (postgres_dialect_type AS type) FROM system.columns) c JOIN pg_relations r ON r.name = c.table_name;
 
 pg_namespace = SELECT oid, nspname, 10 AS nspowner, CAST(NULL AS TEXT[]) AS nspacl
   FROM (VALUES (11, 'pg_catalog'), (12, 'information_schema'), (2200, 'public')) n(oid, nspname);
@@ -32,11 +34,16 @@ pg_class = SELECT oid, name AS relname, 2200 AS relnamespace, 0 AS reltype, 0 AS
   FROM (SELECT oid, name, kind, primary_key FROM pg_relations
         UNION ALL SELECT oid + 2000000000, name || '_pkey', 'key', NULL FROM pg_relations WHERE primary_key IS NOT NULL);
 
+pg_types_and_arrays = SELECT oid, typname, typlen, 0 AS typelem, typarray,
+    typname || CASE WHEN regexp_matches(typname, '^(date|time|interval|numeric|uuid|json)') THEN '_' ELSE '' END AS stem
+  FROM pg_known_types
+  UNION ALL SELECT typarray, '_' || typname, -1, oid, 0, 'array_' FROM pg_known_types;
+
 pg_attribute = SELECT relation_oid AS attrelid, column_name AS attname, type_oid AS atttypid, t.typlen AS attlen,
     ordinal AS attnum, coalesce(digits * 65536 + fraction_digits + 4, -1) AS atttypmod, 0 AS attndims,
     NOT nullable AS attnotnull, false AS atthasdef, '' AS attidentity, '' AS attgenerated, false AS attisdropped,
     0 AS attcollation, 'p' AS attstorage, '' AS attcompression, -1 AS attstattarget, CAST(NULL AS TEXT[]) AS attacl
-  FROM pg_fields JOIN pg_known_types t ON t.oid = type_oid;
+  FROM pg_fields JOIN pg_types_and_arrays t ON t.oid = type_oid;
 
 pg_type = SELECT oid, typname, 11 AS typnamespace, 10 AS typowner, typlen, 'b' AS typtype, ',' AS typdelim, 0 AS typrelid,
     typelem, typarray, false AS typnotnull, 0 AS typbasetype, -1 AS typtypmod,
@@ -46,10 +53,7 @@ pg_type = SELECT oid, typname, 11 AS typnamespace, 10 AS typowner, typlen, 'b' A
       WHEN typname IN ('date', 'time', 'timestamp', 'timestamptz') THEN 'D'
       WHEN typname IN ('int2', 'int4', 'int8', 'oid', 'float4', 'float8', 'numeric') THEN 'N'
       WHEN typname IN ('text', 'name', 'bpchar', 'varchar') THEN 'S' ELSE 'U' END AS typcategory
-  FROM (SELECT oid, typname, typlen, 0 AS typelem, typarray,
-          typname || CASE WHEN regexp_matches(typname, '^(date|time|interval|numeric|uuid|json)') THEN '_' ELSE '' END AS stem
-        FROM pg_known_types
-        UNION ALL SELECT typarray, '_' || typname, -1, oid, 0, 'array_' FROM pg_known_types);
+  FROM pg_types_and_arrays;
 
 pg_tables = SELECT 'public' AS schemaname, name AS tablename, 'tidewater' AS tableowner FROM pg_relations WHERE kind = 'table';
 
@@ -80,7 +84,7 @@ information_schema.columns = SELECT 'tidewater' AS table_catalog, 'public' AS ta
     CASE WHEN nullable THEN 'YES' ELSE 'NO' END AS is_nullable, pg_name_of_type(type_oid) AS data_type,
     CAST(NULL AS INTEGER) AS character_maximum_length, digits AS numeric_precision, fraction_digits AS numeric_scale,
     'pg_catalog' AS udt_schema, t.typname AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated
-  FROM pg_fields JOIN pg_known_types t ON t.oid = type_oid ORDER BY table_name, ordinal;
+  FROM pg_fields JOIN pg_types_and_arrays t ON t.oid = type_oid ORDER BY table_name, ordinal;
 
 -- A primary key is both a constraint and an index, under one OID.
 pg_primary_keys = SELECT relation_oid + 2000000000 AS oid, relation_oid, table_name, table_name || '_pkey' AS name,
