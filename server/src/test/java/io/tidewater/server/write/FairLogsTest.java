@@ -118,6 +118,17 @@ class FairLogsTest implements PartitionLogs {
         logs.requireRoom(1 << 20);
     }
 
+    /** A known issue: floods should leave half of the queue to quiet producers. */
+    @Test
+    void expectedFailureOfAQuietWriteBehindOneThatIsLargerThanTheQueue() {
+        LongStream.range(0, 3).forEach(sequence -> write("flood", sequence, FLOOD_BYTES, 30_000));
+        write("large", 0, 1 << 20, 30_000);
+
+        assertThat(TidewaterException.from(write("quiet", 0, 10, 30_000).exceptionNow())
+                        .code())
+                .isEqualTo(ErrorCode.OVERLOADED);
+    }
+
     @Test
     void writesWithoutRoomOrTimeAreRefusedWithAHintAndNeverPassedOn() {
         List<CompletableFuture<WriteAck>> flood = new ArrayList<>();
