@@ -13,4 +13,4 @@ Once a collection leaves over 80% of the heap in use, that third is not handed o
 
 **Cost.** A node takes about 21,000 native waits for each GiB of `node.memory`, so fewer than 200,000 under 10 GiB. A batch of reads takes more rounds while the pool is busy. Room for the collector comes only after a collection has shown the need.
 
-**Test.** `HeapBudgetTest` and `LeaderWaitsTest.waitsBeyondTheirMemoryAreRefusedUntilOthersEnd`.
+**Test.** `HeapBudgetTest`, `FoundRowsTest` and `LeaderWaitsTest.waitsBeyondTheirMemoryAreRefusedUntilOthersEnd`.

@@ -14,6 +14,8 @@ import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.ErasureCondition;
+import io.tidewater.spi.node.HeapBudget;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.sql.Conversions;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.Deletion;
@@ -83,6 +85,7 @@ final class Deletes {
     private final Supplier<Cuts> cuts;
     private final Catalog catalog;
     private final Cluster cluster;
+    private final HeapBudget foundPositions;
 
     Deletes(Selects selects, QueryLog log, QueryReaders readers, Cluster cluster) {
         this.selects = selects;
@@ -90,6 +93,12 @@ final class Deletes {
         this.cuts = readers.cuts();
         this.catalog = readers.catalog();
         this.cluster = cluster;
+        this.foundPositions = log.node().memory().newBudget(log.node().bytesFor(MemoryShare.FOUND_POSITIONS));
+    }
+
+    /** It lasts until the statement ends. */
+    HeapBudget.Claim claimForPositions(RunningQuery query) {
+        return query.hold(foundPositions.newClaim(), HeapBudget.Claim::close);
     }
 
     boolean storesPositions() {
@@ -116,7 +125,9 @@ final class Deletes {
             return keepingCondition(begun, UnaryOperator.identity(), query);
         }
         ConditionForm form = begun.plan.form();
-        FoundRows found = asPartOf(query, List.of(begun.at), part -> find(begun, form == ConditionForm.TIMES, part));
+        HeapBudget.Claim memory = claimForPositions(query);
+        FoundRows found =
+                asPartOf(query, List.of(begun.at), part -> find(begun, form == ConditionForm.TIMES, memory, part));
         boolean keepsCondition = switch (form) {
             case TIMES -> found.count() > MAX_ROWS_BY_TIME || found.positions().isEmpty();
             case NUMBERS -> found.positions().isEmpty();
@@ -136,9 +147,9 @@ final class Deletes {
     }
 
     /** It stops once they are too many. */
-    private FoundRows find(Begun begun, boolean isByTime, RunningQuery query) {
-        FoundRows found =
-                new FoundRows(begun.table, Floors.NONE, isByTime ? FoundRows.SMALL_BYTES : FoundRows.MAX_BYTES);
+    private FoundRows find(Begun begun, boolean isByTime, HeapBudget.Claim memory, RunningQuery query) {
+        FoundRows found = new FoundRows(
+                begun.table, Floors.NONE, isByTime ? FoundRows.SMALL_BYTES : FoundRows.MAX_BYTES, memory::resize);
         try (BatchStream rows = selects.plan(begun.plan.positions(), query).start()) {
             for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {
                 found.add(batch);
