@@ -135,7 +135,7 @@ class PostgresBlocksTest extends PostgresFixture {
                             run("SAVEPOINT " + name);
                         }
                     }))
-                    .isEqualTo("53200");
+                    .isEqualTo("54000");
             connection.rollback();
         }
     }

@@ -59,7 +59,7 @@ public final class HeapBudget {
 
         /** Fails with {@link ErrorCode#TOO_LARGE} if no holder could ever have so much. */
         public void requirePossible(long bytes) {
-            pool.overdraft().requirePossible(bytes);
+            pool.overdraft().requirePossible(bytes, maxBytes);
         }
 
         @Override

@@ -56,11 +56,17 @@ final class Overdraft {
     }
 
     void requirePossible(long bytes) {
-        if (bytes > ceilingBytes) {
+        requirePossible(bytes, ceilingBytes);
+    }
+
+    /** @param maxBytes the borrower's own limit, which may be lower */
+    void requirePossible(long bytes, long maxBytes) {
+        long limitBytes = Math.min(maxBytes, ceilingBytes);
+        if (bytes > limitBytes) {
             throw new TidewaterException(
                     ErrorCode.TOO_LARGE,
                     "This takes more than the %s MiB of memory that this node has for one request or connection; send less at once, or shorter values, or raise node.memory"
-                            .formatted(ceilingBytes >> 20));
+                            .formatted(limitBytes >> 20));
         }
     }
 

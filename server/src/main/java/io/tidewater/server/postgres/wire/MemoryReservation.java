@@ -41,6 +41,7 @@ public final class MemoryReservation implements AutoCloseable {
             return;
         }
         try {
+            requirePossible(connectionBytes.get() + more);
             ofConnection.resize(connectionBytes.get() + more);
         } catch (TidewaterException e) {
             throw e.code() == ErrorCode.TOO_LARGE
