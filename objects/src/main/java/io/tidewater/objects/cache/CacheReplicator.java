@@ -3,6 +3,7 @@ package io.tidewater.objects.cache;
 import io.netty.buffer.ByteBuf;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Rendezvous;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Empty;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +42,7 @@ final class CacheReplicator implements AutoCloseable {
     private static final long COPY_MILLIS = 30_000;
     private static final long PACE_MILLIS = 500;
     private static final int MAX_DISOWNED = 1_024;
+    private static final int MAX_OFF_DUTY_ASKED = 2;
 
     /** Whole blocks of an object. */
     private record Span(String key, long sizeBytes, long offset, int length) {
@@ -78,6 +81,7 @@ final class CacheReplicator implements AutoCloseable {
     private final Task copying;
     private final LongAdder copiedBytes;
     private final LongAdder borrowedBytes;
+    private volatile List<String> offDuty = List.of();
 
     CacheReplicator(NodeContext node, ObjectStore store, CacheSpace space, BlockFetcher fetcher) {
         this.peers = node.peers();
@@ -108,6 +112,11 @@ final class CacheReplicator implements AutoCloseable {
         if (recent.setOthers(nodes)) {
             copying.wake();
         }
+    }
+
+    /** Takes the other nodes that run, but get no queries or new copies for now. */
+    void setOffDuty(List<String> nodes) {
+        offDuty = nodes;
     }
 
     void noteWritten(String key, long sizeBytes) {
@@ -143,7 +152,7 @@ final class CacheReplicator implements AutoCloseable {
                 return null;
             }
         }
-        for (String holder : recent.holdersOf(key)) {
+        for (String holder : lendersOf(key)) {
             try {
                 byte[] bytes = readFrom(holder, new Span(key, sizeBytes, offset, length), deadline);
                 borrowedBytes.add(length);
@@ -160,6 +169,13 @@ final class CacheReplicator implements AutoCloseable {
         copying.close();
         waiters.close();
         readers.close();
+    }
+
+    /** A node that is cold or slow is still quicker than a store that is slow or down. */
+    private List<String> lendersOf(String key) {
+        Stream<String> last =
+                offDuty.stream().sorted(Rendezvous.orderFor(key)).limit(store.isSlow() ? MAX_OFF_DUTY_ASKED : 0);
+        return Stream.concat(recent.holdersOf(key).stream(), last).toList();
     }
 
     private long copyNext() {
@@ -216,7 +232,8 @@ final class CacheReplicator implements AutoCloseable {
     }
 
     private byte[] readLocally(Span span) {
-        if (!recent.contains(span.key())) {
+        // A restart forgets which of the cached objects are recent.
+        if (!recent.contains(span.key()) && !store.isSlow()) {
             return new byte[0];
         }
         Slot slot = space.lease(span.key(), span.sizeBytes());

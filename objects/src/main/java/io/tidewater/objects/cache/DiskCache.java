@@ -34,7 +34,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -147,14 +149,18 @@ public final class DiskCache implements FileCache, AutoCloseable {
     /** From now on, recent objects have a second copy on another of the cluster's query nodes. */
     public void shareWith(Cluster cluster, String self) {
         shared.replicator().serve();
-        cluster.subscribe(state -> shared.replicator()
-                .setOthers(state.members().values().stream()
-                        .filter(member ->
-                                member.state().isRunning() && member.roles().contains(Member.Role.QUERY))
-                        .map(Member::id)
-                        .filter(node -> !node.equals(self))
-                        .sorted()
-                        .toList()));
+        cluster.subscribe(state -> {
+            Function<Predicate<Member>, List<String>> others = which -> state.members().values().stream()
+                    .filter(member -> member.state().isRunning() && which.test(member))
+                    .map(Member::id)
+                    .filter(node -> !node.equals(self))
+                    .sorted()
+                    .toList();
+            shared.replicator().setOthers(others.apply(member -> member.roles().contains(Member.Role.QUERY)));
+            shared.replicator()
+                    .setOffDuty(others.apply(
+                            member -> member.duty() == Member.Duty.SLOW || member.duty() == Member.Duty.PREPARING));
+        });
     }
 
     /**

@@ -75,6 +75,25 @@ class CacheReplicatorTest {
     }
 
     @Test
+    void inAnOutageAWriterLendsItsFileThoughItHasRestartedAndIsOffDuty() {
+        readAndAwaitCopy();
+        store.setDown(true);
+        nodes.remove(STANDBY).close();
+        caches.get("a").close();
+        nodes.get("a").close();
+        nodes.put("a", new LoopbackNode("a", nodes.get("a").context().directory(), Map.of()));
+        caches.put("a", DiskCache.open(nodes.get("a").context(), store));
+        caches.get("a").replicator().serve();
+        LoopbackNode.introduce(nodes.values());
+        caches.get(THIRD).replicator().setOthers(List.of());
+        caches.get(THIRD).replicator().setOffDuty(List.of("a"));
+
+        assertThat(read(caches.get(THIRD))).isZero();
+        assertThat(caches.get(THIRD).replicator().borrow("never cached", 100, 0, 100, soon()))
+                .isNull();
+    }
+
+    @Test
     void theCopyMovesWhenItsNodeIsLostAndGoesWithTheOriginal() {
         readAndAwaitCopy();
         caches.get("a").replicator().setOthers(List.of(THIRD));
