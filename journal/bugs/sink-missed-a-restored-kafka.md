@@ -22,6 +22,6 @@ A partition that regains both its epoch and its end unseen answers just as it wo
 
 **Cost.** One more status call and one fetch for each opening, and about 25 bytes in a bookmark, which earlier nodes overlook. An answer of an earlier epoch opens the partition again. A task fails if only a cut-off broker answers it for five minutes, and can then be restarted.
 
-**What is left.** A transform may change timestamps, so a connector that has one stores no witness. Compaction can remove the record at that offset, and a producer can give it the same timestamp. An independent tester (a model) showed that a transaction's marker can take that offset too. A missing record would prove the loss only in a topic that was never compacted, and Kafka tells just today's policy. A loss that only the witness would show is then missed.
+**What is left.** One timestamp [was too weak a witness](sink-missed-reused-offsets-under-transforms.md).
 
-**Tests.** `SinkTaskTest.aKafkaThatWasPutBackIsAnErrorAtOnceAndForGood`, and the six after it.
+**Tests.** `LostTailTest.aKafkaThatWasPutBackIsAnErrorAtOnceAndForGood`, and the five after it.

@@ -19,4 +19,4 @@ The admin client has no such call, so the sink's consumer seeks there and lets K
 
 **What is left.** Until a sink has seen the loss, the reused offsets have tokens. Nodes cannot ask Kafka.
 
-**Tests.** `SinkTaskTest.aLostTailStaysAnErrorWhenOtherRecordsHaveItsOffsets`, and `KafkaConnectTest.aTailThatKafkaLostAndFilledAgainStopsTheTaskAndItsTokens` with a real broker.
+**Tests.** `LostTailTest.aLostTailStaysAnErrorWhenOtherRecordsHaveItsOffsets`, and `KafkaConnectTest.aTailThatKafkaLostAndFilledAgainStopsTheTaskAndItsTokens` with a real broker.

@@ -11,4 +11,4 @@ A low end still fails the task where there is no epoch, or where [a replaced lea
 
 **Cost.** Rows wait for as long as the old leader is the one that answers.
 
-**Test.** `SinkTaskTest.aReplacedLeaderThatStillAnswersIsWaitedOut`.
+**Test.** `LostTailTest.aReplacedLeaderThatStillAnswersIsWaitedOut`.

@@ -1,6 +1,5 @@
 package io.tidewater.kafka;
 
-import io.tidewater.core.KafkaBookmark.Witness;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -8,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.sink.SinkRecord;
 
 /** What the sink needs to know of Kafka, and Connect does not tell a task. No call blocks. */
 interface Brokers extends AutoCloseable {
@@ -29,8 +29,13 @@ interface Brokers extends AutoCloseable {
     /** Whether a later leader than that of this epoch began below the offset, and so gave out offsets again. */
     CompletableFuture<Boolean> wasTruncated(TopicPartition partition, int leaderEpoch, long offset);
 
-    /** Whether another record has its offset. If none has, as after compaction, it is not. */
-    CompletableFuture<Boolean> isReplaced(TopicPartition partition, Witness witness);
+    /** The record from which Connect has made this one. */
+    RawRecord originalOf(SinkRecord record);
+
+    /** The record at this offset, even an aborted one. If there is none, it may give the next. */
+    CompletableFuture<Optional<RawRecord>> firstFrom(TopicPartition partition, long offset);
+
+    CompletableFuture<Optional<RawRecord>> firstLaterThan(TopicPartition partition, long timestamp);
 
     /** What the connector's consumer group has committed. */
     CompletableFuture<Optional<OffsetAndMetadata>> committed(TopicPartition partition);

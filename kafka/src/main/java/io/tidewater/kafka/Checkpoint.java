@@ -16,13 +16,22 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * @param origin where reading began, and begins again if a restore loses every batch
  * @param written a bookmark's next offset, or {@link #NOTHING}
  * @param next the offsets from {@code written}, or else from {@code origin}, to below this one gave no rows
+ * @param witness of the records below {@code next}
  */
-record Checkpoint(long tableId, String topicId, int leaderEpoch, String key, long origin, long written, long next) {
+record Checkpoint(
+        long tableId,
+        String topicId,
+        int leaderEpoch,
+        String key,
+        long origin,
+        long written,
+        long next,
+        Witness witness) {
     static final long NO_TABLE = 0;
     static final long NOTHING = -1;
 
     private static final Pattern FORMAT =
-            Pattern.compile("tidewater:(-?\\d+):([^:@]+)(?:@(-?\\d+))?:([^:]+):(\\d+):(-?\\d+):(\\d+)");
+            Pattern.compile("tidewater:(-?\\d+):([^:@]+)(?:@(-?\\d+))?:([^:]+):(\\d+):(-?\\d+):(\\d+):?([^:]*)");
 
     /** Empty for a commit that the sink did not make, such as an operator's. */
     static Optional<Checkpoint> of(OffsetAndMetadata commit) {
@@ -35,11 +44,12 @@ record Checkpoint(long tableId, String topicId, int leaderEpoch, String key, lon
                         parts.group(4),
                         Long.parseLong(parts.group(5)),
                         Long.parseLong(parts.group(6)),
-                        Long.parseLong(parts.group(7))));
+                        Long.parseLong(parts.group(7)),
+                        Witness.parse(parts.group(8))));
     }
 
-    Checkpoint at(long newWritten, long newNext) {
-        return new Checkpoint(tableId, topicId, leaderEpoch, key, origin, newWritten, newNext);
+    Checkpoint at(long newWritten, long newNext, Witness newWitness) {
+        return new Checkpoint(tableId, topicId, leaderEpoch, key, origin, newWritten, newNext, newWitness);
     }
 
     /** In place of an offset beyond what its consumer has given, Connect would commit one of its own without metadata. */
@@ -54,6 +64,7 @@ record Checkpoint(long tableId, String topicId, int leaderEpoch, String key, lon
                         key,
                         "" + origin,
                         "" + written,
-                        "" + next));
+                        "" + next,
+                        witness.text()));
     }
 }

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 
 import io.tidewater.core.KafkaBookmark;
-import io.tidewater.core.KafkaBookmark.Witness;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
@@ -25,17 +26,24 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.connect.runtime.InternalSinkRecord;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Asks the brokers with an admin client, and with a consumer that belongs to no group. */
+/** Asks the brokers with an admin client, and with consumers that belong to no group. */
 final class KafkaBrokers implements Brokers {
+    private static final Logger LOG = LoggerFactory.getLogger(KafkaBrokers.class);
     private static final Duration READ_LIMIT = Duration.ofMillis(500);
     private static final Duration VALIDATE_LIMIT = Duration.ofSeconds(10);
 
@@ -43,8 +51,8 @@ final class KafkaBrokers implements Brokers {
     private final Admin admin;
     private final ExecutorService reading = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("tidewater-kafka-reader").daemon().factory());
-    /** Owned by the reading thread, and made when it is first needed. */
-    private @Nullable KafkaConsumer<byte[], byte[]> reader;
+    /** By isolation level. Owned by the reading thread, and made when they are first needed. */
+    private final Map<String, KafkaConsumer<byte[], byte[]>> readers = new HashMap<>();
 
     KafkaBrokers(SinkConfig config) {
         this.config = config;
@@ -119,19 +127,37 @@ final class KafkaBrokers implements Brokers {
     }
 
     @Override
-    public CompletableFuture<Boolean> isReplaced(TopicPartition partition, Witness witness) {
-        return CompletableFuture.supplyAsync(() -> findsAnother(partition, witness), reading);
+    public RawRecord originalOf(SinkRecord record) {
+        // Connect's API does not show the epoch, and a transform can change the timestamp.
+        return RawRecord.of(((InternalSinkRecord) record).context().original());
+    }
+
+    @Override
+    public CompletableFuture<Optional<RawRecord>> firstFrom(TopicPartition partition, long offset) {
+        return find(partition, consumer -> readFirst(consumer, partition, offset));
+    }
+
+    @Override
+    public CompletableFuture<Optional<RawRecord>> firstLaterThan(TopicPartition partition, long timestamp) {
+        return find(partition, consumer -> {
+            OffsetAndTimestamp first = consumer.offsetsForTimes(
+                            Map.of(partition, Math.max(0, timestamp + 1)), VALIDATE_LIMIT)
+                    .get(partition);
+            return Optional.ofNullable(first)
+                    .flatMap(found -> readFirst(consumer, partition, found.offset()))
+                    .filter(record -> record.timestamp() > timestamp);
+        });
     }
 
     @Override
     public void close() {
         admin.close(Duration.ZERO);
-        reading.execute(() -> Optional.ofNullable(reader).ifPresent(KafkaConsumer::close));
+        reading.execute(() -> readers.values().forEach(KafkaConsumer::close));
         reading.shutdown();
     }
 
-    private KafkaConsumer<byte[], byte[]> readerOf(TopicPartition partition) {
-        if (reader == null) {
+    private KafkaConsumer<byte[], byte[]> readerOf(TopicPartition partition, String isolationLevel) {
+        KafkaConsumer<byte[], byte[]> reader = readers.computeIfAbsent(isolationLevel, _ -> {
             Map<String, Object> settings = config.kafkaSettings();
             settings.remove("group.id");
             settings.put("group.protocol", "classic");
@@ -139,15 +165,15 @@ final class KafkaBrokers implements Brokers {
             settings.put("allow.auto.create.topics", false);
             settings.put("max.poll.records", 1);
             settings.put("fetch.max.wait.ms", 50);
-            settings.put("isolation.level", config.isolationLevel());
-            reader = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
-        }
+            settings.put("isolation.level", isolationLevel);
+            return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        });
         reader.assign(List.of(partition));
         return reader;
     }
 
     private long read(TopicPartition partition, long offset) {
-        KafkaConsumer<byte[], byte[]> consumer = readerOf(partition);
+        KafkaConsumer<byte[], byte[]> consumer = readerOf(partition, config.isolationLevel());
         try {
             consumer.seek(partition, offset);
             List<ConsumerRecord<byte[], byte[]>> records =
@@ -160,30 +186,45 @@ final class KafkaBrokers implements Brokers {
         }
     }
 
-    private boolean findsAnother(TopicPartition partition, Witness witness) {
-        KafkaConsumer<byte[], byte[]> consumer = readerOf(partition);
-        try {
-            consumer.seek(partition, witness.offset());
-            for (long polls = VALIDATE_LIMIT.dividedBy(READ_LIMIT); polls > 0; polls--) {
-                List<ConsumerRecord<byte[], byte[]>> records =
-                        consumer.poll(READ_LIMIT).records(partition);
-                if (consumer.position(partition, READ_LIMIT) > witness.offset()) {
-                    return records.stream()
-                            .anyMatch(record ->
-                                    record.offset() == witness.offset() && record.timestamp() != witness.timestamp());
-                }
+    private CompletableFuture<Optional<RawRecord>> find(
+            TopicPartition partition, Function<KafkaConsumer<byte[], byte[]>, Optional<RawRecord>> search) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    KafkaConsumer<byte[], byte[]> consumer =
+                            readerOf(partition, IsolationLevel.READ_UNCOMMITTED.toString());
+                    try {
+                        return search.apply(consumer);
+                    } catch (OffsetOutOfRangeException _) {
+                        return Optional.empty();
+                    } catch (AuthorizationException e) {
+                        LOG.warn(
+                                "The sink's own client may not read {}, so it can miss reused offsets: {}",
+                                partition,
+                                e.toString());
+                        return Optional.empty();
+                    } finally {
+                        consumer.unsubscribe();
+                    }
+                },
+                reading);
+    }
+
+    private static Optional<RawRecord> readFirst(
+            KafkaConsumer<byte[], byte[]> consumer, TopicPartition partition, long offset) {
+        consumer.seek(partition, offset);
+        for (long polls = VALIDATE_LIMIT.dividedBy(READ_LIMIT); polls > 0; polls--) {
+            List<ConsumerRecord<byte[], byte[]>> records =
+                    consumer.poll(READ_LIMIT).records(partition);
+            if (consumer.position(partition, READ_LIMIT) > offset) {
+                return records.stream().findFirst().map(RawRecord::of);
             }
-            throw new TimeoutException("Offset %s of %s was not read in time".formatted(witness.offset(), partition));
-        } catch (OffsetOutOfRangeException _) {
-            return false;
-        } finally {
-            consumer.unsubscribe();
         }
+        throw new TimeoutException("Offset %s of %s was not read in time".formatted(offset, partition));
     }
 
     /** A consumer checks a position against the end of its epoch, but only if it knows the leader when it seeks. */
     private boolean isValid(TopicPartition partition, OffsetAndMetadata position) {
-        KafkaConsumer<byte[], byte[]> consumer = readerOf(partition);
+        KafkaConsumer<byte[], byte[]> consumer = readerOf(partition, config.isolationLevel());
         try {
             consumer.endOffsets(List.of(partition), VALIDATE_LIMIT);
             consumer.seek(partition, position);

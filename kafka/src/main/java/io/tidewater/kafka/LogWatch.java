@@ -19,6 +19,10 @@ final class LogWatch {
     private static final Logger LOG = LoggerFactory.getLogger(LogWatch.class);
     private static final long INTERVAL_MILLIS = 2_000;
     private static final long READ_AGAIN_MILLIS = 30_000;
+    /** No Kafka is stopped, put back from a backup and started between two answers that are closer than this. */
+    private static final long LATE_MILLIS = INTERVAL_MILLIS + 1_000;
+
+    private record Dropped(long offset, CompletableFuture<Optional<RawRecord>> found) {}
 
     private record Asked(Question question, CompletableFuture<Optional<Log>> answer) {}
 
@@ -28,8 +32,14 @@ final class LogWatch {
     private @Nullable Asked asked;
     private long askedMillis;
     private boolean failed;
-    /** Kafka may come back from a backup, with the same epoch and a higher end. */
+    /** What was read before an outage, but not yet trusted, may be gone after it. */
     private boolean wasKafkaAway;
+
+    private long answeredMillis;
+    /** Kafka may come back from a backup with the same epoch and a higher end, so a late answer waits for this. */
+    private @Nullable CompletableFuture<Boolean> isAnotherLog;
+
+    private @Nullable Dropped dropped;
 
     private long quietAt;
     private long quietSinceMillis;
@@ -43,6 +53,7 @@ final class LogWatch {
         this.offsets = offsets;
         this.brokers = brokers;
         this.askedMillis = nowMillis;
+        this.answeredMillis = nowMillis;
         this.quietSinceMillis = nowMillis;
     }
 
@@ -57,8 +68,19 @@ final class LogWatch {
         askedMillis = nowMillis;
     }
 
+    /** Connect has read this far. If it has dropped the last record, as a filter does, that is fetched for the witness. */
+    void onConsumed(long consumed) {
+        if (consumed > offsets.next() && dropped == null) {
+            dropped = new Dropped(consumed - 1, brokers.firstFrom(partition, consumed - 1));
+        }
+    }
+
     /** False if the table or the partition's leader has changed, or Kafka is back. What is not yet trusted must then be read again. */
     boolean advance(boolean paused, long nowMillis) {
+        if (dropped != null && dropped.found().isDone()) {
+            pass(dropped);
+            dropped = null;
+        }
         if (paused || quietAt != offsets.next()) {
             quietAt = offsets.next();
             quietSinceMillis = nowMillis;
@@ -73,10 +95,10 @@ final class LogWatch {
             return true;
         }
         Asked done = asked;
-        asked = null;
         failed = done.answer().isCompletedExceptionally()
                 && isPassing(done.answer().exceptionNow());
         if (failed) {
+            asked = null;
             wasKafkaAway |= done.answer().exceptionNow() instanceof RetriableException;
             LOG.warn(
                     "{} or its table was not described: {}",
@@ -88,6 +110,20 @@ final class LogWatch {
         if (log == null || wasKafkaAway || offsets.hasOtherLeader(log)) {
             return false;
         }
+        if (isAnotherLog == null) {
+            isAnotherLog = nowMillis - answeredMillis > LATE_MILLIS && offsets.mayBeIn(log)
+                    ? new WitnessCheck(brokers, partition, offsets.trustedWitness()).findsAnotherLog()
+                    : CompletableFuture.completedFuture(false);
+            answeredMillis = nowMillis;
+        }
+        if (!isAnotherLog.isDone()) {
+            return true;
+        }
+        if (isAnotherLog.join()) {
+            throw offsets.truncated();
+        }
+        isAnotherLog = null;
+        asked = null;
         failed = !offsets.onAnswer(done.question(), log);
         if (failed) {
             LOG.warn("The broker that described {} is behind what has been read: {}", partition, log);
@@ -97,6 +133,17 @@ final class LogWatch {
             explainSilence(log, nowMillis);
         }
         return true;
+    }
+
+    /** After a failed read, the next commit tries again. */
+    private void pass(Dropped last) {
+        if (!last.found().isCompletedExceptionally() && last.offset() >= offsets.next()) {
+            last.found()
+                    .resultNow()
+                    .filter(record -> record.offset() == last.offset())
+                    .ifPresent(offsets::take);
+            offsets.skipTo(last.offset() + 1);
+        }
     }
 
     private static boolean isPassing(Throwable failure) {

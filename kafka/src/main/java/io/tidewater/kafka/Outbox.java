@@ -1,7 +1,6 @@
 package io.tidewater.kafka;
 
 import io.tidewater.core.KafkaBookmark;
-import io.tidewater.core.KafkaBookmark.Witness;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.kafka.Destination.Writer;
 import java.util.ArrayDeque;
@@ -11,7 +10,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's rows, from their records until they are replicated. A batch leaves once all that its bookmark passes is
@@ -20,30 +18,25 @@ import org.jspecify.annotations.Nullable;
 final class Outbox {
     private static final int BATCH_BYTES = 256 << 10;
 
-    private record Full(
-            ColumnBatch rows, long nextOffset, @Nullable Witness witness) {}
+    private record Full(ColumnBatch rows, long nextOffset, Witness witness) {}
 
-    private record Sent(long sizeBytes, long nextOffset, CompletableFuture<?> replicated) {}
+    private record Sent(long sizeBytes, long nextOffset, Witness witness, CompletableFuture<?> replicated) {}
 
     private record Report(long offset, Future<?> stored) {}
 
     private final Writer writer;
     private final PartitionOffsets offsets;
     private final String connector;
-    private final boolean hasTransforms;
     private final RowBatch open;
     private final Deque<Full> full = new ArrayDeque<>();
     private final Deque<Sent> sent = new ArrayDeque<>();
     private final Deque<Report> reports = new ArrayDeque<>();
     private long heldBytes;
-    private long lastOffset;
-    private @Nullable Long lastTimestamp;
 
     Outbox(Writer writer, PartitionOffsets offsets, SinkConfig config) {
         this.writer = writer;
         this.offsets = offsets;
         this.connector = config.connectorChecksum();
-        this.hasTransforms = config.hasTransforms();
         this.open = new RowBatch(writer.shape().schema(), config);
     }
 
@@ -52,27 +45,26 @@ final class Outbox {
     }
 
     /** @throws org.apache.kafka.connect.errors.DataException if the record is bad; it is not taken then */
-    void add(SinkRecord record) {
+    void add(SinkRecord record, RawRecord original) {
         open.add(record);
-        lastOffset = record.originalKafkaOffset();
-        lastTimestamp = record.timestamp();
-        offsets.take(lastOffset);
+        offsets.take(original);
         if (open.sizeBytes() >= BATCH_BYTES) {
             seal();
         }
     }
 
-    void addReport(long offset, Future<?> stored) {
-        reports.add(new Report(offset, stored));
-        offsets.take(offset);
+    void addReport(RawRecord original, Future<?> stored) {
+        reports.add(new Report(original.offset(), stored));
+        offsets.take(original);
     }
 
     /** Rows wait for company only while a batch is under way, so batches grow with the load and need no timer. */
     void advance() {
         while (!sent.isEmpty() && sent.element().replicated().isDone()) {
-            sent.element().replicated().join();
-            heldBytes -= sent.element().sizeBytes();
-            offsets.onReplicated(sent.remove().nextOffset());
+            Sent batch = sent.remove();
+            batch.replicated().join();
+            heldBytes -= batch.sizeBytes();
+            offsets.onReplicated(batch.nextOffset(), batch.witness());
         }
         if (sent.isEmpty() && full.isEmpty()) {
             seal();
@@ -100,9 +92,7 @@ final class Outbox {
 
     private void seal() {
         if (open.sizeBytes() > 0) {
-            // A transform may have changed the timestamp.
-            Witness witness = hasTransforms || lastTimestamp == null ? null : new Witness(lastOffset, lastTimestamp);
-            full.add(new Full(open.take(), offsets.next(), witness));
+            full.add(new Full(open.take(), offsets.next(), offsets.witness()));
             heldBytes += full.getLast().rows().sizeBytes();
         }
     }
@@ -122,9 +112,12 @@ final class Outbox {
                     offsets.checkpoint().topicId(),
                     connector,
                     offsets.checkpoint().leaderEpoch(),
-                    batch.witness());
+                    batch.witness().text());
             sent.add(new Sent(
-                    batch.rows().sizeBytes(), batch.nextOffset(), writer.send(batch.rows(), bookmark.toString())));
+                    batch.rows().sizeBytes(),
+                    batch.nextOffset(),
+                    batch.witness(),
+                    writer.send(batch.rows(), bookmark.toString())));
         }
     }
 

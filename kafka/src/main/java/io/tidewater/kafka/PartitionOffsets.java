@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A new leader may lack the log's tail, and give its offsets to other records. So all answers are of one leader epoch, which
  * is stored with the offsets. Under a later one, reading goes on only if that began at the stored offset or beyond.
  * Within one epoch the log's end never falls, unless Kafka was put back from a backup.
+ * Another log can pass both tests, so a {@link Witness} is stored too.
  */
 final class PartitionOffsets {
     private static final long NONE = Long.MAX_VALUE;
@@ -31,7 +32,7 @@ final class PartitionOffsets {
                     .formatted(SinkConfig.PREFIX);
 
     /** How far reading had come when the brokers were asked, and the first gap that their answer must explain. */
-    record Question(long next, long gap) {}
+    record Question(long next, long gap, Witness witness) {}
 
     private final TopicPartition partition;
     private final String truncationMarker;
@@ -39,6 +40,8 @@ final class PartitionOffsets {
     private Checkpoint checkpoint;
     private long next;
     private long trusted;
+    private final Witness.Builder witness;
+    private Witness trustedWitness;
     /** The first gap that no answer has explained. */
     private long gap = NONE;
     /** The first gap since the latest question. */
@@ -50,6 +53,9 @@ final class PartitionOffsets {
         this.partition = partition;
         this.checkpoint = checkpoint;
         this.next = checkpoint.next();
+        this.trusted = next;
+        this.trustedWitness = checkpoint.witness();
+        this.witness = new Witness.Builder(trustedWitness);
     }
 
     /**
@@ -96,10 +102,14 @@ final class PartitionOffsets {
         int epoch = further.filter(own -> own.next() > written || own.leaderEpoch() <= log.leaderEpoch())
                 .map(Checkpoint::leaderEpoch)
                 .orElse(bookmark == null ? NO_EPOCH : bookmark.leaderEpoch());
+        Witness witness = further.filter(own -> own.next() > written)
+                .map(Checkpoint::witness)
+                .orElse(bookmark == null ? Witness.NONE : Witness.parse(bookmark.witness()));
         if (next < log.start()) {
             long lostFrom = next;
             next = chosen.filter(offset -> offset >= log.start()).orElseThrow(() -> lost(partition, lostFrom, log));
             epoch = NO_EPOCH;
+            witness = Witness.NONE;
         }
         if (epoch == NO_EPOCH || log.leaderEpoch() == NO_EPOCH) {
             requireEnd(partition, next, log);
@@ -108,11 +118,18 @@ final class PartitionOffsets {
                 partition,
                 config.getString(SinkConfig.PREFIX),
                 epoch,
-                new Checkpoint(tableId, log.topicId(), log.leaderEpoch(), config.keyChecksum(), origin, written, next));
+                new Checkpoint(
+                        tableId,
+                        log.topicId(),
+                        log.leaderEpoch(),
+                        config.keyChecksum(),
+                        origin,
+                        written,
+                        next,
+                        witness));
         if (log.leaderEpoch() == epoch && log.end() < next) {
             throw offsets.truncated();
         }
-        offsets.trusted = next;
         return offsets;
     }
 
@@ -135,7 +152,7 @@ final class PartitionOffsets {
     ConnectException truncated() {
         return new OffsetsReusedException(
                 truncationMarker,
-                partition + " was cut short below offset " + next
+                partition + " was cut short below offset " + trusted
                         + ", up to which it had been read. Kafka has lost records, and gives their offsets to others. "
                         + START_OVER);
     }
@@ -150,6 +167,16 @@ final class PartitionOffsets {
         return trusted;
     }
 
+    /** Of the records below {@link #next}. */
+    Witness witness() {
+        return witness.build();
+    }
+
+    /** Of those below {@link #trusted}. */
+    Witness trustedWitness() {
+        return trustedWitness;
+    }
+
     boolean isAllTrusted() {
         return trusted == next;
     }
@@ -159,10 +186,11 @@ final class PartitionOffsets {
         return checkpoint;
     }
 
-    /** A new record has become a row, or was reported. */
-    void take(long offset) {
-        skipTo(offset);
-        next = offset + 1;
+    /** A new record has become a row, or was reported or dropped. */
+    void take(RawRecord record) {
+        skipTo(record.offset());
+        next = record.offset() + 1;
+        witness.add(record);
     }
 
     /** The consumer has come this far with nothing more for the sink. */
@@ -177,7 +205,12 @@ final class PartitionOffsets {
     /** One question is open at a time. One that gets no answer is simply asked again. */
     Question ask() {
         laterGap = NONE;
-        return new Question(next, gap);
+        return new Question(next, gap, witness());
+    }
+
+    /** Whether only its records could show that the log lacks some that are trusted. */
+    boolean mayBeIn(Log log) {
+        return log.topicId().equals(checkpoint.topicId()) && log.end() >= trusted;
     }
 
     boolean hasOtherLeader(Log log) {
@@ -205,6 +238,7 @@ final class PartitionOffsets {
         }
         gap = laterGap;
         trusted = question.next();
+        trustedWitness = question.witness();
         return true;
     }
 
@@ -231,14 +265,14 @@ final class PartitionOffsets {
         }
     }
 
-    void onReplicated(long bookmarkOffset) {
-        checkpoint = checkpoint.at(bookmarkOffset, bookmarkOffset);
+    void onReplicated(long bookmarkOffset, Witness ofBookmark) {
+        checkpoint = checkpoint.at(bookmarkOffset, bookmarkOffset, ofBookmark);
     }
 
     /** Every record that was taken is replicated, reported or meant to give no row. */
     void onDrained() {
         if (trusted() > checkpoint.next()) {
-            checkpoint = checkpoint.at(checkpoint.written(), trusted());
+            checkpoint = checkpoint.at(checkpoint.written(), trusted(), trustedWitness);
         }
     }
 

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.KafkaBookmark;
-import io.tidewater.core.KafkaBookmark.Witness;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.kafka.Brokers.Log;
 import io.tidewater.kafka.Destination.Shape;
@@ -144,11 +143,11 @@ final class PartitionSink {
         }
         try {
             if (record.value() == null && ignoresTombstones) {
-                run.offsets().take(offset);
+                run.offsets().take(brokers.originalOf(record));
             } else if (run.outbox() == null) {
                 drainFor(new Change(offset, NewColumns.statements(table, null, record, sample(polled), config), true));
             } else {
-                run.outbox().add(record);
+                run.outbox().add(record, brokers.originalOf(record));
             }
         } catch (DataException e) {
             onBadRecord(run, record, polled, e);
@@ -218,7 +217,7 @@ final class PartitionSink {
     /** @param consumed the offset after the last record that Connect has read, even if a transform dropped it */
     Optional<OffsetAndMetadata> toCommit(long consumed) {
         if (run != null && !draining && !rewinding) {
-            run.offsets().skipTo(consumed);
+            run.log().onConsumed(consumed);
         }
         return committable.map(checkpoint -> checkpoint.toCommit(consumed));
     }
@@ -268,9 +267,9 @@ final class PartitionSink {
             draining = true;
         } else if (outbox == null) {
             Outbox.requireStored(offset, reporter.report(record, bad));
-            current.offsets().take(offset);
+            current.offsets().take(brokers.originalOf(record));
         } else {
-            outbox.addReport(offset, reporter.report(record, bad));
+            outbox.addReport(brokers.originalOf(record), reporter.report(record, bad));
         }
     }
 
@@ -410,12 +409,11 @@ final class PartitionSink {
                 opened.log(),
                 opened.assigned(),
                 config);
-        return new Checking(offsets, wasTruncated(writer, offsets, bookmark == null ? null : bookmark.witness()));
+        return new Checking(offsets, wasTruncated(writer, offsets));
     }
 
     /** The signs of a loss can pass as the log grows, so one that was seen is marked in the table. */
-    private CompletableFuture<Boolean> wasTruncated(
-            @Nullable Writer writer, PartitionOffsets offsets, @Nullable Witness witness) {
+    private CompletableFuture<Boolean> wasTruncated(@Nullable Writer writer, PartitionOffsets offsets) {
         CompletableFuture<Boolean> found = writer == null
                 ? completedFuture(false)
                 : writer.generationOf(offsets.truncationMarker()).thenApply(marks -> marks > 0);
@@ -425,8 +423,9 @@ final class PartitionSink {
             found = found.thenCompose(
                     is -> is ? completedFuture(true) : brokers.wasTruncated(partition, epoch.getAsInt(), next));
         }
-        if (witness != null && !offsets.isAheadOfLeader()) {
-            found = found.thenCompose(is -> is ? completedFuture(true) : brokers.isReplaced(partition, witness));
+        if (!offsets.isAheadOfLeader()) {
+            var check = new WitnessCheck(brokers, partition, offsets.witness());
+            found = found.thenCompose(is -> is ? completedFuture(true) : check.findsAnotherLog());
         }
         return found;
     }

@@ -203,10 +203,6 @@ final class SinkConfig extends AbstractConfig {
         return consumerSetting("auto.offset.reset", "earliest").equals("latest");
     }
 
-    boolean hasTransforms() {
-        return !other("transforms").isBlank();
-    }
-
     String connectorChecksum() {
         return checksum(other("name"), 8);
     }

@@ -2,7 +2,6 @@ package io.tidewater.kafka;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tidewater.core.KafkaBookmark.Witness;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.connect.sink.SinkRecord;
 
 /** One partition's log, and its group's commit. */
 final class FakeTopic implements Brokers {
@@ -23,17 +23,18 @@ final class FakeTopic implements Brokers {
     static final Object FILTERED = "filtered";
 
     final NavigableMap<Long, Object> records = new TreeMap<>();
-    final Map<Long, Long> timestamps = new HashMap<>();
     String id = "first";
     int leaderEpoch;
     int replicas = 3;
     long start;
     long end;
+    long nextTimestamp;
     OffsetAndMetadata committed;
     boolean answers = true;
     /** If not null, a leader that has been replaced answers with this. */
     Log stale;
 
+    private final Map<Long, RawRecord> originals = new HashMap<>();
     private final NavigableMap<Integer, Long> epochStarts = new TreeMap<>();
 
     /** Each has its offset as its ID. */
@@ -44,7 +45,7 @@ final class FakeTopic implements Brokers {
     }
 
     void append(Object value) {
-        timestamps.merge(end, 1L, Long::sum);
+        originals.put(end, new RawRecord(end, leaderEpoch, nextTimestamp++));
         records.put(end++, value);
     }
 
@@ -76,9 +77,28 @@ final class FakeTopic implements Brokers {
     }
 
     @Override
-    public CompletableFuture<Boolean> isReplaced(TopicPartition partition, Witness witness) {
-        return completedFuture(
-                records.containsKey(witness.offset()) && timestamps.get(witness.offset()) != witness.timestamp());
+    public RawRecord originalOf(SinkRecord record) {
+        return originals.get(record.originalKafkaOffset());
+    }
+
+    @Override
+    public CompletableFuture<Optional<RawRecord>> firstFrom(TopicPartition partition, long offset) {
+        return completedFuture(Optional.ofNullable(records.ceilingKey(offset))
+                .filter(_ -> offset >= start)
+                .map(originals::get));
+    }
+
+    @Override
+    public CompletableFuture<Optional<RawRecord>> firstLaterThan(TopicPartition partition, long timestamp) {
+        return completedFuture(records.keySet().stream()
+                .map(originals::get)
+                .filter(record -> record.timestamp() > timestamp)
+                .findFirst());
+    }
+
+    /** Leaves no record in this range, as compaction or the markers of transactions do. */
+    void clear(long from, long until) {
+        records.subMap(from, until).clear();
     }
 
     void makeAgain() {

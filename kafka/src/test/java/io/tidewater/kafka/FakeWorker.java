@@ -26,9 +26,9 @@ final class FakeWorker implements SinkTaskContext {
     String renamedTo = PARTITION.topic();
     boolean paused;
     long position;
+    long nowMillis;
 
     private final FakeTopic topic;
-    private long nowMillis;
     private Long rewind;
     private long consumed;
     private boolean inCall;
@@ -73,8 +73,7 @@ final class FakeWorker implements SinkTaskContext {
                 if (!entry.getValue().equals(FakeTopic.FILTERED)) {
                     var record =
                             new SinkRecord(PARTITION.topic(), 0, null, null, null, entry.getValue(), entry.getKey());
-                    polled.add(record.newRecord(
-                            renamedTo, 0, null, null, null, record.value(), topic.timestamps.get(entry.getKey())));
+                    polled.add(record.newRecord(renamedTo, 0, null, null, null, record.value(), null));
                 }
             }
             position = topic.records.ceilingKey(position) == null ? topic.end : position;

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.core.KafkaBookmark;
 import io.tidewater.core.KafkaMarkers;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
@@ -15,20 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
-/** The task between a fake worker, topic and cluster, on one thread and a fake clock. */
-class SinkTaskTest {
+class SinkTaskTest extends SinkFixture {
     private static final Map<String, Object> BAD = Map.of("id", "many");
 
     private static final Map<String, String> LATEST = Map.of("consumer.override.auto.offset.reset", "latest");
-
-    private FakeTopic topic = new FakeTopic();
-    private FakeCluster cluster = new FakeCluster();
 
     @Test
     void aTaskThatRunsOnAfterARebalanceWritesNothingTwice() {
@@ -247,145 +239,6 @@ class SinkTaskTest {
         settle(worker);
 
         assertThat(worker.reported).containsExactly(1L, 2L);
-    }
-
-    @Test
-    void aLogThatWasCutShortIsAnError() {
-        topic.appendRows(5);
-        running().revoke();
-        topic.elect(3);
-
-        assertThatThrownBy(this::running).hasMessageContaining("was cut short below offset 5");
-    }
-
-    @Test
-    void aLogThatWasCutShortIsAnErrorWithoutLeaderEpochsToo() {
-        topic.leaderEpoch = KafkaBookmark.NO_EPOCH;
-        topic.appendRows(5);
-        running().revoke();
-        topic.records.tailMap(3L).clear();
-        topic.end = 3;
-
-        assertThatThrownBy(this::running).hasMessageContaining("ends at offset 3, but has been read up to 5");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"1, 3, false", "1, 3, true", "0, 1, false", "0, 1, true"})
-    void aKafkaThatWasPutBackIsAnErrorAtOnceAndForGood(int epoch, int replicas, boolean restarts) {
-        topic.replicas = replicas;
-        FakeWorker worker = havingReadFiveInEpochOne();
-        topic.putBack(epoch, 3);
-
-        assertIsCutShortForGood(restarts ? worker(Map.of()) : worker);
-    }
-
-    @Test
-    void aLeaderOfAnEarlierEpochThatTakesRecordsHasNotBeenReplaced() {
-        FakeWorker worker = havingReadFiveInEpochOne();
-        topic.putBack(0, 3);
-        settle(worker);
-        topic.appendRows(10);
-
-        assertIsCutShortForGood(worker);
-    }
-
-    @Test
-    void anEarlierEpochDoesNotStallATaskForEver() {
-        FakeWorker worker = havingReadFiveInEpochOne();
-        topic.stale = new Brokers.Log(topic.id, 0, 0, 3, topic.replicas);
-
-        assertThatThrownBy(() -> range(0, 11).forEach(_ -> settle(worker))).hasMessageContaining("cut off");
-        topic.stale = null;
-        topic.appendRows(1);
-        running();
-        assertThat(cluster.ids()).isEqualTo(range(0, 6));
-    }
-
-    @Test
-    void aTaskGoesOnAfterKafkaWasPutBackWithAllThatWasRead() {
-        topic.replicas = 1;
-        FakeWorker worker = havingReadFiveInEpochOne();
-        topic.elect(5);
-        settle(worker);
-        topic.putBack(1, 5);
-
-        topic.appendRows(1);
-        settle(worker);
-        assertThat(cluster.ids()).isEqualTo(range(0, 6));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"false", "true"})
-    void aKafkaThatRegainedItsEpochAndEndUnseenIsKnownByItsRecords(boolean restarts) {
-        FakeWorker worker = havingReadFiveInEpochOne();
-        topic.answers = false;
-        settle(worker);
-        topic.putBack(1, 3);
-        topic.appendRows(10);
-        topic.answers = true;
-
-        assertIsCutShortForGood(restarts ? worker(Map.of()) : worker);
-    }
-
-    /** Kafka then tells of the partition just what it would without the loss, and the records' own timestamps are not known. */
-    @Test
-    void expectedFailureTransformedRecordsAreSkippedIfKafkaRegainsItsEpochAndEndUnseen() {
-        topic.appendRows(5);
-        settle(worker(Map.of("transforms", "any")));
-        topic.putBack(0, 3);
-        List.of(103L, 104L, 105L).forEach(id -> topic.append(Map.of("id", id)));
-        running();
-
-        assertThat(cluster.ids()).containsExactly(0L, 1L, 2L, 3L, 4L, 105L);
-    }
-
-    private FakeWorker havingReadFiveInEpochOne() {
-        topic.appendRows(3);
-        topic.elect(3);
-        topic.appendRows(2);
-        return running();
-    }
-
-    private void assertIsCutShortForGood(FakeWorker worker) {
-        assertThatThrownBy(() -> settle(worker)).hasMessageContaining("was cut short below offset 5");
-        topic.appendRows(10);
-        topic.elect(topic.end);
-        topic.committed = null;
-        assertThatThrownBy(this::running).hasMessageContaining("was cut short below offset 5");
-        assertThat(cluster.ids()).isEqualTo(range(0, 5));
-        assertThat(cluster.markers).containsKey(KafkaMarkers.truncated("kafka", topic.id, 0));
-    }
-
-    @Test
-    void aLostTailStaysAnErrorWhenOtherRecordsHaveItsOffsets() {
-        topic.appendRows(5);
-        FakeWorker worker = running();
-        topic.elect(3);
-        topic.appendRows(10);
-
-        assertThatThrownBy(() -> settle(worker)).hasMessageContaining("was cut short");
-        topic.committed = null;
-        assertThatThrownBy(this::running).hasMessageContaining("was cut short");
-        assertThat(cluster.ids()).isEqualTo(range(0, 5));
-        assertThat(cluster.markers).containsKey(KafkaMarkers.truncated("kafka", topic.id, 0));
-    }
-
-    @Test
-    void aReplacedLeaderThatStillAnswersIsWaitedOut() {
-        topic.appendRows(5);
-        FakeWorker worker = running();
-        var deposed = new Brokers.Log(topic.id, topic.leaderEpoch, 0, 5, topic.replicas);
-        topic.elect(5);
-        for (int round = 0; round < 2; round++) {
-            topic.stale = deposed;
-            topic.appendRows(5);
-            settle(worker);
-            worker = running();
-            topic.stale = null;
-            settle(worker);
-        }
-
-        assertThat(cluster.ids()).isEqualTo(range(0, 15));
     }
 
     @Test
@@ -632,30 +485,5 @@ class SinkTaskTest {
         } else {
             cluster.restore();
         }
-    }
-
-    private FakeWorker worker(Map<String, String> settings) {
-        return new FakeWorker(topic, cluster, settings);
-    }
-
-    private FakeWorker running() {
-        FakeWorker worker = worker(Map.of());
-        settle(worker);
-        return worker;
-    }
-
-    /** Half a minute without faults. */
-    private void settle(FakeWorker... workers) {
-        for (int round = 0; round < 60; round++) {
-            for (FakeWorker worker : workers) {
-                worker.poll(100);
-                worker.commit();
-                cluster.deliverAll();
-            }
-        }
-    }
-
-    private static List<Long> range(long from, long to) {
-        return LongStream.range(from, to).boxed().toList();
     }
 }
