@@ -14,6 +14,8 @@
 
 The count needs the read right, so it is made only if the table's `last_removal` is not the one in the bookmark. A table with a primary key needs none: writing its rows again doubles nothing.
 
+That replaces a correction which came in between without a higher version, and writes an erased key again. So does a repeat whose first try wrote nothing, and the job cannot tell the two apart. Skipping those rows would bring this bug back, so the repeat stays a new write. `test_a_repeated_write_to_a_keyed_table_ends_alike_however_far_the_first_came` shows it.
+
 **Cost.** One more small call for each split write. HTTP gains `recall`, which the Java client had, and two fields in a table's description. The bookmark gains an item that earlier clients read as a piece without rows.
 After an unrelated DELETE, a key without the read right, or a write that had got beyond 32 batches, is refused where it used to go on rightly.
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import json
 import random
 from types import SimpleNamespace
 
@@ -114,6 +115,56 @@ def test_settle_ends_though_accepted_batches_are_lost_and_the_id_is_anothers(cli
         producer.settle()
     assert loss.value.outcome == "not_written"
     assert producer.settle() is None
+
+
+def lose_accepted(client, table, producer, monkeypatch):
+    """The batch goes to another ID, and its row is then deleted."""
+    send = Transport.send
+
+    def lose(transport, path, seconds, body=None, content_type="application/json", query=None, **named):
+        if path == "/v1/wait":
+            raise TidewaterError("POSITION_LOST", "The leader lost it")
+        if not query or query.get("level") != "accepted":
+            return send(transport, path, seconds, body, content_type, query, **named)
+        other = {**query, "producer": "other", "generation": 0}
+        ack = send(transport, path, seconds, body, content_type, other).json()
+        send(transport, path, seconds, body, content_type, {**other, "level": "replicated"})
+        return SimpleNamespace(data=json.dumps({**ack, "level": "accepted"}))
+
+    monkeypatch.setattr(Transport, "send", lose)
+    producer.write([{"a": 1}], level="accepted")
+    client.query(f"DELETE FROM {table} WHERE a = 1")
+
+
+def swap_names(client, table):
+    for change in ("a TO c", "b TO a", "c TO b"):
+        client.query(f"ALTER TABLE {table} RENAME COLUMN {change}")
+
+
+def test_a_lost_batch_is_not_sent_again_into_other_columns(client, table, monkeypatch):
+    client.query(f"CREATE TABLE {table} (a INTEGER, b INTEGER) WITH (partitions = 1)")
+    producer = client.producer(table, "job")
+    lose_accepted(client, table, producer, monkeypatch)
+    swap_names(client, table)
+
+    with pytest.raises(TidewaterError, match=r"POSITION_LOST.*the column a"):
+        producer.flush()
+
+    assert client.query(f"FROM {table}").to_dicts() == []
+    assert client.producer(table, "job").next_sequence == 0
+
+
+def test_a_lost_batch_is_sent_again_if_its_columns_changed_before_it(client, table, monkeypatch):
+    client.query(f"CREATE TABLE {table} (a INTEGER, b INTEGER) WITH (partitions = 1)")
+    producer = client.producer(table, "job")
+    swap_names(client, table)
+    lose_accepted(client, table, producer, monkeypatch)
+    for change in ("DROP COLUMN b", "ADD COLUMN b TEXT"):
+        client.query(f"ALTER TABLE {table} {change}")
+
+    producer.flush()
+
+    assert client.query(f"FROM {table}").to_dicts() == [{"a": 1, "b": None}]
 
 
 def persist(call):

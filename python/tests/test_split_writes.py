@@ -404,3 +404,19 @@ def test_a_bad_row_after_those_of_an_earlier_process_adds_none(client, table, mo
     client.producer(table, "job").write(as_dicts(range(400)))
 
     assert stored(client, table) == list(range(400))
+
+
+@pytest.mark.parametrize("arrives", [False, True])
+def test_a_repeated_write_to_a_keyed_table_ends_alike_however_far_the_first_came(client, table, monkeypatch, arrives):
+    keyed, rows = f"{table}_keyed", pyarrow.table({"id": range(400), "v": [1] * 400})
+    client.query(f"CREATE TABLE {keyed} (id BIGINT PRIMARY KEY, v BIGINT NOT NULL) WITH (version = 'v')")
+    client.query(f"INSERT INTO {keyed} VALUES (1, 0)")
+    fail_once(monkeypatch, 0, arrives)
+    with pytest.raises(TidewaterError, match="No answer"):
+        client.producer(keyed, "job").write(rows)
+    client.query(f"INSERT INTO {keyed} VALUES (0, 2)")
+    client.query(f"ERASE FROM {keyed} WHERE id = 1")
+
+    client.producer(keyed, "job").write(rows)
+
+    assert client.query(f"SELECT v FROM {keyed} ORDER BY id").arrow["v"].to_pylist() == [2, *[1] * 399]

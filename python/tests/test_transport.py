@@ -1,10 +1,14 @@
+import pickle
+import ssl
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
+import pyarrow
 import pytest
+import urllib3
 
-from tidewater import Client, TidewaterError
+from tidewater import Ack, Client, KafkaToken, Result, TidewaterError
 from tidewater.transport import RetryBudget, Transport
 
 
@@ -109,3 +113,29 @@ def test_a_spent_retry_budget_fails_a_refused_read_but_not_a_refused_insert():
         with pytest.raises(TidewaterError, match="Busy"):
             client.query("SELECT 1")
         assert client.query("INSERT INTO t VALUES (1)").cut == "t"
+
+
+def test_a_bad_certificate_is_final_only_if_every_node_has_one(monkeypatch):
+    request = urllib3.PoolManager.request
+
+    def distrust(pool, method, url, **named):
+        if url.startswith("https"):
+            raise urllib3.exceptions.SSLError(ssl.SSLCertVerificationError("certificate has expired"))
+        return request(pool, method, url, **named)
+
+    monkeypatch.setattr(urllib3.PoolManager, "request", distrust)
+    bad = ["https://127.0.0.1:1", "https://127.0.0.1:2"]
+    with serve(whole(b'{"n": 1}')) as server:
+        assert Transport([*bad, f"http://127.0.0.1:{server.server_port}"], None, None).call("/", 120, {}) == {"n": 1}
+    with pytest.raises(TidewaterError, match=r"UNAUTHENTICATED.*expired"):
+        Transport(bad, None, None).call("/", 120, {})
+
+
+def test_errors_and_results_can_pass_between_processes():
+    error = TidewaterError("OVERLOADED", "No room", retry_after_ms=5)
+    error.outcome, error.rows_written = "partly_written", 200
+    results = [Ack("durable", "t", 1), KafkaToken("t", "id"), Result(pyarrow.table({"n": [1]}), "t", [("a", 1)])]
+
+    copy, *copies = pickle.loads(pickle.dumps([error, *results]))
+
+    assert (type(copy), str(copy), vars(copy), copies) == (TidewaterError, str(error), vars(error), results)

@@ -7,6 +7,7 @@ import uuid
 
 import numpy
 import pandas
+import polars
 import pyarrow
 import pytest
 
@@ -305,3 +306,16 @@ def test_numpy_times_among_objects_keep_a_multiple_of_their_unit(client, table):
     client.producer(table).write(pandas.DataFrame({"ts": times}))
 
     assert client.query(f"FROM {table}").to_dicts() == [{"ts": datetime.datetime(2023, 5, 1, 10, 0, 10)}]
+
+
+def test_the_addresses_of_polars_objects_are_not_stored(client, table):
+    client.query(f"CREATE TABLE {table} (payload BLOB)")
+    producer = client.producer(table)
+    frame = polars.DataFrame({"payload": polars.Series([b"one", None, b"two"], dtype=polars.Object)})
+
+    with pytest.raises(TidewaterError, match=r"INVALID_ROW.*payload.*Object"):
+        producer.write(frame.to_arrow())
+
+    for value in (b"12345678", bytes(8), None):
+        producer.write(pyarrow.table({"payload": pyarrow.array([value], pyarrow.binary(8))}))
+    assert set(client.query(f"FROM {table}").arrow["payload"].to_pylist()) == {b"12345678", bytes(8), None}

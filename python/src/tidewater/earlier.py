@@ -3,7 +3,7 @@
 from typing import Any
 
 from tidewater.bookmark import Bookmark, Origin, Piece
-from tidewater.encoding import Sliceable
+from tidewater.encoding import Sliceable, names_in
 from tidewater.errors import TidewaterError
 from tidewater.transport import Transport
 
@@ -63,11 +63,15 @@ def may_have_lost(table: Any, pieces: tuple[Piece, ...]) -> bool:
 
 def require_columns(table: Any, pieces: tuple[Piece, ...], rows: Sliceable) -> None:
     """Fails unless each name that the rows have still means the column that it did."""
-    names = {name for row in rows for name in row} if isinstance(rows, list) else set(rows.schema.names)
-    since = min(origin.last_removal for origin in _origins(pieces))
-    for name, version in table.get("replaced_columns", {}).items():
-        if version > since and name.lower() in map(str.lower, names):
-            raise in_doubt(f"the column {name} has been replaced or widened")
+    if name := replaced_column(table, names_in(rows), min(origin.last_removal for origin in _origins(pieces))):
+        raise in_doubt(f"the column {name} has been replaced or widened")
+
+
+def replaced_column(table: Any, names: set[str], schema_version: int) -> str | None:
+    """One of these names that has meant another column, or a wider one, since that version."""
+    folded = {str(name).lower() for name in names}
+    replaced = table.get("replaced_columns", {}).items()
+    return next((name for name, version in replaced if version > schema_version and name.lower() in folded), None)
 
 
 def _origins(pieces: tuple[Piece, ...]) -> list[Origin]:

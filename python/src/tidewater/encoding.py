@@ -6,6 +6,7 @@ import decimal
 import json
 import math
 import numbers
+import sys
 import uuid
 from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import TYPE_CHECKING, Any, TypeAlias, TypeGuard, cast
@@ -26,6 +27,7 @@ _IMMUTABLE = frozenset({type(None), bool, int, float, str, bytes, decimal.Decima
 _FAMILIES = (bool, int, float, decimal.Decimal, str, datetime.date)
 _SQL_TYPES = ((datetime.date, "DATE"), (decimal.Decimal, "DECIMAL"), (_BYTES, "BLOB"))
 _MAX_MESSAGE = 300
+_ADDRESSES = range(1 << 22, 1 << 48, 8)
 _WITHOUT_VIEWS = {"string_view": "large_string", "binary_view": "large_binary"}
 
 
@@ -200,11 +202,25 @@ def _refuse_lost_index(schema: pyarrow.Schema, is_column: Callable[[str], bool])
             raise TidewaterError("INVALID_ROW", message, outcome="not_written")
 
 
+def _refuse_addresses(rows: "pyarrow.Table | pyarrow.RecordBatch") -> None:
+    """polars exports a column of objects as their addresses, with nothing but their form to tell them from bytes."""
+    for field, column in zip(rows.schema, rows.columns, strict=True) if "polars" in sys.modules else ():
+        values = column.drop_null() if field.type == pyarrow.binary(8) else ()
+        if len(values) and all(int.from_bytes(value.as_py(), sys.byteorder) in _ADDRESSES for value in values):
+            message = f"Column {field.name} looks like the addresses of a polars Object column; give it another type"
+            raise TidewaterError("INVALID_ROW", message, outcome="not_written")
+
+
+def names_in(rows: Sliceable) -> set[str]:
+    return set().union(*rows) if isinstance(rows, list) else set(rows.schema.names)
+
+
 def to_sequence(rows: Rows, is_column: Callable[[str], bool]) -> Sliceable:
     if hasattr(rows, "to_parquet"):
         return _from_frame(_with_index(cast("pandas.DataFrame", rows)))
     if isinstance(rows, pyarrow.Table | pyarrow.RecordBatch):
         _refuse_lost_index(rows.schema, is_column)
+        _refuse_addresses(rows)
         return rows
     return list(map(_as_it_is_now, [rows] if isinstance(rows, Mapping) else rows))
 

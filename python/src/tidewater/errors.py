@@ -19,6 +19,10 @@ class TidewaterError(Exception):
         self.token: str | None = details.get("token")
         self.generation: int | None = details.get("generation")
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """By default, pickle would call the class with `args`, which has the code and the message as one text."""
+        return type(self), (self.code, self.message), vars(self)
+
     @property
     def is_transient(self) -> bool:
         """Whether the same request may succeed later."""

@@ -3,13 +3,13 @@
 import json
 import re
 import secrets
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from types import TracebackType
 from typing import Any, Literal, Self, TypeAlias
 
 from tidewater.bookmark import MAX_PIECES, Bookmark, Origin, Piece
-from tidewater.earlier import EarlierRows, in_doubt, may_have_lost, require_columns
-from tidewater.encoding import Rows, Sliceable, encode_rows, to_sequence
+from tidewater.earlier import EarlierRows, in_doubt, may_have_lost, replaced_column, require_columns
+from tidewater.encoding import Rows, Sliceable, encode_rows, names_in, to_sequence
 from tidewater.errors import TidewaterError
 from tidewater.transport import Transport, attempt_seconds, retry
 
@@ -40,6 +40,9 @@ class _Batch:
     #: The producer's, once this batch is written.
     bookmark: Bookmark
     may_be_written: bool = False
+    #: Once it is accepted: its columns' names, and the version under which they were read, if the node tells it.
+    names: set[str] = field(default_factory=set)
+    schema_version: int | None = None
 
 
 @dataclass
@@ -168,18 +171,32 @@ class Producer:
         return self.next_sequence + self._bookmark.extra_batches
 
     def _replicate_held(self) -> None:
-        if not self._held:
-            return
-        try:
-            self._transport.call(
-                "/v1/wait", self._timeout, {"tokens": [token for _, token in self._held], "stage": "replicated"}
+        if self._held and self._any_is_lost([token for _, token in self._held]):
+            while self._held:
+                self._send_again(*self._held[0])
+                del self._held[0]
+        self._held.clear()
+
+    def _send_again(self, batch: _Batch, token: str) -> None:
+        name = batch.schema_version and replaced_column(self._describe(), batch.names, batch.schema_version)
+        if not name:
+            self._send(batch, "replicated")
+        elif self._any_is_lost([token]):
+            raise TidewaterError(
+                "POSITION_LOST",
+                f"Batch {batch.sequence} was lost, and the column {name} has since been replaced or widened. "
+                "Open the producer again, and go on from its next_sequence",
             )
+
+    def _any_is_lost(self, tokens: list[str]) -> bool:
+        """If not, all are replicated."""
+        try:
+            self._transport.call("/v1/wait", self._timeout, {"tokens": tokens, "stage": "replicated"})
         except TidewaterError as error:
             if error.code != "POSITION_LOST":
                 raise
-            for batch, _ in self._held:
-                self._send(batch, "replicated")
-        self._held.clear()
+            return True
+        return False
 
     def __enter__(self) -> Self:
         return self
@@ -317,7 +334,7 @@ class Producer:
 
     def _note_written(self, write: _Write, batch: _Batch, accepted_token: str | None) -> None:
         write.uncertain = None
-        write.parts.pop()
+        rows = write.parts.pop()
         write.rows_written += batch.rows
         write.extends = True
         self._bookmark, self._has_forgotten = batch.bookmark, False
@@ -325,6 +342,7 @@ class Producer:
             self.next_sequence += 1
             self._open_calls = 0
         if accepted_token:
+            batch.names = names_in(rows)
             self._held.append((batch, accepted_token))
         else:
             self._held.clear()  # A replicated batch proves all those before it.

@@ -118,7 +118,24 @@ class Transport:
         repeatable: bool = True,
     ) -> urllib3.BaseHTTPResponse:
         """Makes one attempt. If it is repeatable, it ends as soon as its node is found frozen."""
-        base = self._urls[self._current]
+        first = self._current
+        for base in self._urls[first:] + self._urls[:first]:
+            try:
+                return self._send_to(base, path, seconds, body, content_type, query, repeatable)
+            except ssl.SSLCertVerificationError as error:  # Nothing was sent, and another node's may be good.
+                message = f"TLS with {base} failed: {error}"
+        raise TidewaterError("UNAUTHENTICATED", message, outcome="not_written")
+
+    def _send_to(
+        self,
+        base: str,
+        path: str,
+        seconds: float,
+        body: bytes | None,
+        content_type: str,
+        query: Mapping[str, object] | None,
+        repeatable: bool,
+    ) -> urllib3.BaseHTTPResponse:
         sending_seconds = min(max(seconds, 0), _sending_seconds(body))
 
         def request() -> urllib3.BaseHTTPResponse:
@@ -141,9 +158,7 @@ class Transport:
         except urllib3.exceptions.HTTPError as error:
             self._move_on(base)
             if error.args and isinstance(error.args[0], ssl.SSLCertVerificationError):
-                raise TidewaterError(
-                    "UNAUTHENTICATED", f"TLS with {base} failed: {error}", outcome="not_written"
-                ) from error
+                raise error.args[0] from None
             outcome = "not_written" if isinstance(error, urllib3.exceptions.ConnectTimeoutError) else "unknown"
             raise TidewaterError("UNAVAILABLE", f"No whole answer from {base}: {error}", outcome=outcome) from error
         if not response.data:
