@@ -18,6 +18,9 @@ final class Router {
     /** It goes on asking this long after a producer's doubt, so that producers need not retry to hear of a new leader. */
     private static final long DOUBT_NANOS = MILLISECONDS.toNanos(320);
 
+    /** If all answers are older than its route for this long, the cluster has gone back, as to another copy of its store. */
+    private static final long OLDER_NANOS = MILLISECONDS.toNanos(2_000);
+
     private static final long REFUSER_MILLIS = 300;
     private static final Duration REFRESH_LIMIT = Duration.ofSeconds(2);
 
@@ -35,9 +38,14 @@ final class Router {
     private final AtomicBoolean askingRefuser = new AtomicBoolean();
     private volatile TableRoute route;
     private volatile long doubtedNanos;
+    /** The route's, or 0 once any other will do. */
+    private volatile long versionToBeat;
+    /** Guarded by this. */
+    private @Nullable Long olderSinceNanos;
 
     Router(TableRoute route, Nodes nodes, NodeHealth health) {
         this.route = route;
+        this.versionToBeat = route.version();
         this.nodes = nodes;
         this.health = health;
         nodes.learn(route.addresses());
@@ -86,7 +94,7 @@ final class Router {
     }
 
     private TableRoute.Request request() {
-        return new TableRoute.Request(route.name(), route.tableId(), route.version());
+        return new TableRoute.Request(route.name(), route.tableId(), versionToBeat);
     }
 
     private void ask() {
@@ -99,11 +107,20 @@ final class Router {
 
     synchronized void update(TableRoute latest) {
         TableRoute earlier = route;
+        if (latest.version() >= versionToBeat) {
+            olderSinceNanos = null;
+        } else if (olderSinceNanos == null) {
+            olderSinceNanos = System.nanoTime();
+        } else if (System.nanoTime() - olderSinceNanos > OLDER_NANOS) {
+            versionToBeat = 0;
+            olderSinceNanos = null;
+        }
         // A node that has not heard of a failover yet would send every producer back to the old leader.
-        if (latest.version() != 0 && latest.version() <= earlier.version()) {
+        if (latest.leaders().length == 0 || (latest.version() != 0 && latest.version() <= versionToBeat)) {
             return;
         }
         route = latest;
+        versionToBeat = latest.version();
         nodes.learn(latest.addresses());
         for (Follower follower : followers) {
             if (!Objects.equals(leader(earlier, follower.partition()), leader(latest, follower.partition()))) {

@@ -99,6 +99,12 @@ final class FakeCluster implements AutoCloseable {
         begun.join();
     }
 
+    /** As when a cluster starts from an older copy of its store. */
+    synchronized void goBackTo(int node) {
+        elect(node);
+        version = 1;
+    }
+
     synchronized void elect(int node) {
         producers.values().forEach(ModelPartition::failOver);
         replicationStalled = false;

@@ -126,6 +126,18 @@ class ProducerTest {
     }
 
     @Test
+    void aProducerFindsItsLeaderAfterTheClustersVersionHasFallen() {
+        cluster.elect(1);
+        try (TidewaterClient client = cluster.client().build()) {
+            Producer producer = client.table("t").producer(OPTIONS);
+            producer.send(batchOf(0)).join();
+            cluster.goBackTo(0);
+
+            assertThat(producer.send(batchOf(1)).join().level()).isEqualTo(Level.REPLICATED);
+        }
+    }
+
+    @Test
     void acceptedBatchesThatTheirLeaderLostAreSentAgain() {
         cluster.replicationStalled = true;
         try (TidewaterClient client = cluster.client().build()) {
