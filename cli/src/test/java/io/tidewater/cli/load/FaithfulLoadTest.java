@@ -292,6 +292,14 @@ class FaithfulLoadTest {
                 .hasMessageContainingAll("line 4, column v", "--keep-totals");
     }
 
+    /** The load should ask about it, but one sum comes by chance too. */
+    @Test
+    void expectedFailureOneSubtotalUnderAnUnlistedWordIsLoaded() throws IOException {
+        String rows = "x,12¶y,31¶Yht,43¶p,7¶q,9";
+
+        assertThat(load(write("rows.csv", "s,v¶" + rows), null, null)).isEqualTo(rows);
+    }
+
     @Test
     void paymentsOfTheInvoicesAboveAreNoTotals() throws IOException {
         String rows = "rent,112,1¶power,31,2¶paid,143,9¶rent,112,11¶power,47,12¶paid,159,20";
