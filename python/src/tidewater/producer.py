@@ -397,6 +397,7 @@ class Producer:
                 batch.may_be_written = before or error.outcome != "not_written"
                 raise
             ack = json.loads(answer.data)
+            batch.schema_version = ack.get("schema_version")
             return Ack(ack["level"], ack["token"], batch.sequence)
 
         return retry(attempt, self._timeout)

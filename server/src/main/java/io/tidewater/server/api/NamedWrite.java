@@ -21,6 +21,7 @@ import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -96,6 +97,12 @@ final class NamedWrite {
         return services.writes()
                 .reachLevel(ackOf(original), terms.level(), terms.deadline())
                 .join();
+    }
+
+    /** For rows that may yet be lost, the version of the schema under which {@link #run} has read them. */
+    OptionalInt versionForResending() {
+        int version = table.schema().version();
+        return terms.level() == Level.ACCEPTED ? OptionalInt.of(version) : OptionalInt.empty();
     }
 
     /** Refuses the rows as {@link #run} would, or counts them. Nothing is written. */

@@ -95,7 +95,9 @@ public final class WriteEndpoints {
         } catch (RuntimeException e) {
             throw NamedWrite.notWritten(e);
         }
-        Json.send(exchange, 200, Json.ack(write.run()));
+        ObjectNode ack = Json.ack(write.run());
+        write.versionForResending().ifPresent(version -> ack.put("schema_version", version));
+        Json.send(exchange, 200, ack);
     }
 
     private void check(Exchange exchange, List<String> names) {
