@@ -172,7 +172,10 @@ class KafkaConnectTest {
 
         // Retention takes the last transaction's marker while the connector is stopped.
         Waiting.await(
-                "the marker is noted", () -> commitOf("notes", 0).metadata().endsWith(":" + (last + 2)));
+                "the marker is noted",
+                () -> Checkpoint.of(commitOf("notes", 0))
+                        .filter(commit -> commit.next() == last + 2)
+                        .isPresent());
         stopConnector("notes");
         removeBelow("notes", last + 2);
         long later = send("notes", "{\"id\": 3}");
