@@ -10,6 +10,9 @@
 | A bound so low that it needs all 16 bytes | Fits only 36 digits or more, and Spark answers `min` from it |
 | **The exact value, with its sign extended to 16 bytes** | Chosen. It is longer than the specification asks, but any decoder of two's complement gives the same number |
 
-**What is left.** Manifests of earlier releases keep their short bounds until they are written again. Columns beyond the 32nd have no bounds at all, so by the first row of the table polars should skip a wide decimal there.
+**Earlier releases' manifests** kept their short bounds at first. The committer now looks for them, and writes each again with the same files. For that, entries in memory have the stored form too, or every new manifest would look old.
+It costs each new committer one reading of the manifests of a table with decimals.
 
-**Test.** `test_polars_finds_negative_decimals`, which reads with pyiceberg too.
+**What is left.** Columns beyond the 32nd have no bounds at all, so by the first row of the table polars should skip a wide decimal there.
+
+**Test.** `test_polars_finds_negative_decimals`, which reads with pyiceberg too, and `OutdatedFilesTest.aManifestWithShortNegativeDecimalsIsWrittenAgainOnce`.

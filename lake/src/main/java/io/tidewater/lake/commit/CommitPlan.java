@@ -94,6 +94,7 @@ public final class CommitPlan {
             case TableUpdate.DropFloor() -> dropFloor();
             case TableUpdate.AdoptFloor(long number) -> adoptFloor(number);
             case TableUpdate.Expire(List<FileEntry> files) -> !floors.isEmpty() && layout.remove(files);
+            case TableUpdate.Relist(String manifest) -> layout.rewrite(manifest);
             case TableUpdate.Fold fold -> fold(fold);
             case TableUpdate.Condemn(long belowVersion) -> condemn(belowVersion);
             case TableUpdate.RotateSnapshots() -> true;
@@ -281,10 +282,13 @@ public final class CommitPlan {
         List<ManifestRef> manifests = new ArrayList<>(layout.untouched());
         for (ManifestLayout.Draft draft : drafts) {
             String key = ObjectKeys.manifest(table.id(), commit, written.size());
-            byte[] bytes = ManifestCodec.encode(table, version, draft.group().byDay(), draft.entries(), locate);
+            List<FileEntry> entries = draft.entries().stream()
+                    .map(entry -> ManifestCodec.asListed(table, entry))
+                    .toList();
+            byte[] bytes = ManifestCodec.encode(table, version, draft.group().byDay(), entries, locate);
             objects.put(key, bytes);
-            written.put(key, draft.entries());
-            manifests.add(ManifestRef.of(key, bytes, draft.group(), draft.entries()));
+            written.put(key, entries);
+            manifests.add(ManifestRef.of(key, bytes, draft.group(), entries));
         }
         if (!deltas.isEmpty()) {
             String key = ObjectKeys.delta(table.id(), commit);

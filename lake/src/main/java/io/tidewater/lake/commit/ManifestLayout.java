@@ -69,6 +69,14 @@ final class ManifestLayout {
         return true;
     }
 
+    /** False if the table has that manifest no more. */
+    boolean rewrite(String key) {
+        Optional<ManifestRef> found =
+                untouched.stream().filter(ref -> ref.key().equals(key)).findFirst();
+        found.ifPresent(ref -> open(ref).forEach(this::add));
+        return found.isPresent();
+    }
+
     /** Writes the manifests that are not full again. There are few of them, however large the table is. */
     void rewriteSmall() {
         untouched.stream()

@@ -23,6 +23,7 @@ public sealed interface TableUpdate {
                     DropFloor _,
                     AdoptFloor _,
                     Expire _,
+                    Relist _,
                     Condemn _,
                     RotateSnapshots _,
                     EndSnapshots _ -> List.of();
@@ -68,6 +69,9 @@ public sealed interface TableUpdate {
 
     /** Lets rows be removed under the proposed floor, which the controller has put in force. */
     record AdoptFloor(long number) implements TableUpdate {}
+
+    /** Writes a manifest again, with the same files. */
+    record Relist(String manifest) implements TableUpdate {}
 
     /** Removes files whose rows all lie under a retention floor. */
     record Expire(List<FileEntry> files) implements TableUpdate {}

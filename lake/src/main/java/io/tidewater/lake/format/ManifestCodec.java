@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.file.DataFileStream;
@@ -84,16 +85,62 @@ public final class ManifestCodec {
         return entries;
     }
 
+    /**
+     * The entry as a manifest must list it, which for most is the same object. Iceberg asks for a decimal's fewest bytes, but polars
+     * 1.44 pads those of a negative one with zeros, and then skips the file.
+     */
+    public static FileEntry asListed(TableDefinition table, FileEntry entry) {
+        DataFile file = entry.file();
+        Predicate<ColumnBounds> isDue = bounds -> (isShortNegative(bounds.lower()) || isShortNegative(bounds.upper()))
+                && kindOf(table, bounds) == ColumnType.Kind.DECIMAL;
+        if (file.bounds().stream().noneMatch(isDue)) {
+            return entry;
+        }
+        List<ColumnBounds> listed = file.bounds().stream()
+                .map(bounds -> isDue.test(bounds)
+                        ? new ColumnBounds(
+                                bounds.fieldId(),
+                                bounds.nullCount(),
+                                extended(bounds.lower()),
+                                extended(bounds.upper()))
+                        : bounds)
+                .toList();
+        return new FileEntry(
+                new DataFile(file.key(), file.sizeBytes(), file.rowCount(), file.level(), file.writer(), listed),
+                entry.day(),
+                entry.sourceVersion(),
+                entry.addedVersion());
+    }
+
+    private static boolean isShortNegative(byte @Nullable [] decimal) {
+        return decimal != null && decimal.length > 0 && decimal.length < DECIMAL_BYTES && decimal[0] < 0;
+    }
+
+    private static byte @Nullable [] extended(byte @Nullable [] decimal) {
+        if (decimal == null || !isShortNegative(decimal)) {
+            return decimal;
+        }
+        byte[] extended = new byte[DECIMAL_BYTES];
+        Arrays.fill(extended, (byte) -1);
+        return ByteBuffer.wrap(extended)
+                .put(DECIMAL_BYTES - decimal.length, decimal)
+                .array();
+    }
+
+    private static ColumnType.@Nullable Kind kindOf(TableDefinition table, ColumnBounds bounds) {
+        return table.schema()
+                .find(bounds.fieldId())
+                .map(column -> column.type().kind())
+                .orElse(null);
+    }
+
     private static Metrics metrics(DataFile file, TableDefinition table) {
         Map<Integer, Long> values = new HashMap<>();
         Map<Integer, Long> nulls = new HashMap<>();
         Map<Integer, ByteBuffer> lower = new HashMap<>();
         Map<Integer, ByteBuffer> upper = new HashMap<>();
         for (ColumnBounds bounds : file.bounds()) {
-            ColumnType.Kind kind = table.schema()
-                    .find(bounds.fieldId())
-                    .map(column -> column.type().kind())
-                    .orElse(null);
+            ColumnType.Kind kind = kindOf(table, bounds);
             values.put(bounds.fieldId(), file.rowCount());
             if (bounds.nullCount() >= 0) {
                 nulls.put(bounds.fieldId(), bounds.nullCount());
@@ -113,12 +160,6 @@ public final class ManifestCodec {
         if (kind == ColumnType.Kind.BIGINT && bytes.length == Integer.BYTES) {
             // Iceberg allows a widened column's old bounds, but pyiceberg 0.11 fails on them.
             return Conversions.toByteBuffer(Types.LongType.get(), ColumnBounds.number(bytes, 0));
-        }
-        if (kind == ColumnType.Kind.DECIMAL && bytes[0] < 0) {
-            // Iceberg asks for the fewest bytes, but polars 1.44 pads them with zeros and then skips the file.
-            byte[] extended = new byte[DECIMAL_BYTES];
-            Arrays.fill(extended, (byte) -1);
-            return ByteBuffer.wrap(extended).put(DECIMAL_BYTES - bytes.length, bytes);
         }
         return ByteBuffer.wrap(bytes);
     }

@@ -76,7 +76,7 @@ final class Compactor implements AutoCloseable {
     private volatile long oldestBasis = Long.MAX_VALUE;
 
     // Owned by the task.
-    private final OutdatedFiles outdated = new OutdatedFiles();
+    private final OutdatedFiles outdated;
     private final MergeBackoff backoff = new MergeBackoff();
     private final List<Running> running = new ArrayList<>();
     private boolean anySucceeded;
@@ -89,6 +89,7 @@ final class Compactor implements AutoCloseable {
 
     Compactor(CommitterTerm duty) {
         this.duty = duty;
+        this.outdated = new OutdatedFiles(duty.committer()::commit);
         this.expirer = new Expirer(duty);
         this.erased = new ErasedFiles(duty.catalog().erasureConditions());
         this.erasing = duty.node().background().failureTracker("Finding files with erased rows", duty.tableId());

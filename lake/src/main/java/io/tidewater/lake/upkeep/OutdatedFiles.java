@@ -4,8 +4,10 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.lake.catalog.KnownVersion;
+import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.format.FileBounds;
 import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.ManifestCodec;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.spi.lake.ColumnBounds;
@@ -14,6 +16,7 @@ import io.tidewater.spi.table.TableDefinition;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -25,6 +28,7 @@ import java.util.stream.Stream;
  *       match. Only those releases listed UUID columns in a manifest's statistics.
  *   <li>Releases before 0.4.0 left dots in a file's column names, which pyiceberg takes for a path.
  *   <li>Releases before 0.5.0 listed decimals of over 18 digits without bounds, and polars skips such a file under a filter.
+ *   <li>They gave negative decimals bounds that polars misreads. Only their manifests need writing again.
  * </ul>
  */
 public final class OutdatedFiles {
@@ -37,8 +41,13 @@ public final class OutdatedFiles {
     /** The manifests that are known to list none. */
     private final Set<String> clean = new HashSet<>();
 
+    private final Consumer<TableUpdate> committer;
     private boolean seeksDots;
     private boolean searching;
+
+    OutdatedFiles(Consumer<TableUpdate> committer) {
+        this.committer = committer;
+    }
 
     /** Whether the last round found nothing only because it stopped early. */
     boolean isSearching() {
@@ -57,7 +66,11 @@ public final class OutdatedFiles {
     }
 
     private static Stream<Column> wideDecimalsOf(TableDefinition table) {
-        return table.schema().columns().stream().filter(column -> column.type().precision() > 18);
+        return decimalsOf(table).filter(column -> column.type().precision() > 18);
+    }
+
+    private static Stream<Column> decimalsOf(TableDefinition table) {
+        return table.schema().columns().stream().filter(column -> column.type().kind() == ColumnType.Kind.DECIMAL);
     }
 
     /** A file has the names of its own time. */
@@ -76,7 +89,7 @@ public final class OutdatedFiles {
         TableDefinition table = version.root().table();
         searching = false;
         boolean hasHadDots = hasHadDots(table);
-        if (Stream.concat(uuidsOf(table), wideDecimalsOf(table)).findAny().isEmpty() && !hasHadDots) {
+        if (Stream.concat(uuidsOf(table), decimalsOf(table)).findAny().isEmpty() && !hasHadDots) {
             return List.of();
         }
         if (hasHadDots != seeksDots) {
@@ -90,12 +103,19 @@ public final class OutdatedFiles {
                 .filter(ref -> !clean.contains(ref.key()))
                 .limit(MAX_MANIFESTS)
                 .toList()) {
-            List<FileEntry> outdated = version.entries(ref, deadline).stream()
+            List<FileEntry> entries = version.entries(ref, deadline);
+            List<FileEntry> outdated = entries.stream()
                     .filter(entry -> isOutdated(table, entry))
                     .limit(AT_ONCE)
                     .toList();
             if (!outdated.isEmpty()) {
                 return outdated;
+            }
+            if (entries.stream()
+                    .anyMatch(entry -> !ManifestCodec.asListed(table, entry).equals(entry))) {
+                committer.accept(new TableUpdate.Relist(ref.key()));
+                searching = true;
+                return List.of();
             }
             clean.add(ref.key());
         }

@@ -5,15 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.lake.catalog.PinnedVersion;
+import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.ManifestCodec;
 import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.testing.FaultyStore;
+import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.table.TableDefinition;
+import java.math.BigInteger;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,7 +35,7 @@ class OutdatedFilesTest {
                     table.append(ObjectKeys.describe(key, 8, 1, List.of())).file();
 
             try (PinnedVersion version = table.pin()) {
-                assertThat(new OutdatedFiles().next(version.known()))
+                assertThat(new OutdatedFiles(table::commit).next(version.known()))
                         .extracting(FileEntry::key)
                         .isEqualTo(isOutdated ? List.of(old.key()) : List.of());
             }
@@ -49,9 +54,52 @@ class OutdatedFilesTest {
             lone.append(ObjectKeys.describe(key, 8, 1, List.of(new ColumnBounds(5, nulls, bound, bound))));
 
             try (PinnedVersion version = lone.pin()) {
-                assertThat(new OutdatedFiles().next(version.known())).hasSize(isOutdated ? 1 : 0);
+                assertThat(new OutdatedFiles(lone::commit).next(version.known()))
+                        .hasSize(isOutdated ? 1 : 0);
             }
         }
+    }
+
+    @Test
+    void aManifestWithShortNegativeDecimalsIsWrittenAgainOnce() {
+        TableDefinition table = Tables.withColumns(
+                Tables.readings(1),
+                List.of(Tables.KEY, Tables.TIME, new Column(5, "price", ColumnType.decimal(9, 2), true)));
+        List<ColumnBounds> bounds = List.of(new ColumnBounds(5, 0, new byte[] {-7}, new byte[] {7}));
+        try (LoneTable lone = new LoneTable(Tables.readings(1), new FaultyStore())) {
+            // The column comes later, so a full manifest keeps its bounds as an earlier release wrote them.
+            lone.addHistory(
+                    0, 4_096, file -> ObjectKeys.describe(file.key(), file.sizeBytes(), file.rowCount(), bounds));
+            lone.commit(new TableUpdate.Define(table));
+            assertThat(storedLowerBounds(lone)).allMatch(bound -> bound.length == 1);
+            long before = lone.root().version();
+
+            OutdatedFiles outdated = new OutdatedFiles(lone::commit);
+            for (int round = 0; round < 3; round++) {
+                try (PinnedVersion version = lone.pin()) {
+                    assertThat(outdated.next(version.known())).isEmpty();
+                }
+            }
+
+            assertThat(lone.root().version()).isEqualTo(before + 1);
+            assertThat(storedLowerBounds(lone))
+                    .hasSize(4_096)
+                    .allMatch(bound -> bound.length == 16 && new BigInteger(bound).intValueExact() == -7);
+        }
+    }
+
+    private static List<byte[]> storedLowerBounds(LoneTable lone) {
+        return lone.root().manifests().stream()
+                .flatMap(ref -> ManifestCodec.decode(
+                        lone.root().table(),
+                        ref,
+                        lone.store
+                                .get(ref.key(), LakeCluster.deadline())
+                                .orElseThrow()
+                                .bytes())
+                        .stream())
+                .map(entry -> entry.file().bounds().getFirst().lower())
+                .toList();
     }
 
     private static TableDefinition with(TableDefinition table, String name) {
