@@ -77,7 +77,7 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | ERASE | A node that went from 0.4.0 through the preview scrubs tables that 0.4.0 purged only when someone waits for one. | Reading |
 | Outside readers | Those of a plain table see rows that retention hides until their files are rewritten. polars skips a file without bounds on a wide decimal, as beyond the 32nd column. A publication uses an earlier delete file without looking for it | Reading |
 | Kafka | A second principal's connector is not stopped if the rows are an earlier release's and their principal has no key. A principal that never wrote may keep a producer ID for good | Reading |
-| Python | A repeated split write to a keyed table overwrites a later correction, and may bring back erased keys. Lost batches are sent again under names that may have changed. A polars `Object` column is stored as pointers, since its Arrow form is plain bytes | Reading; the last seen |
+| Python | An ALTER that runs while a lost batch is being sent again can come between the check of its names and the write | Reading |
 | Start | A node froze for 52 s as it started, with all spare carriers taken, until Lucene had chosen its vectorization. That is now done first, but the freeze was not reproduced | Seen once |
 | Tokens | A `TokenSet` with a write from before a restore may fail every wait for `erased`. Leaders of the preview do not hold back expiring rows, so retention can revive a row while two builds run | Reading |
 | Log | A leader with a full disk that lacks many records cannot fetch them | Reading |
@@ -87,10 +87,10 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Console | It shows a struct's whole-number keys first, and two statements at once get a message about PIVOT | Seen |
 | ERASE | It runs a guarded form of its condition, which is proved only on live rows. One that fails on very many dead rows takes a statement for each | Reading |
 | ERASE | On an old copy of the store that lacks it, a wait for `erased` is refused, but the token's progress lists that stage as reached. Once footprints are merged, a later ERASE can expire a read at a write from before it | Reading |
-| Positions | A running DELETE's count in no share of memory. An old condition whose positions are too large stays text, and a dropped table is converted only when it is brought back. A failed statement's object stays until the next schema version | Reading |
+| Positions | An old condition whose positions are too large stays text, and a dropped table is converted only when it is brought back. A failed statement's object stays until the next schema version | Reading |
 | Positions | A DELETE is acknowledged before every node has fetched its object, so an outage just then fails reads there. `backup` can give up while many DELETEs are being converted | Reading |
 | PostgreSQL | Refused: `jsonb`, `json_agg`, `#>>`, `to_date`, `make_interval`, `initcap`, `width_bucket`, `every`, `LIKE ANY`, `OVERLAPS`, `unnest(a, b)`, ISO 8601 intervals, `'today'`, `date_part($1, ts)` and `EXISTS (SELECT FROM ...)` | Seen |
-| PostgreSQL | A label is not cut at 63 bytes, and a `varchar(n)` column takes longer text. DDL and session statements are compared only by examples. The catalog shows a view's columns with DuckDB's types | Seen; reading |
+| PostgreSQL | DDL and session statements are compared only by examples. The label of a rewritten call on intervals can differ in its spaces | Reading |
 | Outages | A replica that is made anew in a long outage may lead before it has sorted copies. Many tables on one narrow link, and backlogs of over 1 GB a node, have not been run with seals that are cut to fit | Reading |
 | Retention | A leader that has not heard of a due floor's time goes by its own clock, so a slow one might let in a row that the floor must reach | Reading |
 | Views | `follow` with `changes` on a plain view is refused even without `since`, once its table has had a DELETE | Seen |
@@ -98,23 +98,17 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Controller | With three voters, moving one to a new address fails writes while the next restarts | Seen once |
 | Kafka | Until a sink has seen that Kafka lost a tail, the reused offsets get tokens: one partition confirms a whole topic. A stale broker can give an earlier topic's ID | Reading |
 | Producers | A status call can wait for the store though its fence is durable, if its producer wrote again in an outage and the leader then changed. Beyond about 15 unfinished split writes, Python's oldest may be refused after any DELETE | Reading |
-| Loading | Amid a file, a total under an unlisted word is data if it is rounded, or alone and short. So is a `Total` among other names that is far from the sum. Quotes join two lines of prose in which no number counts up. The Parquet reader holds 2,048 rows whatever their size | Seen; reading |
-| Memory | Loans from `Overdraft` are checked against the free heap only as they grow, so other shares can fill beside one that stays | Reading |
-| Memory | Buffers between nodes have no share, and the JVM caps all direct buffers at the heap's size. Writes of 30 MB beside a slow replica could stop the log of a node of 384 MiB | Seen with large bodies, which are now refused; otherwise reading |
-| Memory | Fixed caps in no share: `Committer` (128 MiB), `BatchExecution` (48), `Hub` (32), `FoundRows` (32), `TokenChecks` and `MirrorCopySource` (16 each). Waits for a stage are bounded by count. Lists of dead rows in a join that runs in place, or in a conversion, are not counted where they run | Reading |
+| Loading | Amid a file, a total under an unlisted word is data if it is rounded, or alone and short. So is a `Total` among other names that is far from the sum. Quotes join two lines of prose in which no number counts up. DuckDB holds 2,048 rows of a Parquet file outside the heap, whatever their size | Seen; reading |
+| Memory | Network threads write the files for messages beyond their share, so a disk that hangs just then stops that thread | Reading |
+| Memory | Shares give way only once a collection has shown a tight heap, and the JVM's own 20 MB are in no share. An answer between nodes is whole in memory while it is encoded or decoded. A leader bounds other nodes' status calls, and an owner their reads of a mirror, only by count. A running ERASE's positions are not counted | Reading |
 | Views | Each different dead row on which a view fails still takes one small statement | Reading |
-| Memory | With every share full the collector has no room. `DiskSort` takes about 8 MiB outside the pools, and calls a spill space that others have filled `TOO_LARGE`. `MemoryCeiling` may refuse a statement that reserves much and touches little | Reading |
-| SQL | `OuterAsOfJoins` can go with a DuckDB that has its commit `fe9ee98b391` | Reading |
+| Memory | `MemoryCeiling` may refuse a statement that reserves much and touches little | Reading |
+| SQL | `OuterAsOfJoins` can go with a DuckDB that has its commit `fe9ee98b391`. 2.0.1.0 lacks it, and still averages intervals wrongly | Reading |
 | Tokens | `/v1/progress` can say `waiting` for `resolved` after it has said `reached`, if the watermark's own token names a DELETE that is not yet listed | Ten times in a record of 30 minutes |
 | Producers | If a restore loses a takeover, the live holder may be shut out in favour of its dead predecessor | Reading |
 | Overload | A leader's proof could rest on any pong to a ping sent after the question, so that late round trips need no lease. With thread priorities on, [one flood](runs-floods.md) of 24 starved nodes did not recover | Reading; seen once |
 | Restores | On an old copy from before the raise to level 6 that also lacks an ERASE, rows of an earlier DELETE may return, since its positions omit the erased rows | Reading |
 | ERASE | One with 4,900 values and a row that fails its cast timed out in place of giving the error | Seen once |
-| SQL | `list_avg` of intervals, and `least` or `avg` of them in a lambda or over `COLUMNS(...)`, keep DuckDB's faults | Reading |
-| PostgreSQL | Unlike the preview, `day IN ($1, ts)` describes `$1` as a timestamp, and `3 * round($1, id)` in a UNION is refused. `json_build_object(...)::text` is labelled `json_object`, and a `real` in an array of two dimensions has a `float8`'s digits | Seen |
 | Kafka | A principal in `tidewater.kafka.*` that may only describe a topic may fail the check of a record's timestamp. Hundreds of partitions in one task are checked one at a time | Reading |
 | Python | A bookmark from before the upgrade is refused on a table whose column was replaced long ago | Reading |
 | Views | A view whose dead rows overflow a decimal sum listed failures to merge its pieces. Its reads were right | Seen once |
-| SQL | A volatile key in the ON of an outer ASOF join escapes its padding, so DuckDB could stall or lose rows. Beside `_position` and a FULL join by USING, `COLUMNS('^k$')` may match other columns | Reading |
-| SQL | Rewritten calls on intervals are refused in a union's ORDER BY and in a lambda that repeats a group key, and change some labels. `avg` of 49 times `1 month` gives `30 days` | Seen once each |
-| PostgreSQL | A 24 MB `bytea` in hex gets the retryable `53200` on a node of 1.5 GiB, where it can never fit. Opening four cursors on a keyed table waited for 250 s | Seen once each |
