@@ -49,6 +49,7 @@ class FormatsTest {
             Map.entry("controller change", "control.state.StateDelta"),
             Map.entry("cluster record", "control.store.ClusterRecord"),
             Map.entry("membership", "control.store.MembershipFile$Content"),
+            Map.entry("placement", "control.link.PlacementFile$Content"),
             Map.entry("problem", "core.Problem"),
             Map.entry("piece footer", "derived.piece.Piece$Footer"),
             Map.entry("piece manifest", "derived.store.Manifest"),

@@ -2,6 +2,7 @@ package io.tidewater.control;
 
 import io.tidewater.control.leader.ClusterCapacity;
 import io.tidewater.control.link.ControllerLink;
+import io.tidewater.control.link.PlacementFile;
 import io.tidewater.control.plan.Duties;
 import io.tidewater.control.plan.LeaderLoad;
 import io.tidewater.control.state.ClusterIdentity;
@@ -149,6 +150,7 @@ public final class ControlPart implements AutoCloseable {
                 voters,
                 logIncarnation,
                 recordCheck,
+                new PlacementFile(context, store.address()),
                 joinCheck::isInDoubt);
         StoreIdentityMonitor storeMonitor = new StoreIdentityMonitor(context, store, link, recordCheck);
         if (voters.contains(self.id())) {

@@ -183,7 +183,8 @@ final class ControllerService implements AutoCloseable {
         }
         if (leadership == null && term != null && !thread.isShutdown()) {
             leadership = new ControllerTerm(dependencies, term, voters, timeouts);
-            leadership.start();
+            leadership.start(hearsLeader.getAsBoolean()
+                    && heardVersion.getAsLong() <= term.state().version());
         }
         if (leadership != null) {
             leadership.handle(_ -> {});

@@ -84,7 +84,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
 
     private long yieldedAtMillis = nowMillis();
     private volatile ControlState state;
-    private volatile boolean inDoubt;
+    private volatile boolean mayBeStale;
 
     /** The start time of the keeper's last finished read of the record, whether or not it succeeded. */
     private volatile long lookedAtMillis = nowMillis() - DefinitionsLease.MILLIS;
@@ -102,7 +102,6 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         this.calls = new SyncCalls(dependencies.context().peers(), timeouts.failureTimeoutMillis());
         this.term = term;
         state = term.state();
-        inDoubt = term.inDoubt();
         Metrics metrics = dependencies.context().metrics();
         changes = metrics.counter(
                 "controller_changes_total", "Changes that this node proposed as the controller's leader");
@@ -114,7 +113,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                 voters,
                 timeouts,
                 ControlSettings.logNodes(dependencies.context().settings()),
-                inDoubt,
+                term.inDoubt(),
                 this,
                 nowMillis());
         controller.noteVoterAddresses(dependencies.context().settings().get(ControlSettings.VOTERS));
@@ -132,7 +131,12 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         keeper = Thread.ofVirtual().name("cluster-record").unstarted(this::keepRecord);
     }
 
-    void start() {
+    /**
+     * Unless it {@code followsOn} from a leader that its node has just heard, the other voters may have come back with old disks.
+     * It then asks the nodes with replicas for a later state before it decides anything.
+     */
+    void start(boolean followsOn) {
+        mayBeStale = !followsOn && !state.tables().isEmpty();
         LOG.info(
                 "Node {} leads the controller in term {}",
                 dependencies.context().nodeId(),
@@ -151,7 +155,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         }
         try {
             controller.advanceTo(nowMillis());
-            controller.awaitRecord(mayBeReplaced() || invitesRestore());
+            controller.awaitRecord(mayBeStale || mayBeReplaced() || invitesRestore());
             event.accept(controller);
             controller.act();
             if (!controller.isQuiet()) {
@@ -261,7 +265,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
 
     @Override
     public boolean isInDoubt() {
-        return inDoubt;
+        return call(current -> CompletableFuture.completedFuture(current.isInDoubt()));
     }
 
     @Override
@@ -290,9 +294,17 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     }
 
     @Override
+    public boolean prepareLeap(ClusterRecord stored) {
+        dependencies.thread().execute(() -> handle(current -> current.prepareLeap(stored, nodeId())));
+        // A change that was in flight would start the survey afresh.
+        confirm();
+        askForPlacements();
+        return call(current -> CompletableFuture.completedFuture(current.prepareLeap(stored, nodeId())));
+    }
+
+    @Override
     public void adopt(ClusterRecord record, int epochFloor, boolean newerThanState) {
         call(current -> current.adopt(record, epochFloor, newerThanState));
-        inDoubt = false;
         LOG.info(
                 "The cluster is at incarnation {}, with {} tables from the store",
                 record.incarnation(),
@@ -324,6 +336,32 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     @Override
     public void editStored(long requestId, @Nullable Problem refusal) {
         dependencies.thread().execute(() -> handle(current -> current.editStored(requestId, refusal)));
+    }
+
+    private String nodeId() {
+        return dependencies.context().nodeId();
+    }
+
+    /** Blocks for one round of the survey. */
+    private void askForPlacements() {
+        call(current -> CompletableFuture.allOf(current.survey().toAsk().stream()
+                        .map(this::askForPlacement)
+                        .toArray(CompletableFuture[]::new))
+                .thenApply(_ -> true));
+    }
+
+    private CompletableFuture<?> askForPlacement(Member node) {
+        dependencies.standbyConnections().locate(node);
+        return calls.askForPlacement(node.id(), state)
+                .thenAcceptAsync(
+                        placement -> handle(current -> {
+                            current.survey().hear(node.id(), placement.orElse(null));
+                            if (current.survey().hasFoundNewer() && !current.isInDoubt()) {
+                                current.doubt();
+                            }
+                        }),
+                        dependencies.thread())
+                .handle((_, failure) -> failure == null);
     }
 
     private boolean isIn(Member.State wanted, String nodeId) {
@@ -416,6 +454,10 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         while (!ended) {
             long beganMillis = nowMillis();
             try {
+                if (mayBeStale) {
+                    askForPlacements();
+                    mayBeStale = false;
+                }
                 long version = state.version();
                 long waitMillis = records.step();
                 long dueMillis = nowMillis() + waitMillis;

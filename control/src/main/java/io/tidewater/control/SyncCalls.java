@@ -2,9 +2,13 @@ package io.tidewater.control;
 
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.SyncReport;
+import io.tidewater.control.state.ControlState;
+import io.tidewater.control.state.Placement;
+import io.tidewater.control.state.StateDelta;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.Peers;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,6 +26,21 @@ final class SyncCalls {
     SyncCalls(Peers peers, long timeoutMillis) {
         this.peers = peers;
         this.timeoutMillis = timeoutMillis;
+    }
+
+    /** The last placement that the node has heard, in this run or an earlier one. */
+    CompletableFuture<Optional<Placement>> askForPlacement(String nodeId, ControlState own) {
+        return peers.call(
+                        nodeId,
+                        ControlProtocol.POLL_STATE,
+                        ControlProtocol.Known.askingForPlacement(own),
+                        timeoutMillis)
+                .thenApplyAsync(
+                        news -> news.changes().stream()
+                                .findFirst()
+                                .map(StateDelta::decode)
+                                .map(Placement::new),
+                        Thread::startVirtualThread);
     }
 
     CompletableFuture<SyncReport> send(Member member, ControlProtocol.Sync sync) {

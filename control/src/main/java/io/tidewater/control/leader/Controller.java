@@ -72,6 +72,8 @@ public final class Controller {
 
     private static final String RECORD = "the object store to show that this cluster has not been replaced";
 
+    private static final String STORE = "the object store to say what it holds";
+
     private ControlState state;
     /** While this is set, the state cannot be trusted and nothing is decided or sent. */
     private @Nullable String waitingFor;
@@ -85,6 +87,7 @@ public final class Controller {
      */
     private boolean inDoubt;
 
+    private @Nullable PlacementSurvey survey;
     private @Nullable Adoption adoption;
     private @Nullable Proposal inFlight;
     private ClusterRecord stored = ClusterRecord.NONE;
@@ -125,7 +128,7 @@ public final class Controller {
         requests = new PendingRequests(voters, heartbeats, leases);
         replaced = state.metadata().replaced();
         this.inDoubt = inDoubt;
-        waitingFor = inDoubt || state.incarnation() == 0 ? "the object store to say what it holds" : null;
+        waitingFor = inDoubt || state.incarnation() == 0 ? STORE : null;
     }
 
     public ControlState state() {
@@ -147,6 +150,30 @@ public final class Controller {
             waitingFor = null;
             planWanted = true;
         }
+    }
+
+    /** What the nodes have said of the placement since this leader last served. */
+    public PlacementSurvey survey() {
+        survey = survey != null ? survey : new PlacementSurvey(state, registrations);
+        return survey;
+    }
+
+    /** A node or the store knows of changes that the log lacks. */
+    public void doubt() {
+        inDoubt = true;
+        waitingFor = STORE;
+    }
+
+    public boolean isInDoubt() {
+        return inDoubt;
+    }
+
+    /** Stops serving, and returns whether the nodes have shown where the replicas of this record's cluster are. */
+    public boolean prepareLeap(ClusterRecord record, String self) {
+        doubt();
+        String obstacle = survey().obstacle(record, self);
+        waitingFor = Objects.requireNonNullElse(obstacle, STORE);
+        return obstacle == null;
     }
 
     /** What the record has shown. It goes into the log, since the next leader may find the store down. */
@@ -202,6 +229,8 @@ public final class Controller {
             if (request.command() instanceof Command.DiscardLogs) {
                 registrations.discardLogs();
                 answer = adoption == null ? answer : answer.withVerdict(VoterResponse.Verdict.RESTORING);
+            } else if (request.command() instanceof Command.DeclareGone(String nodeId) && inDoubt) {
+                survey().declareGone(nodeId);
             }
             return CompletableFuture.completedFuture(answer);
         }
@@ -241,7 +270,14 @@ public final class Controller {
     }
 
     public void answered(Member member, SyncReport report) {
+        if (report.runId() == member.runId() && report.version() > state.version() && !isProposed(report.version())) {
+            doubt();
+        }
         heartbeats.answered(member.id(), member.runId(), report);
+    }
+
+    private boolean isProposed(long version) {
+        return inFlight != null && inFlight.change().version() >= version;
     }
 
     public void failed(Member member, boolean refused) {
@@ -302,7 +338,11 @@ public final class Controller {
             }
             unbalanced = true;
         }
-        state = heartbeats.committed(proposal.change(), proposal.bytes());
+        // After lost changes, a node's version may stand for another state than here.
+        StateDelta news =
+                proposal.adopting() ? StateDelta.whole(proposal.change().applyTo(state)) : proposal.change();
+        survey = news.version() == state.version() ? survey : null;
+        state = heartbeats.committed(news, proposal.adopting() ? news.encode() : proposal.bytes());
         leases.committed(state, nowMillis);
         if (waitingFor == null) {
             heartbeats.proved();
@@ -452,7 +492,7 @@ public final class Controller {
 
     private boolean canPlace(ClusterRecord record) {
         Collection<Member> members =
-                record.incarnation() == state.incarnation() ? state.members().values() : List.of();
+                record.incarnation() == state.incarnation() ? survey().newest().members() : List.of();
         ControllerMetadata metadata =
                 record.incarnation() == state.incarnation() ? state.metadata() : ControllerMetadata.EMPTY;
         return record.tables().isEmpty()
@@ -467,6 +507,10 @@ public final class Controller {
 
     private void adopt(Adoption next, StateDraft draft, PlacementPlanner planner) {
         ClusterRecord record = next.record();
+        boolean resumes = record.incarnation() == state.incarnation();
+        if (resumes) {
+            draft.resume(survey().newest(), record.tables());
+        }
         draft.leap(record.incarnation(), record.version(), next.epochFloor(), record.epochCeiling());
         draft.setMetadata(adopted(draft.metadata(), record));
         registrations.admitInto(draft, record.incarnation(), heartbeats);
@@ -479,7 +523,7 @@ public final class Controller {
                         table.get(partition).replicas());
             }
         }
-        if (next.newerThanState()) {
+        if (next.newerThanState() || (resumes && survey().hasFoundNewer())) {
             if (!record.tables().isEmpty()) {
                 planner.ensureRingOfAll();
             }

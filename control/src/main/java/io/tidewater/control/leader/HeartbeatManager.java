@@ -413,7 +413,9 @@ final class HeartbeatManager implements ObservedHealth {
     private void followMembers() {
         for (String nodeId : List.copyOf(sessions.keySet())) {
             Member member = state.members().get(nodeId);
-            if (member == null || member.state() == Member.State.GONE) {
+            if (member == null
+                    || member.state() == Member.State.GONE
+                    || matches(nodeId, session -> session.runId != member.runId())) {
                 sessions.remove(nodeId);
                 slowNodes.forget(nodeId);
                 forget(nodeId);

@@ -241,7 +241,7 @@ final class NodeRegistrations {
         return registrations().filter(registration -> misfit(registration, incarnation, metadata) == null);
     }
 
-    private Stream<ControlProtocol.Registration> registrations() {
+    Stream<ControlProtocol.Registration> registrations() {
         return applicants.values().stream().map(Applicant::registration);
     }
 }

@@ -89,6 +89,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     private final NodeView link;
 
     private final RecordCheck record;
+    private final PlacementFile placement;
     private final BooleanSupplier doubtsStore;
     private final NodeLease lease;
     private final StoreLeaseRenewer leaseRenewer;
@@ -111,8 +112,10 @@ public final class ControllerLink implements Cluster, AutoCloseable {
             List<String> voterIds,
             LongSupplier logIncarnation,
             RecordCheck record,
+            PlacementFile placement,
             BooleanSupplier doubtsStore) {
         this.record = record;
+        this.placement = placement;
         this.doubtsStore = doubtsStore;
         this.self = self;
         this.peers = peers;
@@ -355,9 +358,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     @Override
     public void reportAwaited(List<String> nodeIds) {
-        synchronized (link) {
-            link.setAwaited(nodeIds);
-        }
+        update(view -> view.setAwaited(nodeIds));
     }
 
     public void reportImpaired(boolean impaired) {
@@ -369,9 +370,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     }
 
     public void reportAnswerTimes(Map<String, Integer> microsByPeer) {
-        synchronized (link) {
-            link.setAnswerMicros(microsByPeer);
-        }
+        update(view -> view.setAnswerMicros(microsByPeer));
     }
 
     @Override
@@ -382,36 +381,25 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     }
 
     public void reportPressure(int cpuPercent, int backlogPercent) {
-        synchronized (link) {
-            link.setPressure(cpuPercent, backlogPercent);
-        }
+        update(view -> view.setPressure(cpuPercent, backlogPercent));
     }
 
     @Override
     public void reportMirrors(MirrorUsage usage) {
-        synchronized (link) {
-            link.setMirrors(usage);
-        }
+        update(view -> view.setMirrors(usage));
     }
 
     public void reportCpu(int percent) {
-        synchronized (link) {
-            link.setCpuPercent(percent);
-        }
+        update(view -> view.setCpuPercent(percent));
     }
 
     /** The controller refuses definitions that a node of this size could not hold. */
     public void reportMemory(long memoryBytes) {
-        synchronized (link) {
-            link.setMemoryBytes(memoryBytes);
-        }
+        update(view -> view.setMemoryBytes(memoryBytes));
     }
 
     public void reportLoad(LeaderLoad load) {
-        tell(current -> {
-            current.setLoad(load);
-            return false;
-        });
+        update(view -> view.setLoad(load));
     }
 
     @Override
@@ -420,11 +408,16 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         renewer.interrupt();
         applier.shutdownNow();
         notifier.close();
+        placement.close();
     }
 
     private void renew(long runId, ControlProtocol.@Nullable Grant grant) {
+        update(view -> view.renew(runId, grant));
+    }
+
+    private void update(Consumer<NodeView> change) {
         synchronized (link) {
-            link.renew(runId, grant);
+            change.accept(link);
         }
     }
 
@@ -490,6 +483,9 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     }
 
     private ControlProtocol.News newsFor(ControlProtocol.Known known) {
+        if (known.asksForPlacement()) {
+            return new ControlProtocol.News(placement.recall(read(NodeView::state)));
+        }
         return new ControlProtocol.News(
                 known.isHistoryOf(read(NodeView::state)) ? deltas.since(known.version()) : List.of());
     }
@@ -563,6 +559,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
                 return;
             }
         }
+        placement.note(next);
         notifier.stateChanged();
         if (read(NodeView::mustPrepare) && !preparing.getAndSet(true)) {
             preparation.get().whenComplete((_, _) -> {

@@ -52,6 +52,15 @@ public final class ControlProtocol {
             .withDetours();
 
     public record Known(long clusterId, long incarnation, long version) {
+        /** Asks any node for its {@code Placement}. One of release 0.5.0 gives its whole state, as for any version that it lacks. */
+        public static Known askingForPlacement(ControlState state) {
+            return new Known(state.metadata().clusterId(), state.incarnation(), -1);
+        }
+
+        public boolean asksForPlacement() {
+            return version < 0;
+        }
+
         public static Known of(ControlState state) {
             return new Known(state.metadata().clusterId(), state.incarnation(), state.version());
         }

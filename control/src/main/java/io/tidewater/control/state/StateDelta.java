@@ -55,7 +55,12 @@ public record StateDelta(
             @Nullable TableDefinition definition,
             String committer,
             long committerTerm,
-            List<Assigned> assigned) {}
+            List<Assigned> assigned) {
+        /** The table, if this assigns all its partitions. */
+        TablePlacement asWhole(TableDefinition table) {
+            return apply(new TableChange(id, table, committer, committerTerm, assigned), null);
+        }
+    }
 
     /** Partitions that get the same assignment. Replica sets are few, so this is far shorter than one entry each. */
     public record Assigned(Assignment assignment, List<Integer> partitions) {}

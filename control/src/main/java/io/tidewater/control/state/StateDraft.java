@@ -125,6 +125,33 @@ public final class StateDraft {
         metadata = metadata.withEpochCeiling(epochCeiling);
     }
 
+    /** Takes the members and replicas of a placement that is no older than the base, for those of these tables that it has. */
+    public void resume(Placement placement, List<TableDefinition> definitions) {
+        StateDelta content = placement.content();
+        members.clear();
+        content.members().forEach(member -> members.put(member.id(), member));
+        ring = Objects.requireNonNullElse(content.ring(), List.of());
+        reads = Objects.requireNonNullElse(content.reads(), ReadPlacement.NONE);
+        metadata = placement.metadata().withPending(metadata.pending());
+        Map<Long, TableDefinition> known = new TreeMap<>();
+        definitions.forEach(table -> known.put(table.id(), table));
+        tables.forEach((id, table) -> known.put(id, table.definition));
+        tables.clear();
+        for (StateDelta.TableChange change : content.tables()) {
+            TableDefinition definition = known.get(change.id());
+            if (definition != null) {
+                Table table = new Table(change.asWhole(definition));
+                tables.put(change.id(), table);
+                for (int partition = 0; partition < table.size(); partition++) {
+                    // Its activation may be among the lost changes, so its replicas must be asked for their logs.
+                    if (table.get(partition).activeReplicas().isEmpty()) {
+                        table.activate(partition);
+                    }
+                }
+            }
+        }
+    }
+
     public ControlState base() {
         return base;
     }

@@ -3,6 +3,7 @@ package io.tidewater.control.store;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.ControllerMetadata;
+import io.tidewater.control.state.Placement;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
@@ -39,6 +40,7 @@ public final class RecordKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(RecordKeeper.class);
     private static final long DEFINE_MILLIS = 60_000;
     private static final long LOOK_MILLIS = 30_000;
+    private static final long SURVEY_MILLIS = 250;
     private static final int PARALLEL_TABLES = 16;
 
     /** The leader, as its keeper sees it. Calls block, and throw once the leadership has ended. */
@@ -48,7 +50,7 @@ public final class RecordKeeper {
         /** Proves that it still leads, after the record was read, and returns its state then. */
         ControlState confirm();
 
-        /** Whether its log may lack committed entries, since a majority of the voters lost their disks. */
+        /** Whether its log may lack committed entries, since most voters lost their disks or a node knows a later state. */
         boolean isInDoubt();
 
         /** By ID, the {@link ListenerIdentity}s of the voters that are asking to register. */
@@ -62,6 +64,11 @@ public final class RecordKeeper {
 
         /** Stops serving. Returns the next incarnation, or 0 while the nodes, or an objection that no operator has overruled, forbid one. */
         long prepareBootstrap(ClusterRecord stored, @Nullable String objection);
+
+        /** Stops serving, asks the nodes where the replicas are, and returns whether that is settled. */
+        default boolean prepareLeap(ClusterRecord stored) {
+            return true;
+        }
 
         /** Goes on from this record, with epochs above {@code epochFloor}. */
         void adopt(ClusterRecord record, int epochFloor, boolean newerThanState);
@@ -127,6 +134,9 @@ public final class RecordKeeper {
     /** The record as last seen, once it is known to belong to the leader's state. */
     private RecordStore.@Nullable Stored stored;
 
+    /** A state with the replicas that were placed by that record's version. */
+    private @Nullable ControlState placed;
+
     private long checkAtMillis;
     private @Nullable ClusterBootstrap bootstrap;
     private boolean contested;
@@ -145,7 +155,7 @@ public final class RecordKeeper {
         if (bootstrap != null) {
             return found(bootstrap);
         }
-        RecordStore.Stored current = stored;
+        RecordStore.Stored current = leader.isInDoubt() ? null : stored;
         long nowMillis = dependencies.clockMillis().getAsLong();
         if (current == null || nowMillis >= checkAtMillis) {
             RecordStore.Stored read = records.read();
@@ -153,7 +163,9 @@ public final class RecordKeeper {
             boolean changed = !read.equals(current);
             if (changed) {
                 stored = null;
-                reconcile(read);
+                if (!reconcile(read)) {
+                    return SURVEY_MILLIS;
+                }
             }
             if (stored != null) {
                 leader.notReplacedAt(nowMillis);
@@ -181,7 +193,11 @@ public final class RecordKeeper {
         boolean moved = leader.hasLeftPlaces(state);
         ClusterRecord taken = ClusterRecord.of(state);
         ClusterRecord wanted = ownedAs(moved ? taken.keptAt(Map.of()) : taken, held, state);
-        if (!held.covers(wanted)) {
+        // The record's version tells voters whose disks are all old that replicas have moved since.
+        boolean lacksMoves =
+                placed != null && held.version() < state.version() && !Placement.haveSameReplicas(placed, state);
+        placed = lacksMoves ? placed : state;
+        if (lacksMoves || !held.covers(wanted)) {
             stored = null;
             ClusterRecord next =
                     wanted.renumber(wanted.version(), Math.max(wanted.epochCeiling(), held.epochCeiling()));
@@ -214,9 +230,10 @@ public final class RecordKeeper {
 
     /**
      * Compares the record with the leader's state. The record is read before leadership is proved, and replaced under
-     * the ETag of that read, so a deposed leader cannot start an incarnation over its successor's.
+     * the ETag of that read, so a deposed leader cannot start an incarnation over its successor's. It returns false
+     * while the leader waits for the nodes.
      */
-    private void reconcile(RecordStore.Stored read) {
+    private boolean reconcile(RecordStore.Stored read) {
         ClusterRecord record = read.record();
         ControlState state = leader.confirm();
         if (state.incarnation() == 0) {
@@ -236,18 +253,18 @@ public final class RecordKeeper {
                     needsOperator("these nodes of incarnation %s have been replaced by incarnation %s"
                             .formatted(state.incarnation(), record.incarnation())));
         } else if (record.version() > state.version()) {
-            leap(read, record, state, true);
+            return leap(read, record, state, true);
         } else {
             if (read.etag() == null) {
                 requireTablesOf(state);
             }
             if (leader.isInDoubt()) {
                 int ceiling = Math.max(record.epochCeiling(), state.metadata().epochCeiling());
-                leap(read, ClusterRecord.of(state).renumber(state.version(), ceiling), state, false);
-            } else {
-                stored = read;
+                return leap(read, ClusterRecord.of(state).renumber(state.version(), ceiling), state, false);
             }
+            stored = read;
         }
+        return true;
     }
 
     /** A record that has gone is written again only beside the cluster's tables. Otherwise this is the wrong store. */
@@ -301,12 +318,16 @@ public final class RecordKeeper {
         return after.record().equals(next) ? Optional.of(after) : Optional.empty();
     }
 
-    private void leap(RecordStore.Stored read, ClusterRecord from, ControlState state, boolean newerThanState) {
+    private boolean leap(RecordStore.Stored read, ClusterRecord from, ControlState state, boolean newerThanState) {
+        if (!leader.prepareLeap(read.record())) {
+            return false;
+        }
         ClusterRecord next = ownedAs(from.leap(state.incarnation()), read.record(), state);
         RecordStore.Stored after = records.replace(read, next);
         if (after.record().equals(next)) {
             takeUp(after, from.epochCeiling(), from.epochCeiling(), newerThanState);
         }
+        return true;
     }
 
     /** Brings the tables, and then the leader, up to a record that this keeper has written. */

@@ -104,6 +104,7 @@ class RelayTest {
                 List.of("leader"),
                 () -> 0,
                 new RecordCheck(new MemoryObjectStore(), member),
+                new PlacementFile(sockets.context(), ""),
                 () -> false);
         link.start(new CompletableFuture<>(), ControlProtocol.Folder.EMPTY);
         opened.addAll(List.of(sockets, link));

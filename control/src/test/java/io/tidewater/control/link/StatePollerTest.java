@@ -103,6 +103,7 @@ class StatePollerTest {
                 List.of("voter"),
                 () -> 0,
                 new RecordCheck(new MemoryObjectStore(), member),
+                new PlacementFile(sockets.context(), ""),
                 () -> false);
         link.start(new CompletableFuture<>(), ControlProtocol.Folder.EMPTY);
         opened.addAll(List.of(sockets, link));

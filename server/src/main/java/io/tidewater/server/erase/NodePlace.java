@@ -26,6 +26,7 @@ public enum NodePlace {
     WITHOUT_ROWS(
             "node.id",
             "membership",
+            "placement",
             "control/",
             "control-probe",
             "control-unused-",

@@ -1,0 +1,82 @@
+package io.tidewater.control.state;
+
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.Member;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Where one committed state has the replicas, with its members and metadata. It is that whole state without the definitions and
+ * credentials, which the store's record has.
+ */
+public record Placement(StateDelta content) {
+    public Placement {
+        content = new StateDelta(
+                0,
+                content.version(),
+                content.incarnation(),
+                content.members(),
+                List.of(),
+                content.tables().stream()
+                        .map(table -> new StateDelta.TableChange(
+                                table.id(), null, table.committer(), table.committerTerm(), table.assigned()))
+                        .toList(),
+                List.of(),
+                content.ring(),
+                null,
+                Objects.requireNonNullElse(content.ledger(), ControllerMetadata.EMPTY)
+                        .withPending(null),
+                content.history(),
+                content.reads());
+    }
+
+    public static Placement of(ControlState state) {
+        return new Placement(StateDelta.whole(state));
+    }
+
+    /** Whether both have the same tables on the same nodes, whoever leads them. */
+    public static boolean haveSameReplicas(ControlState one, ControlState other) {
+        return one.tables().keySet().equals(other.tables().keySet())
+                && (one.version() == other.version() || replicaSets(one).equals(replicaSets(other)));
+    }
+
+    private static List<?> replicaSets(ControlState state) {
+        return state.tables().values().stream()
+                .flatMap(table -> table.assignments().stream())
+                .map(assignment -> holdersOf(assignment).sorted().distinct().toList())
+                .toList();
+    }
+
+    private static Stream<String> holdersOf(Assignment assignment) {
+        return Stream.concat(assignment.replicas().stream(), assignment.activeReplicas().stream());
+    }
+
+    public long version() {
+        return content.version();
+    }
+
+    public List<Member> members() {
+        return content.members();
+    }
+
+    public ControllerMetadata metadata() {
+        return Objects.requireNonNull(content.ledger());
+    }
+
+    /** The nodes that have a replica, with repeats. */
+    public Stream<String> holders() {
+        return content.tables().stream()
+                .flatMap(table -> table.assigned().stream())
+                .flatMap(assigned -> holdersOf(assigned.assignment()));
+    }
+
+    public boolean hasTable(long tableId) {
+        return content.tables().stream().anyMatch(table -> table.id() == tableId);
+    }
+
+    public boolean isOfSameHistoryAs(Placement other) {
+        return content.incarnation() == other.content.incarnation()
+                && Objects.equals(content.history(), other.content.history());
+    }
+}
