@@ -18,4 +18,5 @@ The other two refused writes and queries until the store was back, even after th
 
 **Cost.** One more call, only while another voter has a later incarnation.
 
-**Test.** `RestoredVotersTest.aRehearsalsFolderWithTheRealSettingsStopsNobodyInAnOutage`.
+**Test.** `RestoredVotersTest.aRehearsalsFolderWithTheRealSettingsStopsNobodyInAnOutage`. What cannot be told is `expectedFailureAVoterFromARehearsalAtTheStoresAddressStopsASoundClusterInAnOutage`.
+Until the store answers, its nodes see exactly what those of `disksFromBeforeARestoreStopForGoodOnceTheLaterVoterStarts` see, which must stop. So no rule can let them serve.

@@ -22,7 +22,9 @@ The nodes that had the rows then discarded them. With old disks in place of empt
 | Save the whole state on each node | It would spread keys and conditions to every disk |
 | Save before the log acts on a state | A hung disk would stop the very listeners that take work off its node |
 
-**What is left**, by reading. Nothing shows the loss if all voters have old disks, none is empty, and they elect while every node with replicas is stopped and the store is down or has missed the moves.
+**What is left.** Nothing shows the loss if all voters have old disks, none is empty, and they elect while every node with replicas is stopped and the store is down or has missed the moves.
+By the time that those nodes register, the voters have used the lost versions and epochs again. To wait for them would stop every cold start in an outage that lacks one node, and old disks may not even know their names.
+`expectedFailureOldDisksThatStartAloneInAnOutageKeepTheirPlacement` shows it.
 
 **Cost.** A PUT for each change that moves replicas, and a small file written in the background. After 3 s without a leader, the next decides up to a second later if a node with replicas is silent.
 A survivor that is up to date cannot know it, so it waits for a node with replicas that has stopped at the same time. Not taught to the simulation, whose Raft never loses a commit.

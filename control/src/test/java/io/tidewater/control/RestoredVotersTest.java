@@ -127,6 +127,22 @@ class RestoredVotersTest extends ClusterFixture {
         await("both serve", () -> OLD.stream().allMatch(id -> nodes.cluster(id).holdsLease()));
     }
 
+    /** That voter's folder is just what a real restore leaves, so only the store can refute it. */
+    @Test
+    void expectedFailureAVoterFromARehearsalAtTheStoresAddressStopsASoundClusterInAnOutage() throws IOException {
+        serveFromOldDisks();
+        nodes.cutFromStore.addAll(VOTERS);
+        nodes.store.setDown(false);
+        nodes.store.put(RECORD, recordBeforeRestore, soon());
+
+        nodes.start("n3");
+
+        await("both stop", () -> OLD.stream().allMatch(id -> nodes.part(id).hasLoggedSuccessor()));
+        assertFails(nodes.cluster("n1").refresh(Deadline.afterMillis(500)), ErrorCode.UNAVAILABLE, "Gave up");
+        nodes.cutFromStore.clear();
+        assertThat(nodes.current().incarnation()).isEqualTo(1);
+    }
+
     private void serveFromOldDisks() throws IOException {
         putBackDisksFromBeforeARestoreInAnOutage(Map.of());
         nodes.kill("n3");

@@ -34,18 +34,7 @@ class StaleVotersTest extends ClusterFixture {
 
     @Test
     void oldDisksWaitForTheRestartedNodesThatHaveThePlacement() throws IOException {
-        startWithTable();
-        nodes.killAll();
-        for (String id : MAJORITY) {
-            nodes.saveDisk(id);
-        }
-        nodes.start(VOTERS);
-        VOTERS.forEach(nodes::awaitVoting);
-        moveAllWithoutN3();
-        nodes.killAll();
-        for (String id : MAJORITY) {
-            nodes.putBackDisk(id);
-        }
+        moveAllAndPutBackOldDisks();
 
         nodes.start(VOTERS);
         nodes.awaitWaitingFor("n1", "n4, n5, n6 to say where the replicas are");
@@ -82,6 +71,37 @@ class StaleVotersTest extends ClusterFixture {
         nodes.awaitWaitingFor("n1", "what the logs on n4, n5, n6 hold");
         get(nodes.part("n1").discardLogs(soon()));
         assertThat(nodes.awaitLeaders().tables()).containsOnlyKeys(11L, 12L);
+    }
+
+    /** When the voters elect, nothing that they can reach knows of the moves. A node that registers later is not asked. */
+    @Test
+    void expectedFailureOldDisksThatStartAloneInAnOutageKeepTheirPlacement() throws IOException {
+        moveAllAndPutBackOldDisks();
+        nodes.store.setDown(true);
+
+        nodes.start(VOTERS);
+        nodes.awaitLeaders();
+        heard.clear();
+        nodes.start("n4");
+        nodes.cluster("n4").subscribe(heard::add);
+
+        await("n4 has heard", () -> !heard.isEmpty());
+        assertThat(heard).noneMatch(StaleVotersTest::isOnHolders);
+    }
+
+    private void moveAllAndPutBackOldDisks() throws IOException {
+        startWithTable();
+        nodes.killAll();
+        for (String id : MAJORITY) {
+            nodes.saveDisk(id);
+        }
+        nodes.start(VOTERS);
+        VOTERS.forEach(nodes::awaitVoting);
+        moveAllWithoutN3();
+        nodes.killAll();
+        for (String id : MAJORITY) {
+            nodes.putBackDisk(id);
+        }
     }
 
     private void moveAllWithoutN3() {
