@@ -23,8 +23,8 @@ class PendingRequestsTest {
                 new Command.DropTable(
                         1, cluster.state().tables().get(1L).definition().revision())));
         cluster.runUntil("it is dropped", 5_000, () -> cluster.state().tables().isEmpty());
-        var early = new ControlProtocol.Request(2, new Command.CreateTable(Tables.table(2, "same", 1)));
-        var late = new ControlProtocol.Request(3, new Command.CreateTable(Tables.table(3, "same", 1)));
+        var early = new ControlProtocol.Request(2, new Command.CreateTable(Tables.table(2, "t0", 1)));
+        var late = new ControlProtocol.Request(3, new Command.CreateTable(Tables.table(3, "t0", 1)));
 
         cluster.send(early);
         cluster.run(2 * PendingRequests.HOLD_MILLIS);
