@@ -139,7 +139,9 @@ class FormatsTest {
         }
         for (Map.Entry<String, String> stored : RECORDS.entrySet()) {
             Class<?> type = Class.forName("io.tidewater." + stored.getValue());
-            lines.add("record %s: %s".formatted(stored.getKey(), checksum(level, Codec.of(type), type)));
+            if (Samples.isAt(level, type)) {
+                lines.add("record %s: %s".formatted(stored.getKey(), checksum(level, Codec.of(type), type)));
+            }
         }
         lines.add(describe(level, BATCH, FormatsTest.class.getDeclaredField("BATCH")));
         for (Map.Entry<String, String> version : VERSIONS.entrySet()) {
