@@ -6,6 +6,8 @@
 
 **Cause.** By reading, an open cursor keeps its place among `query.long_concurrency`, which is 2 on a small node. The next long query waits for a place that only its own connection could free.
 
-**Fix.** None yet, and none was tried. It should be refused at once, but `QueryAdmission` knows a query's principal and program, not its connection.
+**Fix.** A statement now names its transaction block, and is refused at once if that block's cursors hold all places. Letting resting cursors give up their places would lift the bound on their memory.
 
-**Test.** None yet.
+**What remains.** Cursors `WITH HOLD`, and those of several connections that one thread uses, still make it wait for its timeout.
+
+**Test.** `SqlRefusalsTest.aLongQueryDoesNotWaitForItsOwnBlocksCursors`, which failed without the fix.

@@ -396,6 +396,27 @@ class SqlRefusalsTest {
     }
 
     @Test
+    void aLongQueryDoesNotWaitForItsOwnBlocksCursors() {
+        String scan = "SELECT count(*) FROM readings";
+        Access block = new Access() {
+            @Override
+            public boolean allows(Right right, String table) {
+                return true;
+            }
+
+            @Override
+            public Object block() {
+                return this;
+            }
+        };
+        try (SqlResult _ = sql.execute(request(scan, 60_000), block)) {
+            assertThat(catchThrowableOfType(TidewaterException.class, () -> sql.execute(request(scan, 5_000), block)))
+                    .hasMessageContaining("Close one");
+        }
+        assertThat(rows(scan, block)).hasToString("[[100]]");
+    }
+
+    @Test
     void aStatementIsDescribedWithoutItsParameters() {
         SqlService.Description select = sql.describe(
                 request("SELECT sum(wh) AS total, now() FROM readings WHERE ts > $1 AND feeder = $2", 30_000),

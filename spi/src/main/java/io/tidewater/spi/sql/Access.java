@@ -4,6 +4,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** What one caller may do. */
 public interface Access {
@@ -59,6 +60,11 @@ public interface Access {
     /** Equal for the calls that share one turn in the queues of reads. */
     default Object caller() {
         return this;
+    }
+
+    /** Equal for the statements of one transaction block, whose client cannot read one result while it waits for the next. */
+    default @Nullable Object block() {
+        return null;
     }
 
     /** The same rights, for a {@link #caller} that is told by its key and this origin. */

@@ -2,6 +2,7 @@ package io.tidewater.sql.run;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.scan.QueryWait;
@@ -64,6 +65,11 @@ final class QueryAdmission {
 
         /** Set once the query has been planned. Until then it may only be waiting, and is not ended for overstaying. */
         volatile @Nullable RunningQuery running;
+
+        boolean isIn(Object block) {
+            RunningQuery query = running;
+            return query != null && block.equals(query.access().block());
+        }
     }
 
     /** By a statement's text without its literals, the tables that it read if it was short. */
@@ -231,6 +237,12 @@ final class QueryAdmission {
     }
 
     private synchronized boolean offerLong(Ticket ticket, Access access) {
+        Object block = access.block();
+        if (block != null && lanes.areLongPlacesHeldBy(other -> other.isIn(block))) {
+            throw new TidewaterException(
+                    ErrorCode.TOO_LARGE,
+                    "This transaction's open cursors hold all places for long queries. Close one, or raise query.long_concurrency");
+        }
         return lanes.offerLong(ticket, access.principal());
     }
 

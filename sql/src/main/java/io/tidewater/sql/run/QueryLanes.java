@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Decides which queries run, in <em>lanes</em> that each have a limited number of places. Those that look short have a
@@ -95,6 +96,11 @@ final class QueryLanes<Q> {
 
     void resize(Limits others) {
         limits = others;
+    }
+
+    /** Whether such queries alone keep their caller's next long one waiting. */
+    boolean areLongPlacesHeldBy(Predicate<Q> such) {
+        return runningLong.keySet().stream().filter(such).count() >= limits.longPlaces();
     }
 
     /** False if the queue is full. One that others have filled still takes a few of this caller's. */

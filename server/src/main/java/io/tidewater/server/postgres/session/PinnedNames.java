@@ -96,6 +96,11 @@ final class PinnedNames {
         }
 
         @Override
+        public Object block() {
+            return PinnedNames.this;
+        }
+
+        @Override
         public QueryQuota quota() {
             return access.quota();
         }
