@@ -36,7 +36,7 @@ final class Sequencer {
     private static final int MAX_CLAIMED_GENERATION = 1 << 30;
 
     /** No producer is expected to be fenced this often between two restores. */
-    private static final long GENERATIONS_PER_INCARNATION = 1_000_000;
+    private static final long GENERATIONS_PER_RESTORE = 1_000_000;
 
     private final LogContext context;
     private final WriteAdmission admission;
@@ -115,9 +115,14 @@ final class Sequencer {
         leadership.forgetIfIdle(request.producer(), writer);
     }
 
-    /** At least any that was given out by a fence which a restore has lost. */
+    /**
+     * At least any that was given out by a fence which a restore has lost. A backup's restore takes its incarnation from the clock's
+     * seconds, which orders two restores of one backup. The result leaves room for fences that a client can still name.
+     */
     private int lastLostGeneration() {
-        return Math.clamp((context.wal().incarnation() - 1) * GENERATIONS_PER_INCARNATION, 0, MAX_CLAIMED_GENERATION);
+        int restores = context.history().get().ancestors().size();
+        long lost = restores * GENERATIONS_PER_RESTORE + context.wal().incarnation();
+        return restores == 0 ? 0 : (int) Math.min(lost, MAX_CLAIMED_GENERATION - GENERATIONS_PER_RESTORE);
     }
 
     void recall(Leadership leadership, StatusRequest request, PendingCall<OriginalBatch> call) {

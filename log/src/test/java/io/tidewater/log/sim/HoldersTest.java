@@ -120,8 +120,8 @@ class HoldersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false", "true"})
-    void aStatusWithoutAGenerationOrATakeoverFencesThoseThatRestoresHaveLost(boolean takesOver) {
+    @CsvSource({"false, 0", "true, 0", "false, 30000000", "true, 30000000"})
+    void aStatusWithoutAGenerationOrATakeoverFencesThoseThatRestoresHaveLost(boolean takesOver, long seconds) {
         Scene scene = new Scene(1);
         write(scene, scene.world.promises.newWrite(0, ID, 0, 1), 0, 0);
         awaitDurable(scene);
@@ -130,6 +130,7 @@ class HoldersTest {
 
         for (int restores = 1; restores <= 2; restores++) {
             int epochFloor = 5_000 * restores;
+            scene.controller.passSeconds(seconds);
             restart(scene, () -> scene.controller.restore(epochFloor));
             WriteStatus settled = status(
                             scene, takesOver ? opening(restores) : new StatusRequest(TABLE, ID, 1, null, 700))

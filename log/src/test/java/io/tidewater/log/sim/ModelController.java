@@ -81,6 +81,11 @@ public final class ModelController implements ControlPlane {
         createTable(epochCeiling);
     }
 
+    /** A backup's restore takes its incarnation from the clock. */
+    void passSeconds(long seconds) {
+        incarnation += seconds;
+    }
+
     /** Starts from the copy of the store that the last restore started from, and so at the same incarnation. */
     void restoreAgain(int epochCeiling) {
         history = new History(Long.MAX_VALUE - epochCeiling, history.ancestors());
