@@ -63,7 +63,8 @@ public final class ControlPart implements AutoCloseable {
     public static final String DRAIN_RISK =
             "No row is at risk. Each partition on this node pauses briefly while its leader and replicas move.";
     public static final String REMOVE_RISK =
-            "No row is at risk: only a stopped node that holds no replicas is removed. If it starts again, it joins as new.";
+            "No row is at risk: only a stopped node that holds no replicas is removed. If it starts again, it joins as new."
+                    + " No later ERASE reaches its disk, so wipe that unless the node was drained and then stopped in good order.";
     public static final String RAISE_LEVEL_RISK =
             "No row is at risk, but it cannot be undone: a release without this feature level can no longer run a node, or restore a later backup.";
     public static final String DISCARD_LOGS_RISK =
@@ -301,6 +302,11 @@ public final class ControlPart implements AutoCloseable {
     /** Starts to move everything off a node, and keeps it empty through restarts. See {@link #DRAIN_RISK}. */
     public CompletableFuture<Void> drain(String nodeId, Deadline deadline) {
         return link.request(new Command.Drain(nodeId, true), deadline);
+    }
+
+    /** Whether this node has just heard that it is drained and holds no replica. */
+    public boolean isDrained() {
+        return link.isDrained();
     }
 
     /** Undoes {@link #drain}. */

@@ -33,6 +33,7 @@ import io.tidewater.server.console.ConsoleOverview;
 import io.tidewater.server.console.ConsolePages;
 import io.tidewater.server.erase.ErasureService;
 import io.tidewater.server.erase.NodeParts;
+import io.tidewater.server.erase.NodePlace;
 import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.observe.ClusterTables;
 import io.tidewater.server.observe.ImpairmentDetector;
@@ -104,6 +105,9 @@ public final class Node implements AutoCloseable {
     private final LogPart log;
     private final OperatorEndpoints operators;
 
+    /** Such a node may be removed next, and no ERASE would reach its folder then. */
+    private boolean stopsDrained;
+
     private Node(Settings settings, Interposer interposer, ArrayDeque<AutoCloseable> started) {
         this.started = started;
         NodeSettings own = new NodeSettings(settings);
@@ -114,6 +118,14 @@ public final class Node implements AutoCloseable {
         Path directory = own(NodeFolder.claim(
                         Path.of(settings.get(NodeSettings.DIRECTORY)), self.id(), own.memoryBytes()))
                 .path();
+
+        // This runs once the parts have closed their files, while the folder is still locked.
+        started.push(() -> {
+            if (stopsDrained) {
+                NodePlace.deleteRowsIn(directory);
+                LOG.info("Node {} is drained, and has deleted its copies of rows", self.id());
+            }
+        });
 
         Authenticator authenticator = security.newAuthenticator(interposer.isAudited());
 
@@ -345,6 +357,7 @@ public final class Node implements AutoCloseable {
         if (!log.drain(Deadline.afterMillis(HANDOVER_MILLIS))) {
             LOG.warn("Stopping with accepted rows that no other node has confirmed");
         }
+        stopsDrained = control.isDrained();
         closeAll(started);
     }
 

@@ -233,6 +233,10 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         return CompletableFuture.runAsync(() -> record.requireOwn(published, deadline), Thread::startVirtualThread);
     }
 
+    public boolean isDrained() {
+        return hearsController() && published.isDrained(self.id());
+    }
+
     public long clusterId() {
         return published.metadata().clusterId();
     }

@@ -33,6 +33,13 @@ public record ControlState(
         return cluster.tables();
     }
 
+    /** Whether an operator has drained the node, and its last replica has moved. */
+    public boolean isDrained(String nodeId) {
+        return metadata.draining().contains(nodeId)
+                && !ring.contains(nodeId)
+                && Placement.of(this).holders().noneMatch(nodeId::equals);
+    }
+
     public int highestEpoch() {
         return tables().values().stream()
                 .flatMap(table -> table.assignments().stream())

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 
 /** Every place in a node's folder. {@link NodeScrub} has a case for each, and test clusters fail on a file that is in none. */
 public enum NodePlace {
@@ -50,6 +51,30 @@ public enum NodePlace {
     /** The path starts in the node's folder. */
     public static boolean isKnown(String file) {
         return Stream.of(values()).flatMap(place -> Stream.of(place.prefixes)).anyMatch(file::startsWith);
+    }
+
+    /** For a node that has stopped, and holds no replica. */
+    public static void deleteRowsIn(Path nodeFolder) throws IOException {
+        for (Path path : pathsWithRowsIn(nodeFolder)) {
+            if (Files.isDirectory(path)) {
+                // The folder itself may be a mount, or a link to another disk.
+                try (Stream<Path> entries = Files.list(path)) {
+                    for (Path entry : entries.toList()) {
+                        PathUtils.delete(entry);
+                    }
+                }
+                ScrubMarks.syncFolder(path);
+            } else {
+                Files.deleteIfExists(path);
+            }
+        }
+    }
+
+    static List<Path> pathsWithRowsIn(Path nodeFolder) {
+        return Stream.of(values())
+                .filter(place -> place != WITHOUT_ROWS)
+                .flatMap(place -> place.pathsIn(nodeFolder).stream())
+                .toList();
     }
 
     List<Path> pathsIn(Path nodeFolder) {

@@ -6,7 +6,6 @@ import io.tidewater.spi.task.Threads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -137,11 +136,9 @@ final class NodeScrub {
 
     /** Otherwise a loss of power could bring the deleted files back. */
     private static void syncFolders(Path folder) throws IOException {
-        for (NodePlace place : EnumSet.complementOf(EnumSet.of(NodePlace.WITHOUT_ROWS))) {
-            for (Path path : place.pathsIn(folder)) {
-                if (Files.isDirectory(path)) {
-                    ScrubMarks.syncFolder(path);
-                }
+        for (Path path : NodePlace.pathsWithRowsIn(folder)) {
+            if (Files.isDirectory(path)) {
+                ScrubMarks.syncFolder(path);
             }
         }
     }
