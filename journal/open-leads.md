@@ -112,3 +112,4 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Kafka | A principal in `tidewater.kafka.*` that may only describe a topic may fail the check of a record's timestamp. Hundreds of partitions in one task are checked one at a time | Reading |
 | Python | A bookmark from before the upgrade is refused on a table whose column was replaced long ago | Reading |
 | Views | A view whose dead rows overflow a decimal sum listed failures to merge its pieces. Its reads were right | Seen once |
+| Controller | The simulation never loses a commit, so it does not reach `PlacementSurvey`. Three empty voters of five were not run. A leap that is interrupted after its write to the record may need `discard-logs` below level 6, if the log nodes have restarted too | Reading |
