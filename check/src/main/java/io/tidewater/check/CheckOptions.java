@@ -104,10 +104,10 @@ public final class CheckOptions {
             paramLabel = "KIND",
             split = ",",
             description = "all (the default), none, or some of kill, kill-all, restart, pause, cut, one-way-cut,"
-                    + " minority-cut, late-news, clock-jump, empty-disk, old-disk, corrupt-disk, lose-all-disks,"
+                    + " minority-cut, hub-cut, late-news, clock-jump, empty-disk, old-disk, corrupt-disk, lose-all-disks,"
                     + " running-survivors, paused-survivors, stopped-survivors, disk-from-before-restore,"
                     + " all-disks-from-before-restore, second-cluster, stutter, kill-engine, drain, replace, store,"
-                    + " other-build and rolling-upgrade.")
+                    + " restore-after-outage, old-backup, other-build and rolling-upgrade.")
     List<String> faults = new ArrayList<>(List.of("all"));
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")

@@ -17,7 +17,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +25,9 @@ import picocli.CommandLine.Command;
 /** The fault checker, run on a local cluster of its own. */
 @Command(name = "check")
 final class Check extends CheckCommand {
+    private static final String JAVA =
+            Path.of(System.getProperty("java.home"), "bin", "java").toString();
+
     @Override
     protected Testbed testbed(Path directory, CheckOptions options, Function<String, List<String>> launcher) {
         new Settings(options.settings()).verify(Node.SETTINGS);
@@ -42,19 +44,21 @@ final class Check extends CheckCommand {
                 .launchingWith(name -> name.equals(LocalCluster.STORE)
                         ? List.of()
                         : join(launcher.apply(name), options.buildLauncher(onOtherBuild.contains(name))));
-        return LocalTestbed.of(cluster, onOtherBuild, () -> secondCluster(cluster, options));
+        return LocalTestbed.of(cluster, onOtherBuild, options);
     }
 
     /** It runs at a low priority, so that the first does not fail for want of processors. */
-    private static LocalCluster secondCluster(LocalCluster first, CheckOptions options) {
+    private static LocalCluster clusterBeside(
+            LocalCluster first, CheckOptions options, String name, Map<String, String> own) {
         ClusterSpec plan = first.plan();
         Map<String, String> settings = new HashMap<>(plan.settings());
+        settings.putAll(own);
         settings.putIfAbsent("store.url", first.urlOf(LocalCluster.STORE).toString());
         settings.putIfAbsent("store.access_key", plan.accessKey());
         settings.putIfAbsent("store.secret_key", plan.secretKey());
         int port =
                 options.port() == 0 ? 0 : first.urlOf(plan.nodeIds().getLast()).getPort() + 4;
-        Path directory = first.directory().resolve("second");
+        Path directory = first.directory().resolve(name);
         return LocalCluster.find(directory)
                 .orElseGet(() -> LocalCluster.create(directory, planOf(ClusterSpec.VOTERS, port, settings)))
                 .launchingWith(_ -> join(List.of("nice", "-n", "5"), options.buildLauncher(false)));
@@ -71,7 +75,7 @@ final class Check extends CheckCommand {
     @Override
     protected List<String> selfCommand() {
         return List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                JAVA,
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-cp",
@@ -85,19 +89,37 @@ final class Check extends CheckCommand {
             Map<String, URI> urls,
             @Nullable String adminKey,
             Set<String> onOtherBuild,
-            Supplier<LocalCluster> second)
+            CheckOptions options)
             implements Testbed {
-        static LocalTestbed of(LocalCluster cluster, Set<String> onOtherBuild, Supplier<LocalCluster> second) {
+        static LocalTestbed of(LocalCluster cluster, Set<String> onOtherBuild, CheckOptions options) {
             // The cluster reads its plan from disk for each address, which is too slow for every request.
             Map<String, URI> urls = cluster.names().stream().collect(Collectors.toMap(name -> name, cluster::urlOf));
             ClusterSpec plan = cluster.plan();
             return new LocalTestbed(
-                    cluster, plan.nodeIds(), urls, plan.settings().get("auth.admin_key"), onOtherBuild, second);
+                    cluster, plan.nodeIds(), urls, plan.settings().get("auth.admin_key"), onOtherBuild, options);
         }
 
         @Override
         public Testbed secondCluster() {
-            return of(second.get(), Set.of(), second);
+            return of(clusterBeside(cluster, options, "second", Map.of()), Set.of(), options);
+        }
+
+        @Override
+        public Testbed clusterAt(String prefix) {
+            return of(clusterBeside(cluster, options, prefix, Map.of("store.prefix", prefix)), Set.of(), options);
+        }
+
+        @Override
+        public List<String> toolCommand(String... arguments) {
+            Path config = cluster.directory().resolve("conf", nodes.getFirst() + ".properties");
+            return Stream.of(
+                            List.of("env", "CLASSPATH=" + System.getProperty("java.class.path")),
+                            options.buildLauncher(false),
+                            List.of(JAVA, Tidewater.class.getName()),
+                            List.of(arguments),
+                            List.of("--config", config.toString()))
+                    .flatMap(List::stream)
+                    .toList();
         }
 
         @Override

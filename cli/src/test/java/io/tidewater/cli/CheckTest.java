@@ -31,6 +31,8 @@ class CheckTest {
             "http gaugeread search ok",
             "http gaugeread view ok",
             "http keyedread changes ok",
+            "http removal ok",
+            "http viewchanges ok",
             "http heldstatus not_written",
             "http heldwrite FENCED",
             "http keyuse revoke ok",

@@ -98,6 +98,7 @@ public final class Injector {
                 return cut(kind, node, random);
             }
             case MINORITY_CUT -> cutOffTwo(random);
+            case HUB_CUT -> cutFromAllButController(node);
             case LATE_NEWS -> delayNews(random);
             case CLOCK_JUMP -> jumpClocks(random);
             case RUNNING_SURVIVORS,
@@ -105,7 +106,12 @@ public final class Injector {
                     STOPPED_SURVIVORS,
                     DISK_FROM_BEFORE_RESTORE,
                     ALL_DISKS_FROM_BEFORE_RESTORE,
+                    RESTORE_AFTER_OUTAGE,
                     SECOND_CLUSTER -> restores.play(kind, node, random);
+            case OLD_BACKUP -> {
+                events.accept(new Event.Fault(kind.toString(), "", false));
+                new OldBackup(testbed, http, history, progress).play();
+            }
             case EMPTY_DISK -> {
                 kill(kind, List.of(node));
                 testbed.wipe(node);
@@ -262,16 +268,33 @@ public final class Injector {
         }
     }
 
+    /** The node still hears of every statement, but not from most leaders and committers. */
+    private void cutFromAllButController(String chosen) throws IOException {
+        NetworkFaults cuts = Objects.requireNonNull(network);
+        List<String> others = new ArrayList<>(testbed.nodes());
+        others.remove(controllerSeenBy(chosen));
+        String node = others.remove(Math.max(0, others.indexOf(chosen)));
+        announce(FaultKind.HUB_CUT, node + " from " + String.join(" ", others));
+        for (String peer : others) {
+            cuts.dropPackets(node, peer);
+            cuts.dropPackets(peer, node);
+        }
+    }
+
+    private String controllerSeenBy(String node) {
+        return http.get(node, "/health", HEALTH_MILLIS)
+                .body()
+                .path("controller")
+                .asText();
+    }
+
     /** One node after another misses what the controller sends, mostly too briefly to lose its leaderships. This heals all cuts. */
     private void delayNews(SplittableRandom random) throws IOException {
         NetworkFaults cuts = Objects.requireNonNull(network);
         announce(FaultKind.LATE_NEWS, "one node after another");
         for (int delay = 0; delay < DELAYS; delay++) {
             String node = testbed.nodes().get(random.nextInt(testbed.nodes().size()));
-            String controller = http.get(node, "/health", HEALTH_MILLIS)
-                    .body()
-                    .path("controller")
-                    .asText();
+            String controller = controllerSeenBy(node);
             if (testbed.nodes().contains(controller) && !controller.equals(node)) {
                 cuts.dropConnections(controller, node);
                 Pause.millis(random.nextLong(400, random.nextInt(4) == 0 ? 3_000 : 900));

@@ -206,6 +206,10 @@ public final class Progress {
         return names.stream().map(lack).flatMap(Optional::stream).findFirst();
     }
 
+    boolean await(Supplier<Optional<String>> lack) {
+        return await(RECOVERY_MILLIS, lack);
+    }
+
     /** The supplier says what is still lacking, if anything. */
     private boolean await(long timeoutMillis, Supplier<Optional<String>> lack) {
         long endMicros = history.nowMicros() + timeoutMillis * 1_000;

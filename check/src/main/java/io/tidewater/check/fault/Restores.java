@@ -19,6 +19,7 @@ public final class Restores {
     /** Longer than it takes to start three nodes on busy cores and restore from the store. */
     private static final long SECOND_CLUSTER_MILLIS = 50_000;
 
+    private static final long OUTAGE_MILLIS = 20_000;
     private static final long START_MILLIS = 25_000;
     private static final long POLL_MILLIS = 500;
     private static final String OLD = ".old";
@@ -47,6 +48,7 @@ public final class Restores {
             case STOPPED_SURVIVORS -> outlive(kind, testbed::kill, testbed::start);
             case DISK_FROM_BEFORE_RESTORE -> bringBackDisk(node, random);
             case ALL_DISKS_FROM_BEFORE_RESTORE -> bringBackAllDisks(random);
+            case RESTORE_AFTER_OUTAGE -> restoreAfterOutage();
             case SECOND_CLUSTER -> startSecondCluster();
             default -> throw new IllegalArgumentException(kind + " is no restore");
         }
@@ -73,6 +75,16 @@ public final class Restores {
             progress.awaitRestore(voters);
         });
         dismiss(others);
+    }
+
+    /** The restore takes back all that the outage kept from the store, fences and generations too. */
+    private void restoreAfterOutage() {
+        events.accept(new Event.Fault(FaultKind.RESTORE_AFTER_OUTAGE.toString(), "", true));
+        testbed.kill(List.of(Testbed.STORE));
+        Pause.millis(OUTAGE_MILLIS);
+        testbed.kill(testbed.nodes());
+        testbed.start(Testbed.STORE);
+        restore(testbed.nodes());
     }
 
     private void bringBackDisk(String node, SplittableRandom random) throws IOException {

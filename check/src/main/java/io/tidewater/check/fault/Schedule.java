@@ -74,7 +74,7 @@ public final class Schedule {
             progress.awaitFailover(nodes.get((nodes.indexOf(node) + 1) % nodes.size()));
         }
         boolean mayLinger = main == FaultKind.PAUSE || main.group() == Group.NETWORK;
-        if (main == FaultKind.MINORITY_CUT || (mayLinger && random.nextInt(3) == 0)) {
+        if (main == FaultKind.MINORITY_CUT || main == FaultKind.HUB_CUT || (mayLinger && random.nextInt(3) == 0)) {
             Pause.millis(random.nextLong(MIN_ABSENCE_MILLIS, MAX_ABSENCE_MILLIS));
         }
         hold(random);

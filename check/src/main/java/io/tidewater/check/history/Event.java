@@ -1,5 +1,6 @@
 package io.tidewater.check.history;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
@@ -329,19 +330,64 @@ public sealed interface Event {
     /** A holder's replicated write of a row that no other has. */
     record HeldWrite(Call call, String producer, long number) implements Exchange {}
 
-    /** A holder's status call, about the sequence and generation of its own row. */
-    record HeldStatus(Call call, String producer, long number, boolean written, boolean namesIncarnation)
-            implements Exchange {}
+    /**
+     * A holder's status call, about the sequence and generation of its own row.
+     *
+     * @param lasting whether a {@code not_written} must outlast a restore
+     */
+    record HeldStatus(
+            Call call,
+            String producer,
+            long number,
+            boolean written,
+            @JsonAlias("namesIncarnation") boolean lasting) implements Exchange {}
 
     /** The rows of all who have held the ID. */
     record HeldRead(Call call, String producer, List<Long> numbers) implements Exchange {}
+
+    /** A call that prepares a trial, of which only the error is judged. */
+    record Step(Call call, String what) implements Exchange {}
+
+    /**
+     * A write of new rows to a trial's table. No read of that table overlaps a change, or follows one that is in doubt.
+     *
+     * @param rows as the table's reads must give them
+     * @param outdated whether it was built for columns that have changed since
+     */
+    record TrialWrite(Call call, String table, List<String> rows, boolean outdated) implements Exchange {}
+
+    /**
+     * A DELETE or ERASE on that table.
+     *
+     * @param selected what a SELECT with its condition gave just before
+     */
+    record Removal(Call call, String table, boolean erases, String condition, List<String> selected, long count)
+            implements Exchange {}
+
+    /** @param behind whether the answer admitted that some partitions are stale */
+    record TrialRead(Call call, String table, boolean behind, List<String> rows) implements Exchange {}
+
+    /** A read of a table that takes no more writes. These never overlap. */
+    record FadingRead(Call call, String table, List<String> rows) implements Exchange {}
+
+    /** A read of a view's changes, beside the rows that the view had at the two cuts. */
+    record ViewChanges(
+            Call call, String select, List<String> before, List<String> after, List<String> taken, List<String> added)
+            implements Exchange {}
+
+    /**
+     * A use of a token in a cluster that was restored from a backup.
+     *
+     * @param undone whether the token comes after a statement that the backup lacks
+     */
+    record RestoredUse(Call call, String statement, String use, boolean undone) implements Exchange {}
 
     /** A second cluster, started empty on the bucket of the running one, began to serve. */
     record Usurped(String node) implements Event {}
 
     /** The first event. */
     record Began(int format, int partitions, String command) implements Event {
-        public static final int FORMAT = 6;
+        public static final int FORMAT = 7;
     }
 
     /** @param abrupt whether it may make a leader fail or cut one off, which excuses the loss of accepted rows */

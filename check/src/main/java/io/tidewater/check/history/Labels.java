@@ -33,6 +33,7 @@ public final class Labels {
             case Event.Status status -> status.written() == null ? "not_written" : "written";
             case Event.HeldStatus status -> status.written() ? "written" : "not_written";
             case Event.Read read when !read.behind().isEmpty() -> "stale";
+            case Event.TrialRead read when read.behind() -> "stale";
             case Event.Increment read when read.digests().isEmpty() -> "empty";
             default -> "ok";
         };

@@ -104,6 +104,9 @@ public final class CheckWorkload {
         SplittableRandom outside = random.split();
         observe(() -> readFromOutside(session.anyNode(outside)), LIST_GAP_MILLIS);
         observe(new Corrector(session, random.split())::step, READ_GAP_MILLIS);
+        observe(new Remover(session, random.split())::step, DEFINE_GAP_MILLIS);
+        observe(new Reviser(session, random.split())::step, DEFINE_GAP_MILLIS);
+        observe(new Fencer(session, random.split())::step, DEFINE_GAP_MILLIS);
     }
 
     /** Besides the steady ones, a crowd asks one node at once, since a node may answer waiting reads together. */

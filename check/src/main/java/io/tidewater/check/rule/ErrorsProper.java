@@ -14,7 +14,10 @@ import io.tidewater.check.history.Event.KeyedRead;
 import io.tidewater.check.history.Event.NamedRead;
 import io.tidewater.check.history.Event.NamedWrite;
 import io.tidewater.check.history.Event.RecentRead;
+import io.tidewater.check.history.Event.Removal;
 import io.tidewater.check.history.Event.Resend;
+import io.tidewater.check.history.Event.RestoredUse;
+import io.tidewater.check.history.Event.TrialWrite;
 import io.tidewater.check.history.Event.Wait;
 import io.tidewater.check.history.Event.Write;
 import io.tidewater.check.history.Via;
@@ -76,6 +79,9 @@ final class ErrorsProper implements Rule {
             when read.erasesAfterCut() > 0 ->
                 read.acrossRestore() ? Set.of(Call.POSITION_LOST, Call.CUT_EXPIRED) : Set.of(Call.CUT_EXPIRED);
             case KeyedRead read when read.acrossRestore() -> Set.of(Call.POSITION_LOST);
+            case TrialWrite write when write.outdated() -> Set.of("INVALID_ROW");
+            case Removal _ -> Set.of("INVALID_SQL");
+            case RestoredUse use when use.undone() -> Set.of(Call.POSITION_LOST);
             case Wait _ -> Set.of(Call.POSITION_LOST);
             case Bounded read when read.after() != null || read.at() != null -> Set.of(Call.POSITION_LOST);
             default -> Set.of();

@@ -23,7 +23,7 @@ final class HoldersApart implements Rule {
         final Set<Long> written = new HashSet<>();
 
         final Set<Long> notWritten = new HashSet<>();
-        boolean namesIncarnation;
+        boolean lasting;
     }
 
     private final Map<String, Producer> producers = new HashMap<>();
@@ -42,11 +42,11 @@ final class HoldersApart implements Rule {
             case HeldWrite write -> learn(producerOf(write.producer()), write.number(), true, violations);
             case HeldStatus status -> {
                 Producer producer = producerOf(status.producer());
-                producer.namesIncarnation = status.namesIncarnation();
+                producer.lasting = status.lasting();
                 learn(producer, status.number(), status.written(), violations);
             }
             case HeldRead read -> compare(producerOf(read.producer()), read.numbers(), violations);
-            case Event.AllDisksLost _ -> producers.values().removeIf(producer -> !producer.namesIncarnation);
+            case Event.AllDisksLost _ -> producers.values().removeIf(producer -> !producer.lasting);
             default -> {}
         }
     }

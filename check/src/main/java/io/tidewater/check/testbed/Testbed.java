@@ -24,6 +24,12 @@ public interface Testbed {
     /** Three more nodes on other ports, which are set up as a cluster of their own on the same bucket. */
     Testbed secondCluster();
 
+    /** The same, but under a prefix of their own. */
+    Testbed clusterAt(String prefix);
+
+    /** The command that runs {@code backup} or {@code restore} of the nodes' build, with their settings. */
+    List<String> toolCommand(String... arguments);
+
     String storeAccessKey();
 
     String storeSecretKey();
