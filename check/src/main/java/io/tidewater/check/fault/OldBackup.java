@@ -83,11 +83,11 @@ final class OldBackup {
                 return false;
             }
             String token = reply.body().path("token").textValue();
-if (token != null) {
+            if (token != null) {
                 tokens.add(new Kept(table, statement, token, false, undone));
             }
             String cut = send("SELECT id FROM " + table).body().path("cut").textValue();
-if (cut != null) {
+            if (cut != null) {
                 tokens.add(new Kept(table, statement, cut, true, undone));
             }
         }
@@ -117,7 +117,7 @@ if (cut != null) {
                     Call call = reply.call();
                     history.record(new RestoredUse(call, kept.statement(), use, kept.undone()));
                     return Optional.ofNullable(call.failure())
-                            .filter(_ -> !call.failedWith(Call.POSITION_LOST))
+                            .filter(failure -> failure.status() / 100 != 4 || failure.hinted())
                             .map(failure -> "the restored backup: " + failure.message());
                 }));
     }

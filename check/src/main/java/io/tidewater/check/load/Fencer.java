@@ -55,12 +55,12 @@ final class Fencer {
     }
 
     private void sendLate() {
-Optional.ofNullable(fenced).ifPresent(late -> untilJudged(() -> send(late)));
-Optional.ofNullable(unfenced).ifPresent(late -> {
-untilJudged(() -> askFinally(late.producer(), Map.of()));
-untilJudged(() -> send(late));
-});
-}
+        Optional.ofNullable(fenced).ifPresent(late -> untilJudged(() -> send(late)));
+        Optional.ofNullable(unfenced).ifPresent(late -> {
+            untilJudged(() -> askFinally(late.producer(), Map.of()));
+            untilJudged(() -> send(late));
+        });
+    }
 
     private static void untilJudged(Supplier<Call> request) {
         for (Call call = request.get(); !call.succeeded() && !call.failedWith(Call.FENCED); call = request.get()) {

@@ -3,6 +3,7 @@ package io.tidewater.check.load;
 import io.tidewater.check.history.AckLevel;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Event.Removal;
+import io.tidewater.check.history.Event.Step;
 import io.tidewater.check.history.Event.TrialWrite;
 import java.util.List;
 import java.util.Map;
@@ -96,13 +97,16 @@ final class Remover {
                         random,
                         "/v1/sql",
                         Map.of("sql", (erases ? "ERASE" : "DELETE") + rows),
-                        reply -> new Removal(
-                                reply.call(),
-                                trial.table,
-                                erases,
-                                condition,
-                                selected,
-                                reply.body().path("rows").asLong()))
+                        // A restore since the SELECT may have taken some of its rows.
+                        reply -> trial.isRestored()
+                                ? new Step(reply.call(), condition)
+                                : new Removal(
+                                        reply.call(),
+                                        trial.table,
+                                        erases,
+                                        condition,
+                                        selected,
+                                        reply.body().path("rows").asLong()))
                 .call();
         Trial.require(call.succeeded() || call.failedWith("INVALID_SQL"));
     }

@@ -69,6 +69,10 @@ final class Trial {
                 .toList();
     }
 
+    boolean isRestored() {
+        return era != session.history.era();
+    }
+
     /** So that even a short run meets them all. */
     <T> T inTurn(List<T> choices) {
         return choices.get(turn % choices.size());
