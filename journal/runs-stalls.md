@@ -33,7 +33,31 @@ The full runs went three at a time, for 1,200 s with a budget of 400 MiB, and wi
 | The same | `late` | **123** | 10.1 | **Over 115** | 115 failed over 30 s after a fault, and 6 had no hint |
 | The same | `down` | | 9.7 | **30** | All were `OVERLOADED`, apart from any fault |
 
-The last three shared their four cores with other clusters under test. In `late`, lookups were refused for nearly two minutes after the restart. The refusals in `down` are those for late reads, which the earlier runs' build lacked. Neither was traced.
+The last three shared their four cores with other clusters under test. In `late`, lookups were refused for nearly two minutes after the restart. The refusals in `down` are those for late reads, which the earlier runs' build lacked.
+
+Trials of 400 to 600 s beside `herd`, and the full runs below, then showed six causes.
+
+| Sign | Cause |
+|---|---|
+| Nothing durable for 95 s | [Timeouts, large files and doomed seals](bugs/a-late-store-was-taken-for-a-failing-one.md) |
+| Lookups time out as a commit ends | [A version without its manifests](bugs/lookups-waited-for-a-manifest-of-a-new-version.md) |
+| Lookups are refused for 27 s after the restart | [The returned node had not copied its backlog](bugs/a-new-leader-had-no-copies-of-the-backlog.md) |
+| Most lookups are refused at once for 45 s, with no fault | `StarvationGate` took some nine open reads on starved cores for a flood, let one in at a time, and each refusal kept it limiting. The builds below still did that |
+| In a full run, they are refused until the second node is back | [The first lent no files](bugs/a-restarted-node-lent-none-of-its-files.md) |
+| In full runs, they fail as a returned node gets its leaderships | [Still open](bugs/reads-wait-while-a-cold-node-takes-over.md) |
+
+Two more rounds of full runs followed, three at a time on the same four cores. So no store has yet held three times.
+
+| Build, and what else ran | Store | Longest time with no new durable row, s | Lookups that failed over 30 s after a fault | Missed |
+|---|---|---|---|---|
+| Without the lending and the margin for file sizes. `herd` ran beside them through the crash and both returns, which left a node a fifth of a core | `narrow` | **106** | **63** | The last two causes. The gap was not traced; leaderships moved back and forth in it |
+| | `late` | 69 | **41** | The last cause |
+| | `down` | | **19** | The last cause |
+| With those. Nothing else ran | `narrow` | 78 | **14** | The last cause: 4 to 11 s after the node had joined, which took it 45 s |
+| | `late` | 68 | 0 | |
+| | `down` | | 0 | |
+
+Every failure in these had a hint.
 
 Only separate machines could confirm backlogs of many gigabytes, a replica that is made anew in the outage, and a link that is narrow in the network and not at the store.
 
@@ -47,4 +71,13 @@ Only separate machines could confirm backlogs of many gigabytes, a replica that 
 | The same | The same | Stopped by hand after a minute, since it starved those | |
 
 In the bad run each node had about a quarter of a core for 1,000 calls a second, and the lag was there before the crash. No batch was lost or doubled, and none was stored without its producer's knowledge.
-But 83,000 writes reached their timeout of 2 s, 95,000 got `UNAVAILABLE`, and only three `OVERLOADED`. So a starved node does not refuse this load early, and retries keep it up. The cause was not traced.
+But 83,000 writes reached their timeout of 2 s, 95,000 got `UNAVAILABLE`, and only three `OVERLOADED`. So a starved node does not refuse this load early, and retries keep it up. [The causes](bugs/a-crowd-of-small-writes-stopped-the-log.md) were found with the runs below. Those beside other runs also printed a timeline.
+
+| Build | Beside it | Batches not settled | Longest lag of the view, s | Writes that got `TIMEOUT`; `OVERLOADED` |
+|---|---|---|---|---|
+| Before | Two runs on a slow store | **7** | **91** | 34,198; 0 |
+| Before | The same | 0 | **65** | 35,595; 0 |
+| First attempt | The same | **23** | **78** | 13,862; 54,475 |
+| With the fixes | The same | **60**, still tossing coins after `FENCED` | 22 | 2,046; 48,784 |
+| With the fixes, and producers that ask for the status after `FENCED` | Three | 0 | **109** | 3,574; 90,860 |
+| With the fixes, three times | Only the scene's own busy loops | 0; 0; 0 | 7; 7; 10 | At most 80; 74 |

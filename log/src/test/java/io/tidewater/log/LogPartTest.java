@@ -121,6 +121,23 @@ class LogPartTest {
         }
     }
 
+    /** Reads go to the leader that the controller names, or to those who stand in for it. So they wait for a cold node's recovery. */
+    @Test
+    void expectedFailureNobodyStandsInForALeaderThatIsSlowToTakeOver() {
+        write("a", 0).join();
+        CompletableFuture<Void> resume = holdThreadOf("b");
+        try {
+            cluster.elect(_ -> "b");
+            for (String sound : List.of("a", "c")) {
+                long[] positions =
+                        cluster.log(sound).logs().provePositionsFor(TABLE, "b").join();
+                assertThat(positions).doesNotContain(at(ROWS));
+            }
+        } finally {
+            resume.complete(null);
+        }
+    }
+
     private CompletableFuture<Void> holdThreadOf(String node) {
         CompletableFuture<Void> held = new CompletableFuture<>();
         CompletableFuture<Void> resume = new CompletableFuture<>();
