@@ -127,11 +127,8 @@ final class QueuedLogs implements PartitionLogs {
         long[] positions = node.reader().provePositions(tableId, world::nowMillis);
         for (long position : positions) {
             if (position == HotReader.IN_DOUBT) {
-                return prove(tableId).thenApply(led -> {
-                    Arrays.fill(positions, -1);
-                    led.forEach(one -> positions[one.partition()] = one.replicated());
-                    return positions;
-                });
+                Arrays.fill(positions, -1);
+                return proof(answer -> node.provePositions(tableId, answer), positions);
             }
         }
         return CompletableFuture.completedFuture(positions);

@@ -3,6 +3,7 @@ package io.tidewater.log.protocol;
 import io.tidewater.spi.log.LedPartition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Gives out a leader's replicated positions. They must not be lower than any that its followers have
@@ -17,18 +19,41 @@ import java.util.function.Consumer;
  * vouch for a record that has just been appended, so usually there is nothing to check. While an older record is
  * uncommitted, the answer waits for its commit, or for either follower to say that it has vouched for nothing
  * uncommitted.
+ *
+ * <p>Such an answer also shows that the follower was not fenced when the call came. With a majority's, no later epoch had served
+ * by then, so positions need no lease. Once a round trip outlasts the lease, that is the only proof there is.
  */
 final class LeaderPositionProver {
     private static final int MAX_WAITING = 10_000;
 
+    /** No caller waits for one leader any longer. */
+    private static final long MAX_WAIT_MILLIS = 3_000;
+
     /** {@code ticket} is that of the first inquiry to be sent after the call. */
     private record Waiting(
-            long tableId, long sinceMillis, long ticket, Deque<Leadership> late, Consumer<List<LedPartition>> answer) {}
+            long tableId,
+            long sinceMillis,
+            long ticket,
+            Deque<Leadership> late,
+            boolean needsLease,
+            Consumer<List<LedPartition>> answer) {
+        boolean isProved(Leadership leadership, long nowMillis) {
+            return leadership.coversVouched(sinceMillis, ticket)
+                    && (leadership.leaseUntilMillis() > nowMillis || (!needsLease && leadership.isConfirmed(ticket)));
+        }
+
+        boolean mayBeProved(Leadership leadership, long nowMillis) {
+            return leadership.isServing()
+                    && (leadership.leaseUntilMillis() > nowMillis
+                            || (!needsLease && leadership.mayBeConfirmed(nowMillis)));
+        }
+    }
 
     private final LogContext context;
     private final LocalPartitions partitions;
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private long sentTicket;
+    private long inquiredMillis;
     private boolean inquiring;
     private boolean askAgain;
 
@@ -39,17 +64,34 @@ final class LeaderPositionProver {
 
     /** Leaves out the partitions that would have to wait. */
     List<LedPartition> proveAtOnce(long tableId) {
-        return figures(tableId, context.now(), Long.MAX_VALUE);
+        long now = context.now();
+        return figures(tableId, leadership -> isProvedAtOnce(leadership, now));
     }
 
+    /** These figures include accepted rows, which only a lease covers. */
     void prove(long tableId, Consumer<List<LedPartition>> answer) {
+        prove(tableId, true, answer);
+    }
+
+    void provePositions(long tableId, Consumer<long[]> answer) {
+        LocalTable table = partitions.table(tableId);
+        long[] positions = new long[table == null ? 0 : table.partitions.length];
+        Arrays.fill(positions, -1);
+        prove(tableId, false, led -> {
+            led.forEach(one -> positions[one.partition()] = one.replicated());
+            answer.accept(positions);
+        });
+    }
+
+    private void prove(long tableId, boolean needsLease, Consumer<List<LedPartition>> answer) {
         long now = context.now();
-        Deque<Leadership> late = new ArrayDeque<>(leased(tableId, now));
-        late.removeIf(leadership -> leadership.coversVouched(now, Long.MAX_VALUE));
+        Deque<Leadership> late = new ArrayDeque<>(serving(tableId));
+        Waiting call = new Waiting(tableId, now, sentTicket + 1, late, needsLease, answer);
+        late.removeIf(leadership -> isProvedAtOnce(leadership, now) || !call.mayBeProved(leadership, now));
         if (late.isEmpty() || waiting.size() >= MAX_WAITING) {
             answer.accept(proveAtOnce(tableId));
         } else {
-            waiting.add(new Waiting(tableId, now, sentTicket + 1, late, answer));
+            waiting.add(call);
         }
     }
 
@@ -66,7 +108,7 @@ final class LeaderPositionProver {
         context.send(from, new Message.Vouched(inquiry.ticket(), answers));
     }
 
-    void onVouched(Message.Vouched vouched) {
+    void onVouched(String from, Message.Vouched vouched) {
         inquiring &= vouched.ticket() != sentTicket;
         for (PartitionMessage item : vouched.items()) {
             LocalPartition partition = partitions.find(item.partition());
@@ -74,15 +116,17 @@ final class LeaderPositionProver {
             if (leadership != null
                     && leadership.epoch() == item.epoch()
                     && item.body() instanceof PartitionMessage.Through(long number)) {
-                leadership.onVouched(vouched.ticket(), number);
+                leadership.onVouched(from, vouched.ticket(), number);
             }
         }
     }
 
     /** An inquiry or its answer may have been lost. */
     void tick() {
-        inquiring = false;
-        askAgain = true;
+        if (!inquiring || context.now() - inquiredMillis >= LogTiming.PING_MILLIS) {
+            inquiring = false;
+            askAgain = true;
+        }
     }
 
     boolean isIdle() {
@@ -97,7 +141,7 @@ final class LeaderPositionProver {
         for (int left = waiting.size(); left > 0; left--) {
             Waiting call = waiting.removeFirst();
             if (isSettled(call, now)) {
-                call.answer().accept(figures(call.tableId(), call.sinceMillis(), call.ticket()));
+                call.answer().accept(figures(call.tableId(), leadership -> call.isProved(leadership, now)));
             } else {
                 waiting.addLast(call);
             }
@@ -113,21 +157,24 @@ final class LeaderPositionProver {
         }
     }
 
+    private static boolean isProvedAtOnce(Leadership leadership, long nowMillis) {
+        return leadership.leaseUntilMillis() > nowMillis && leadership.coversVouched(nowMillis, Long.MAX_VALUE);
+    }
+
     private static boolean isSettled(Waiting call, long nowMillis) {
         Deque<Leadership> late = call.late();
         while (!late.isEmpty()
-                && (!late.getFirst().isServing()
-                        || late.getFirst().leaseUntilMillis() <= nowMillis
-                        || late.getFirst().coversVouched(call.sinceMillis(), call.ticket()))) {
+                && (!call.mayBeProved(late.getFirst(), nowMillis) || call.isProved(late.getFirst(), nowMillis))) {
             late.removeFirst();
         }
         // The next call would start afresh, so under steady writes a limit below the round trip would let none pass.
-        return late.isEmpty() || nowMillis - call.sinceMillis() >= LogTiming.SILENCE_MILLIS;
+        return late.isEmpty() || nowMillis - call.sinceMillis() >= MAX_WAIT_MILLIS;
     }
 
     private void inquire() {
         inquiring = true;
         askAgain = false;
+        inquiredMillis = context.now();
         sentTicket++;
         Set<Leadership> late = new LinkedHashSet<>();
         waiting.forEach(call -> late.addAll(call.late()));
@@ -142,24 +189,24 @@ final class LeaderPositionProver {
     }
 
     /** Only this thread changes the figures, so they are the same when the lease is checked as when they are copied. */
-    private List<LedPartition> figures(long tableId, long sinceMillis, long ticket) {
+    private List<LedPartition> figures(long tableId, Predicate<Leadership> isProved) {
         long now = context.now();
-        return leased(tableId, now).stream()
-                .filter(leadership -> leadership.coversVouched(sinceMillis, ticket))
+        return serving(tableId).stream()
+                .filter(isProved)
                 .map(leadership -> leadership.figures(now))
                 .toList();
     }
 
-    private List<Leadership> leased(long tableId, long now) {
+    private List<Leadership> serving(long tableId) {
         LocalTable table = partitions.table(tableId);
-        List<Leadership> leased = new ArrayList<>();
+        List<Leadership> serving = new ArrayList<>();
         for (int number = 0; table != null && number < table.partitions.length; number++) {
             LocalPartition partition = table.partitions[number];
             Leadership leadership = partition == null ? null : partition.leadership;
-            if (leadership != null && leadership.isServing() && leadership.leaseUntilMillis() > now) {
-                leased.add(leadership);
+            if (leadership != null && leadership.isServing()) {
+                serving.add(leadership);
             }
         }
-        return leased;
+        return serving;
     }
 }

@@ -329,7 +329,21 @@ final class Leadership {
         return lease.isUnvouchedAt(sinceMillis) || clearedTicket >= ticket;
     }
 
-    void onVouched(long ticket, long number) {
+    /** Whether a majority still had this epoch as its fence after this inquiry was sent. */
+    boolean isConfirmed(long ticket) {
+        return byQuorum(Long.MAX_VALUE, stream -> stream.confirmedTicket) >= ticket;
+    }
+
+    boolean mayBeConfirmed(long nowMillis) {
+        return byQuorum(1, stream -> stream.link.isAnswering(nowMillis) ? 1 : 0) == 1;
+    }
+
+    void onVouched(String from, long ticket, long number) {
+        for (PartitionStream stream : streams) {
+            if (stream.link.nodeId().equals(from)) {
+                stream.confirmedTicket = Math.max(stream.confirmedTicket, ticket);
+            }
+        }
         if (number <= replica.committedNumber()) {
             clearedTicket = Math.max(clearedTicket, ticket);
         }

@@ -208,7 +208,7 @@ public final class LogNode {
             case Message.Compare compare -> tailSync.onCompare(from, compare);
             case Message.Compared compared -> vouching.onCompared(from, compared);
             case Message.Inquiry inquiry -> prover.onInquiry(from, inquiry);
-            case Message.Vouched vouched -> prover.onVouched(vouched);
+            case Message.Vouched vouched -> prover.onVouched(from, vouched);
         }
     }
 
@@ -272,6 +272,11 @@ public final class LogNode {
     /** The same without the partitions whose followers would have to be asked. */
     public List<LedPartition> prove(long tableId) {
         return prover.proveAtOnce(tableId);
+    }
+
+    /** See {@link io.tidewater.spi.log.PartitionLogs#provePositions}. */
+    public void provePositions(long tableId, Consumer<long[]> answer) {
+        prover.provePositions(tableId, answer);
     }
 
     /** See {@link io.tidewater.spi.log.PartitionLogs#provePositionsFor}. */

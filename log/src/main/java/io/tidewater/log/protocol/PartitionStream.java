@@ -28,6 +28,9 @@ final class PartitionStream {
     /** Whether it is in the link's queue. */
     boolean queued;
 
+    /** The latest inquiry that the follower has answered in this epoch. */
+    long confirmedTicket;
+
     private final Leadership leadership;
     private final Replica replica;
     private Step step = Step.PROBE;

@@ -40,6 +40,7 @@ final class ReplicaLink {
     private boolean disconnected;
     private long heardMillis;
     private long pingedMillis;
+    private long roundTripMillis;
     private long answeredPingMillis = Long.MIN_VALUE;
     private long reconnectedMillis;
     private long stuckMillis = RECONNECT_MILLIS;
@@ -84,6 +85,11 @@ final class ReplicaLink {
 
     boolean isAlive(long nowMillis) {
         return !disconnected && nowMillis - heardMillis < LogTiming.SILENCE_MILLIS;
+    }
+
+    /** Whether its answers keep coming, however late. One that was prompt and has stopped is given up with its lease. */
+    boolean isAnswering(long nowMillis) {
+        return !disconnected && nowMillis - heardMillis < LogTiming.LEASE_USED_MILLIS + roundTripMillis;
     }
 
     /** Whether it has answered after this time, and has not been silent for longer than a full link explains. */
@@ -195,6 +201,7 @@ final class ReplicaLink {
         }
         answeredPingMillis = pong.sentMillis();
         heardMillis = context.now();
+        roundTripMillis = heardMillis - answeredPingMillis;
         disconnected = false;
         fill = pong.fill();
         context.shares().heardInPong(nodeId, pong.demand(), heardMillis);

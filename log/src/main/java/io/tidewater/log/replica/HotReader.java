@@ -117,7 +117,7 @@ public final class HotReader {
         for (int partition = 0; partition < positions.length; partition++) {
             LeaderLease lease = leases[partition];
             if (lease == null || !lease.holdsAt(nowMillis)) {
-                positions[partition] = -1;
+                positions[partition] = lease == null ? -1 : IN_DOUBT;
             }
         }
         return positions;

@@ -31,6 +31,7 @@ public final class SimNetwork {
     private final Set<List<SimNode>> cuts = new HashSet<>();
     private final Set<List<SimNode>> deadStreams = new HashSet<>();
     private final Map<List<SimNode>, Long> lastArrival = new HashMap<>();
+    private final Map<SimNode, Long> delaysTo = new HashMap<>();
     private long sentMessages;
     private long sentBytes;
 
@@ -45,6 +46,10 @@ public final class SimNetwork {
     /** Loses all but pings, until the sender dials again. */
     void killStream(SimNode from, SimNode to) {
         deadStreams.add(List.of(from, to));
+    }
+
+    void delayTo(SimNode to, long millis) {
+        delaysTo.put(to, millis);
     }
 
     void redial(SimNode from, SimNode to) {
@@ -93,7 +98,10 @@ public final class SimNetwork {
                 lastArrival.compute(
                         line, (_, last) -> Math.max(scheduler.now(), last == null ? 0 : last) + sendingMillis);
             }
-            long arrival = lastArrival.merge(line, scheduler.now() + delayMillis + scheduler.between(0, 2), Math::max);
+            long arrival = lastArrival.merge(
+                    line,
+                    scheduler.now() + delayMillis + delaysTo.getOrDefault(to, 0L) + scheduler.between(0, 2),
+                    Math::max);
             scheduler.after(arrival - scheduler.now(), deliver);
         }
     }

@@ -47,7 +47,8 @@ final class SimReader {
 
     void askLeader(SimNode node, Consumer<long[]> listener) {
         node.step(log -> {
-            Consumer<long[]> check = checking(node, listener);
+            log.provePositions(TABLE, checking(node, listener));
+            Consumer<long[]> check = checking(node, _ -> {});
             log.prove(TABLE, led -> {
                 long[] positions = new long[world.partitions];
                 Arrays.fill(positions, -1);

@@ -57,6 +57,7 @@ public final class VouchingSimulation {
                         this::hideAcknowledgments,
                         this::returnOnAnOldDisk,
                         this::replaceLeaderUnderLateNews,
+                        this::replaceLeaderWhoseLeasesLapse,
                         this::moveAwayFromACutOffLeader))
                 .run();
         world.network.heal();
@@ -122,6 +123,17 @@ public final class VouchingSimulation {
         world.network.heal();
         world.network.cut(leader, one);
         scheduler.runFor(200);
+    }
+
+    /** The old leader proves by round trips alone, and answers from before the fence reach it after its successor serves. */
+    private void replaceLeaderWhoseLeasesLapse() {
+        world.network.delayTo(leader, scheduler.between(580, 1_400));
+        scheduler.runFor(scheduler.between(700, 2_500));
+        controller.setReachable(leader, false);
+        world.network.cut(other, leader);
+        controller.replaceLeader(0, other);
+        scheduler.runFor(3_000);
+        world.network.delayTo(leader, 0);
     }
 
     /** The old leader is no replica of the next epoch, so nothing but time ends its lease. */

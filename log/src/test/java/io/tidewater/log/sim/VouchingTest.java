@@ -75,11 +75,16 @@ class VouchingTest {
 
     /** Each lease has ended before its grant arrives. */
     @Test
-    void expectedFailureALeaderGivesNoFigureWhileRoundTripsOutlastItsLease() {
+    void aLeaderGivesItsFigureThoughRoundTripsOutlastItsLease() {
         network.delayMillis = 300;
         scene.scheduler.runFor(2_000);
-        assertThat(scene.write(0, 5, Level.REPLICATED).value().position()).isPositive();
-        assertThat(fromLeader()[0]).isEqualTo(-1);
+        long position = scene.write(0, 5, Level.REPLICATED).value().position();
+        assertThat(leader.log().prove(TABLE)).isEmpty();
+        assertThat(fromLeader()[0]).isEqualTo(position);
+
+        network.cut(leader, scene.node(1));
+        network.cut(leader, scene.node(2));
+        assertThat(fromLeader()[0]).as("with answers to earlier inquiries only").isEqualTo(-1);
     }
 
     @Test

@@ -45,7 +45,7 @@ public interface PartitionLogs {
     /**
      * By partition, the replicated position of each that this node leads and can prove now, and -1 elsewhere. The array
      * is empty if the log does not know the table. It is complete on return, unless a record has waited some milliseconds
-     * for its commit; then it takes a round trip to a follower.
+     * for its commit or a lease has lapsed; then it takes a round trip to a follower.
      */
     CompletableFuture<long[]> provePositions(long tableId);
 
