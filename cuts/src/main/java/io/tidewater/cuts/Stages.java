@@ -4,7 +4,6 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
-import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Watermarks;
@@ -25,7 +24,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -34,15 +32,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Watermarks, waits and cuts for any table, from any node. Nothing here blocks. */
 public final class Stages implements Cuts {
-    /** A follower looks again this often, which notices a leader that has gone silent. */
-    private static final long FOLLOW_MILLIS = 2_000;
-
     /** How long a leader that has just given its figures gets to say whether a token has survived. */
     private static final long CHECK_MILLIS = 2_000;
 
@@ -50,6 +44,7 @@ public final class Stages implements Cuts {
     private final Cluster cluster;
     private final TableLookup tables;
     private final LeaderRouter router;
+    private final WatermarkFollowers followers;
     private final CutChooser chooser;
     private final FloorsInForce floors;
     private final StartRecords starts;
@@ -71,6 +66,7 @@ public final class Stages implements Cuts {
         this.tables = tables;
         this.router = router;
         this.executor = timer;
+        this.followers = new WatermarkFollowers(this::progress, this::awaitChange, timer);
         this.catalog = sources.catalog();
         this.floors = new FloorsInForce(cluster, catalog);
         this.starts = new StartRecords(fanout, cluster, sources.hotTier(), catalog);
@@ -225,66 +221,7 @@ public final class Stages implements Cuts {
     @Override
     public CompletableFuture<Cut> watermarkBeyond(
             long tableId, String stage, @Nullable Cut start, Deadline wait, Deadline deadline) {
-        CompletableFuture<Cut> beyond = new CompletableFuture<>();
-        lookBeyond(tableId, stage, start, wait, deadline, beyond);
-        return beyond;
-    }
-
-    /** Looks again after each change, until {@code beyond} has its cut or is cancelled. */
-    private void lookBeyond(
-            long tableId,
-            String stage,
-            @Nullable Cut start,
-            Deadline wait,
-            Deadline deadline,
-            CompletableFuture<Cut> beyond) {
-        progress(tableId, deadline)
-                .thenComposeAsync(
-                        seen -> {
-                            Token token = Objects.requireNonNull(
-                                            seen.toWatermarks().stages().get(stage))
-                                    .token();
-                            Cut cut = token == null ? null : token.cuts().getFirst();
-                            if (cut != null
-                                    && (wait.hasPassed()
-                                            || isBeyond(seen.table().definition(), cut, start))) {
-                                beyond.complete(cut);
-                                return CompletableFuture.<Void>completedFuture(null);
-                            }
-                            if (wait.hasPassed()) {
-                                throw new TidewaterException(
-                                        ErrorCode.UNAVAILABLE,
-                                        "Some partitions cannot prove their position in %s now".formatted(stage));
-                            }
-                            // A figure can become provable without any stage moving.
-                            return awaitChange(
-                                    seen,
-                                    wait.atMostMillis(cut == null ? LeaderWatermarks.TICK_MILLIS : FOLLOW_MILLIS));
-                        },
-                        executor)
-                .thenRun(() -> {
-                    if (!beyond.isDone()) {
-                        lookBeyond(tableId, stage, start, wait, deadline, beyond);
-                    }
-                })
-                .exceptionally(failure -> {
-                    beyond.completeExceptionally(failure);
-                    return null;
-                });
-    }
-
-    private static boolean isBeyond(TableDefinition table, Cut cut, @Nullable Cut start) {
-        return hasRowsBeyond(cut, start == null ? null : start.positions())
-                || (start != null
-                        && table.deletionsAt(cut).size()
-                                > table.deletionsAt(start).size());
-    }
-
-    private static boolean hasRowsBeyond(Cut cut, long @Nullable [] positions) {
-        return IntStream.range(0, cut.partitionCount())
-                .anyMatch(partition -> (positions == null || positions.length != cut.partitionCount())
-                        ? Position.index(cut.position(partition)) > 0
-                        : cut.position(partition) > positions[partition]);
+        return followers.follow(tableId, stage, start, wait, deadline);
     }
 
     public CompletableFuture<TableProgress> progress(long tableId, Deadline deadline) {
