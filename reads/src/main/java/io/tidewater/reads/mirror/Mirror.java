@@ -74,6 +74,7 @@ final class Mirror implements MirrorMemory {
     private long since;
     private long beganNanos = System.nanoTime();
     private long halfNanos;
+    private long slowRoundNanos;
     private long refreshedNanos;
     private boolean inRound;
     private boolean needsProof;
@@ -160,6 +161,11 @@ final class Mirror implements MirrorMemory {
         } else {
             read.listener().accept(null);
         }
+    }
+
+    /** About how long the slower of its last rounds took. */
+    long slowRoundNanos() {
+        return slowRoundNanos;
     }
 
     /** Whether its round is stuck because no other node answers this one. The general path then sends the client elsewhere. */
@@ -304,6 +310,7 @@ final class Mirror implements MirrorMemory {
                     last);
         }
         inRound = false;
+        slowRoundNanos = Math.max(System.nanoTime() - beganNanos, slowRoundNanos / 2);
         if (reads.needAnotherRound()) {
             wantRound();
         }

@@ -162,7 +162,7 @@ public final class MirrorService implements AutoCloseable {
             return CompletableFuture.completedFuture(new MirrorProtocol.Reply(null, restMillis, prospect));
         }
         CompletableFuture<MirrorProtocol.Reply> reply = new CompletableFuture<>();
-        long untilNanos = System.nanoTime() + ReadForwarder.WAIT_NANOS;
+        long untilNanos = System.nanoTime() + ReadForwarder.holdNanos(mirror.slowRoundNanos());
         LookupResult.Listener listener = found -> {
             long now = System.nanoTime();
             boolean isLate = found == null && now - untilNanos >= 0 && !mirror.isCutOff(now);

@@ -6,6 +6,7 @@ import io.tidewater.reads.rows.Subject;
 import io.tidewater.spi.node.HedgeDelay;
 import io.tidewater.spi.node.Peers;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Future;
@@ -19,10 +20,13 @@ import org.jspecify.annotations.Nullable;
  * owns it.
  */
 final class ReadForwarder {
-    /** An owner says after this long that its round is late. */
-    static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long LEAST_HOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MOST_HOLD_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long FIND_MILLIS = TimeUnit.NANOSECONDS.toMillis(MOST_HOLD_NANOS) + 1_500;
 
-    private static final long FIND_MILLIS = 2_500;
+    /** Owners are probed after half of this, and left if that has no answer in the other half. */
+    private static final long SILENT_MILLIS = 2_500;
+
     private static final int MAX_PARKED = MirrorService.MAX_OPEN_READS;
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -71,7 +75,7 @@ final class ReadForwarder {
     private final Consumer<WaitingReads.Read> startAgain;
 
     /** After this the shard's other owner is asked too. */
-    private final HedgeDelay hedgeDelay = new HedgeDelay(FIND_MILLIS);
+    private final HedgeDelay hedgeDelay = new HedgeDelay(SILENT_MILLIS);
 
     ReadForwarder(MirrorDependencies sources, EventExecutor loop, Consumer<WaitingReads.Read> startAgain) {
         this.startAgain = startAgain;
@@ -80,6 +84,14 @@ final class ReadForwarder {
         this.peers = sources.node().peers();
         this.loop = loop;
         this.self = sources.node().nodeId();
+    }
+
+    /**
+     * After how long an owner says that its round is late. A read needs the rest of one round and all of the next, and starts afresh
+     * when it is sent again. So a limit below two rounds would let none be answered.
+     */
+    static long holdNanos(long roundNanos) {
+        return Math.clamp(4 * roundNanos, LEAST_HOLD_NANOS, MOST_HOLD_NANOS);
     }
 
     void run(Shard shard, WaitingReads.Read read) {
@@ -137,6 +149,7 @@ final class ReadForwarder {
         private final int first;
 
         private final long beganNanos = System.nanoTime();
+        private final List<String> awaited = new ArrayList<>(2);
         private int asked;
         private int refused;
         private int leastRestMillis = Integer.MAX_VALUE;
@@ -170,12 +183,13 @@ final class ReadForwarder {
             } else if (asked == 1 && shard.encodedSubject.subject.shardCount() == 1) {
                 timer = loop.schedule(this::askNext, lateNanos + LONE_WAIT_NANOS, TimeUnit.NANOSECONDS);
             } else {
-                timer = loop.schedule(() -> end(null), read.untilNanos() - System.nanoTime(), TimeUnit.NANOSECONDS);
+                watchSoon();
             }
             LookupKeys wanted = new LookupKeys(
                     next.encodedSubject, read.wanted().keys(), read.wanted().since());
+            awaited.add(owner);
             peers.call(owner, MirrorProtocol.FIND, wanted, FIND_MILLIS)
-                    .whenCompleteAsync((reply, _) -> hear(reply), loop);
+                    .whenCompleteAsync((reply, _) -> hear(owner, reply), loop);
         }
 
         private void leaveOrPark() {
@@ -187,7 +201,27 @@ final class ReadForwarder {
             }
         }
 
-        private void hear(MirrorProtocol.@Nullable Reply reply) {
+        private void watchSoon() {
+            long leftNanos = read.untilNanos() - System.nanoTime();
+            timer = loop.schedule(
+                    this::watch,
+                    Math.min(leftNanos, TimeUnit.MILLISECONDS.toNanos(SILENT_MILLIS / 2)),
+                    TimeUnit.NANOSECONDS);
+        }
+
+        private void watch() {
+            if (System.nanoTime() - read.untilNanos() >= 0) {
+                end(null);
+            } else if (awaited.stream().mapToLong(peers::silentMillis).min().orElse(0) >= SILENT_MILLIS / 2) {
+                shard.prospect = prospect;
+                leaveOrPark();
+            } else {
+                watchSoon();
+            }
+        }
+
+        private void hear(String owner, MirrorProtocol.@Nullable Reply reply) {
+            awaited.remove(owner);
             if (done) {
                 return;
             }
