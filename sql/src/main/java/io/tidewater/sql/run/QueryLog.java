@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
@@ -252,6 +253,10 @@ final class QueryLog implements AutoCloseable {
 
     NodeContext node() {
         return node;
+    }
+
+    Collection<RunningQuery> running() {
+        return running.values();
     }
 
     /** A caller that stops reading without closing must not keep its place for ever. */

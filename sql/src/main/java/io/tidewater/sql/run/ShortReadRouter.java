@@ -47,7 +47,9 @@ public final class ShortReadRouter implements ShortReads {
     /** A failover is over sooner. */
     private static final long LATE_MILLIS = 3_000;
 
-    record Route(ShortReadPath.Prepared statement, ShortReadPath.Counters counters) {}
+    private static final long SWEEP_MILLIS = 250;
+
+    record Route(ShortReadPath.Prepared statement, ShortReadPath.Counters counters, boolean isDear) {}
 
     private final PlanCache plans;
     private final QueryLog log;
@@ -55,6 +57,7 @@ public final class ShortReadRouter implements ShortReads {
     private final Supplier<Cuts> cuts;
     private final StarvationGate starvation;
     private final List<ShortReadPath> paths;
+    private volatile Deadline nextSweep = Deadline.afterMillis(0);
 
     /** @param paths the cheapest first */
     public ShortReadRouter(Coordinator coordinator, Supplier<Cuts> cuts, List<ShortReadPath> paths) {
@@ -107,6 +110,7 @@ public final class ShortReadRouter implements ShortReads {
         private int offeredMillis;
 
         private boolean isLate;
+        private StarvationGate.Pass admitted = _ -> {};
 
         Attempt(QueryRequest request, Access access) {
             this.offeredMillis = request.timeoutMillis();
@@ -164,17 +168,21 @@ public final class ShortReadRouter implements ShortReads {
         private CompletableFuture<Optional<QueryPage>> route(CachedPlan plan, Literals statement) {
             List<Route> routes = routesOf(plan, statement.sql());
             if (routes.isEmpty()) {
-                return offerToAll(plan, statement);
+                // By itself it costs as much as dozens of the reads that are being refused.
+                return starvation.isFlooding(access.caller())
+                        ? CompletableFuture.failedFuture(tooBusy(paths.getLast().counters()))
+                        : offerToAll(plan, statement);
             }
             StarvationGate.Pass pass = starvation.admit(access.caller());
             if (pass == null) {
-                return CompletableFuture.failedFuture(tooBusy(routes.getFirst()));
+                return CompletableFuture.failedFuture(tooBusy(routes.getFirst().counters()));
             }
+            admitted = pass;
             return DECLINED.thenCompose(_ -> offerToAll(plan, statement))
                     .whenComplete((_, failure) -> pass.end(failure == null))
                     .thenApply(page -> {
                         if (page.isEmpty() && starvation.isFlooding(access.caller())) {
-                            throw tooBusy(routes.getLast());
+                            throw tooBusy(routes.getLast().counters());
                         }
                         return page;
                     });
@@ -195,6 +203,9 @@ public final class ShortReadRouter implements ShortReads {
                 CachedPlan plan, Literals statement, Iterator<Route> routes) {
             while (routes.hasNext()) {
                 Route route = routes.next();
+                if (route.isDear() && !admitted.mayTakeDearPath()) {
+                    return CompletableFuture.failedFuture(tooBusy(route.counters()));
+                }
                 CompletableFuture<Optional<Answer>> running = begin(route, plan, statement.params());
                 if (running != null) {
                     return running.whenComplete((_, failure) -> noteRefusal(plan, route, failure))
@@ -203,7 +214,7 @@ public final class ShortReadRouter implements ShortReads {
                                     return finish(route, plan.table, answer.get());
                                 }
                                 if (offeredMillis - leftMillis() >= offeredMillis / 4 && starvation.isOverloaded()) {
-                                    throw tooBusy(route);
+                                    throw tooBusy(route.counters());
                                 }
                                 route.counters().declined().increment();
                                 return Objects.requireNonNullElseGet(
@@ -231,7 +242,7 @@ public final class ShortReadRouter implements ShortReads {
                             offeredMillis = leftMillis();
                             return run(plans.find(statement.sql()), statement);
                         }
-                        throw tooBusy(last);
+                        throw tooBusy(last.counters());
                     });
         }
 
@@ -290,7 +301,10 @@ public final class ShortReadRouter implements ShortReads {
             // Every path gives rows as they are stored, also those that an ERASE has not removed yet.
             routes = paths.stream()
                     .filter(_ -> !plan.table.isErasing())
-                    .flatMap(path -> path.prepare(sql, plan).map(ready -> new Route(ready, path.counters())).stream())
+                    .flatMap(path -> path
+                            .prepare(sql, plan)
+                            .map(ready -> new Route(ready, path.counters(), !path.equals(paths.getFirst())))
+                            .stream())
                     .toList();
             plan.routes = routes;
         }
@@ -305,8 +319,29 @@ public final class ShortReadRouter implements ShortReads {
         }
     }
 
-    private static TidewaterException tooBusy(Route route) {
-        route.counters().refused().increment();
+    /** The flood's reads that got in before the refusals began would time out, without a hint. */
+    private void refuseLateReads() {
+        for (RunningQuery query : log.running()) {
+            if (isLateRead(query) && starvation.isFlooding(query.access().caller())) {
+                query.end(tooBusy(paths.getLast().counters()));
+            }
+        }
+    }
+
+    static boolean isLateRead(RunningQuery query) {
+        return query.elapsedMicros() / 1_000 >= query.request().timeoutMillis() * 2L / 3
+                && query.request().readsFreshly()
+                && query.sql().stripLeading().regionMatches(true, 0, "select", 0, 6)
+                && !query.isLong()
+                && query.rows() == 0;
+    }
+
+    private TidewaterException tooBusy(ShortReadPath.Counters counters) {
+        if (nextSweep.hasPassed()) {
+            nextSweep = Deadline.afterMillis(SWEEP_MILLIS);
+            Thread.startVirtualThread(this::refuseLateReads);
+        }
+        counters.refused().increment();
         return QueryErrors.overloaded(
                 "The nodes are too busy to answer this read in time", ReadQueue.LEAST_BACKOFF_MILLIS);
     }

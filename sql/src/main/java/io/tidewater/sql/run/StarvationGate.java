@@ -30,9 +30,16 @@ final class StarvationGate {
     /** No more open reads are ever taken for an overload. */
     private static final int FEW = 8;
 
+    /** So many may always wait for mirrors, whose rounds cost as much for one. Writes can keep the cores busy whatever is refused here. */
+    private static final int LEAST_CHEAP = 2 * FEW;
+
+    /** Fewer reads a second are not what starves a node, however many of them are open. */
+    private static final int FLOOD_PER_SECOND = 12;
+
     private final Executor idleThread;
     private final LongSupplier clockMillis;
     private final LongAdder open = new LongAdder();
+    private final LongAdder arrived = new LongAdder();
     private final LongAdder begun = new LongAdder();
     private final LongAdder answered = new LongAdder();
     private volatile long sampledMillis;
@@ -42,16 +49,44 @@ final class StarvationGate {
     private final Map<Object, Integer> limitedByCaller = new HashMap<>();
     private final Set<Object> refusedCallers = new HashSet<>();
     private int limited;
+    private int dear;
     private double limit;
     private double delayMillis;
     private long reviewedMillis;
     private long refusedMillis;
+    private long floodedMillis;
     private long crowdedMillis;
     private int growingIntervals;
 
     /** An open read. */
     interface Pass {
+        /** False if it is to be refused instead of taking a path on which every leader works for it. */
+        default boolean mayTakeDearPath() {
+            return true;
+        }
+
         void end(boolean isAnswered);
+    }
+
+    private final class LimitedPass implements Pass {
+        private final Object caller;
+        private boolean isDear;
+
+        LimitedPass(Object caller) {
+            this.caller = caller;
+        }
+
+        @Override
+        public boolean mayTakeDearPath() {
+            isDear = isDear || takeDearPlace(caller);
+            return isDear;
+        }
+
+        @Override
+        public void end(boolean isAnswered) {
+            close(isAnswered);
+            freePlace(caller, isDear);
+        }
     }
 
     /** @param idleThread one with little to do, so that a task waits there only for a core */
@@ -72,19 +107,19 @@ final class StarvationGate {
             idleThread.execute(() -> noteDelay(clockMillis.getAsLong() - nowMillis));
             review(nowMillis);
         }
+        arrived.increment();
         boolean isLimited = limiting;
-        if (isLimited && !takePlace(caller, nowMillis)) {
+        if (isLimited && !takePlace(caller)) {
             return null;
         }
         open.increment();
         begun.increment();
-        return isAnswered -> {
-            open.decrement();
-            answered.add(isAnswered ? 1 : 0);
-            if (isLimited) {
-                freePlace(caller);
-            }
-        };
+        return isLimited ? new LimitedPass(caller) : this::close;
+    }
+
+    private void close(boolean isAnswered) {
+        open.decrement();
+        answered.add(isAnswered ? 1 : 0);
     }
 
     /** Whether it has lately refused a read. */
@@ -108,12 +143,10 @@ final class StarvationGate {
     }
 
     /** A caller with nothing open gets in beyond the limit, so a flood does not shut a quiet one out. */
-    private synchronized boolean takePlace(Object caller, long nowMillis) {
-        if (limited >= limit && (limitedByCaller.containsKey(caller) || limitedByCaller.size() >= limit + FEW)) {
-            refusedMillis = nowMillis;
-            if (refusedCallers.size() < MAX_REMEMBERED) {
-                refusedCallers.add(caller);
-            }
+    private synchronized boolean takePlace(Object caller) {
+        double most = Math.max(LEAST_CHEAP, limit);
+        if (limited >= most && (limitedByCaller.containsKey(caller) || limitedByCaller.size() >= most + FEW)) {
+            noteRefusal(caller);
             return false;
         }
         limited++;
@@ -121,7 +154,24 @@ final class StarvationGate {
         return true;
     }
 
-    private synchronized void freePlace(Object caller) {
+    private synchronized boolean takeDearPlace(Object caller) {
+        if (dear >= limit && (limitedByCaller.getOrDefault(caller, 0) > 1 || dear >= limit + FEW)) {
+            noteRefusal(caller);
+            return false;
+        }
+        dear++;
+        return true;
+    }
+
+    private void noteRefusal(Object caller) {
+        refusedMillis = clockMillis.getAsLong();
+        if (refusedCallers.size() < MAX_REMEMBERED) {
+            refusedCallers.add(caller);
+        }
+    }
+
+    private synchronized void freePlace(Object caller, boolean isDear) {
+        dear -= isDear ? 1 : 0;
         limited--;
         limitedByCaller.computeIfPresent(caller, (_, own) -> own == 1 ? null : own - 1);
     }
@@ -135,18 +185,21 @@ final class StarvationGate {
         if (nowMillis - reviewedMillis < INTERVAL_MILLIS) {
             return;
         }
+        boolean isFlooded = 1_000 * arrived.sumThenReset() >= FLOOD_PER_SECOND * (nowMillis - reviewedMillis);
+        floodedMillis = isFlooded ? nowMillis : floodedMillis;
         reviewedMillis = nowMillis;
         boolean isStarved = delayMillis >= STARVED_MILLIS;
         boolean hasGrown = 3 * begun.sumThenReset() > 4 * answered.sumThenReset() && open.sum() > FEW;
         if (limiting) {
             limit = isStarved ? Math.max(1, Math.min(limit, limited + 1) * 0.75) : limit * 1.1 + 1;
-            limiting = nowMillis - refusedMillis < CALM_MILLIS;
+            limiting = nowMillis - Math.min(refusedMillis, floodedMillis) < CALM_MILLIS;
             return;
         }
-        growingIntervals = Math.clamp(growingIntervals + (hasGrown && isStarved ? 1L : -1L), 0, GROWING_INTERVALS);
+        growingIntervals =
+                Math.clamp(growingIntervals + (hasGrown && isStarved && isFlooded ? 1L : -1L), 0, GROWING_INTERVALS);
         if (growingIntervals == GROWING_INTERVALS) {
             limiting = true;
-            limit = (double) open.sum() / FEW;
+            limit = Math.max(1, (double) open.sum() / FEW);
             refusedMillis = nowMillis;
         }
     }

@@ -29,6 +29,31 @@ class StarvationGateTest {
     }
 
     @Test
+    void aFewReadsThatWaitOnStarvedCoresAreNeverRefused() {
+        assertThat(refusalsIn(30, 1, 0, STARVED_MILLIS)).isZero();
+    }
+
+    @Test
+    void slowRoundsStayFullWhileOtherWorkStarvesTheCores() {
+        refusalsIn(20, 10, 1, STARVED_MILLIS);
+        refusalsIn(1, 0, 1_000, STARVED_MILLIS);
+        refusalsIn(10, 10, 1, STARVED_MILLIS);
+
+        assertThat(gate.isOverloaded()).isTrue();
+        assertThat(open).hasSizeGreaterThan(10);
+    }
+
+    @Test
+    void ofAFloodsOpenReadsOnlyOneTakesADearPath() {
+        refusalsIn(20, 10, 1, STARVED_MILLIS);
+        refusalsIn(1, 0, 1_000, STARVED_MILLIS);
+        refusalsIn(10, 10, 1, STARVED_MILLIS);
+
+        assertThat(open.stream().filter(StarvationGate.Pass::mayTakeDearPath)).hasSize(1);
+        assertThat(requireNonNull(gate.admit("quiet")).mayTakeDearPath()).isTrue();
+    }
+
+    @Test
     void readsWaitOutAFailover() {
         assertThat(refusalsIn(30, 10, 0, 0)).isZero();
     }
