@@ -13,6 +13,7 @@ import java.io.InputStreamReader;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,27 +103,33 @@ public final class FloodLoad {
     private void judge(String name, FloodPort port, Callable<Boolean> call, long dueNanos) {
         long beganNanos = Timeline.now();
         String outcome;
+        Exception failure = null;
         try {
             outcome = call.call() ? "answered" : "wrong";
         } catch (RejectedExecutionException _) {
             outcome = "unsent";
         } catch (Exception e) {
             outcome = port.isRefusal(e) ? "refused" : "failed";
-            String error = "%s %s: %s".formatted(name, outcome, e).replace('\n', ' ');
-            if (errorCounts.merge(
-                                    error.replaceAll("\\d+", "N").replaceAll("( \\(nor|\\. Waiting).*", ""),
-                                    1,
-                                    Integer::sum)
-                            == 1
-                    && outcome.equals("failed")) {
-                IO.println(LocalTime.now(ZoneOffset.UTC) + " " + error);
-            }
+            failure = e;
         }
         long tookNanos = Timeline.now() - beganNanos;
         if (tookNanos > FloodPort.TIMEOUT.plus(GRACE).toNanos() && !outcome.equals("wrong")) {
             outcome = "late";
         }
         steering.record(name + "_" + outcome, dueNanos, Timeline.now() - dueNanos, false);
+        if (failure != null || outcome.equals("late")) {
+            note("%s %s: %s".formatted(name, outcome, failure == null ? "answered" : failure));
+        }
+    }
+
+    /** Prints the first of its kind in each minute. */
+    private void note(String error) {
+        String line = error.replace('\n', ' ');
+        String kind = line.replaceAll("\\d+", "N").replaceAll("( \\(nor|\\. Waiting).*", "");
+        LocalTime now = LocalTime.now(ZoneOffset.UTC);
+        if (errorCounts.merge(now.truncatedTo(ChronoUnit.MINUTES) + " " + kind, 1, Integer::sum) == 1) {
+            System.err.println("    " + now + " " + line);
+        }
     }
 
     /** INSERTs go to any partition, so a cut may have one without the one before. Their rows are only checked at the end. */
