@@ -10,10 +10,11 @@ import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
@@ -32,7 +33,7 @@ final class WatermarkFollowers {
             String stage, @Nullable Cut start, Deadline patience, Deadline deadline, CompletableFuture<Cut> beyond) {}
 
     private static final class Followed {
-        final Map<CompletableFuture<Cut>, Follower> followers = new LinkedHashMap<>();
+        final Set<Follower> followers = new LinkedHashSet<>();
 
         /** Completes when one comes for whom nothing has been asked yet. */
         CompletableFuture<Void> joined = new CompletableFuture<>();
@@ -57,16 +58,17 @@ final class WatermarkFollowers {
     /** See {@link Cuts#watermarkBeyond}. */
     CompletableFuture<Cut> follow(long tableId, String stage, @Nullable Cut start, Deadline wait, Deadline deadline) {
         CompletableFuture<Cut> beyond = new CompletableFuture<>();
+        Follower follower = new Follower(stage, start, wait, deadline, beyond);
         Followed table;
         CompletableFuture<Void> joined;
         boolean isFirst;
         synchronized (this) {
             isFirst = !tables.containsKey(tableId);
             table = tables.computeIfAbsent(tableId, _ -> new Followed());
-            table.followers.put(beyond, new Follower(stage, start, wait, deadline, beyond));
+            table.followers.add(follower);
             joined = table.joined;
         }
-        beyond.whenComplete((_, _) -> leave(table, beyond));
+        beyond.whenComplete((_, _) -> leave(table, follower));
         if (isFirst) {
             look(tableId, table);
         } else {
@@ -75,15 +77,15 @@ final class WatermarkFollowers {
         return beyond;
     }
 
-    private synchronized void leave(Followed table, CompletableFuture<Cut> beyond) {
-        table.followers.remove(beyond);
+    private synchronized void leave(Followed table, Follower follower) {
+        table.followers.remove(follower);
     }
 
     private void look(long tableId, Followed table) {
         List<Follower> asking;
         CompletableFuture<Void> joined = new CompletableFuture<>();
         synchronized (this) {
-            asking = List.copyOf(table.followers.values());
+            asking = List.copyOf(table.followers);
             table.joined = joined;
             if (asking.isEmpty()) {
                 tables.remove(tableId);
