@@ -38,6 +38,18 @@ At 870, on run 8's build, the mirrors' rounds stood for 30 s.
 On 24 nodes, all failures came soon after a node had returned. These nodes are too small for a warm-up, so the likely cause is cold code on an eighth of a core. That was not shown.
 `bench/scenes restart`, which once failed 11,914 reads, was not run again.
 
+## On cores of their own
+
+Later single runs had the four cores to themselves. The peak was 223 reads a second. Both floods recovered, with no node taken for down or slow, and no wrong answer.
+
+| Build | Reads answered, of the peak | No hint; late | Reads that three restarts failed |
+|---|---|---|---|
+| With at least 16 open reads | 9% | 11; 77 | 9, beside a profiler |
+| With proofs without a lease, longer holds, and a limit on dear reads | 60% | 5; 70 | 1 |
+
+These do not show a gain over the build before them, which had no whole run there. After ten minutes of light load it answered 150% and 166% in two floods of 40 s, with 15 calls without a hint and 15 late, and its restarts failed no read. Warmth matters much.
+The final build has no finished run, and `node.real_time` was not tried again.
+
 ## The other scenes
 
 `lopsided` held once, after run 8. But the node answered all 870 reads a second, so it was no flood.

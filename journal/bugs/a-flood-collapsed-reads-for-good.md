@@ -1,6 +1,6 @@
 # A flood collapsed reads, and they did not come back
 
-**This is mended in part.** The cluster now refuses with hints and recovers. While writes saturate the leaders, it still answers few reads.
+**This is mended in part.** The cluster now refuses with hints and recovers. About one call in a thousand still ends late or without a hint.
 
 **Found by** a developer (a model) at three times the burst on 300 machines. Another reproduced it with `bench/floods`, on 24 nodes that share three cores. [All runs](../runs-floods.md) are listed apart.
 
@@ -18,12 +18,17 @@
 | A leader with uncommitted rows gave its follower 100 ms to clear a proof, and the next began afresh | It waits for up to 1 s, while it has its lease | `VouchingTest` |
 | `SpareCarriers` took starved carriers for blocked, and 15 of them took the log's share | It waits longer if it was woken late itself | `SpareCarriersTest` |
 | The Java client's last retry had too little time, and hid the refusals behind `TIMEOUT` | It reports the refusal | `QueryTest` |
+| With round trips over 570 ms, each lease ended before its grant came | A majority's answers to an inquiry sent after the question prove the positions. No message is new | `VouchingTest` |
+| The gate fell to one open read while writes kept the cores busy, and refused a trickle too | 16 may wait for mirrors, and only the dear reads fall to one. Under 12 a second are not limited | `StarvationGateTest` |
+| An owner dropped a forwarded read after 1 s, so slower rounds could answer nobody (found by reading) | It holds it for four rounds, up to 5 s. Probes find silent owners | None |
+| Repeated statements without a short path passed the gate (found by reading) | A flooding caller's are refused, and its late SELECTs are ended with a hint | None |
 
 **Wrong guesses.** The hubs' hedges were the first suspect, but their budgets held: about ten misses a second. The first two fixes alone changed nothing that a caller saw. The first five let a cold cluster come up, but a flood still kept it down.
 Only the gate brought it back. I expected the longer proof to bring the reads back during the flood, and it did not. Giving the prompt threads a niceness of -10 was tried in one run, which was worse, and was taken back.
 
-**What is left.** Writes are never refused to make room for reads. Once a round trip between two logs takes over 570 ms, every lease has ended before its grant arrives. Writes need none and go on, but that leader proves nothing, and every read needs it.
-`VouchingTest` shows that in an expected failure. That it is what stops the rounds here is inferred from the log threads' waits. A proof could rest on any pong to a ping that was sent after the question, however late; that changes the log's safety argument, and was not built.
-A few reads also still end in `TIMEOUT`, probably those that start by themselves in a lull of the gate.
+A floor of 16 open reads alone failed: 9% of the peak's reads were answered. The last four fixes were only measured together.
 
-**Cost.** No format changed. Under overload, a frozen relay is left up to 4 s later. Calls on a dead link fail 3 s later than before, and a leader that has lost both followers holds a proof for up to half a second.
+**What is left.** Writes are never refused to make room for reads. Ending late SELECTs at two thirds of their time did not stop the late calls: 70 remained, 63 of them in one stretch of 10 s without a long collection. Where they waited was not traced.
+A restart still failed a read, a second after a cold node that had returned 14 s earlier was taken for down for 0.3 s. No fix was tried. Neither has a test.
+
+**Cost.** No format changed. Under overload, a frozen relay is left up to 4 s later. Calls on a dead link fail 3 s later than before, and a leader that has lost both followers holds a proof for up to half a second, and longer if they were late before.
