@@ -10,6 +10,8 @@
 
 A deleted customer's live orders are refused, not erased: the same SQL describes a request that was withdrawn. `(condition) IS TRUE` says that only live rows are meant. A subquery that just lists another table always means that, or a queue of requests would be refused for ever after one withdrawal.
 
+**Missed at first.** Any NOT hid deleted rows from all subqueries below it, so `NOT (id = 1 OR id NOT IN (SELECT ...))` still missed Bob. NOTs are now counted. Under an odd number live rows are right, since a deleted one could only spare rows.
+
 **Cost.** More runs of a subquery whose tables have DELETEs, and a scan for each reading that differs. Some statements that worked are now refused as ambiguous.
 
 **Tests.** `DeleteConditionsTest.anySubqueryOfAnEraseFindsACustomerWhoWasDeletedFirst` and `anEraseIsRefusedIfOnlyADeletedRowOfAnotherTableNamesLiveOnes`.

@@ -279,6 +279,7 @@ class DeleteConditionsTest {
                 "list_contains(ARRAY(SELECT id FROM @ WHERE name = 'Bob'), id)",
                 "id IN (SELECT id FROM @ GROUP BY id HAVING bool_or(name = 'Bob'))",
                 "id IN (SELECT id FROM @_names WHERE name = 'Bob')",
+                "NOT (id = 1 OR id NOT IN (SELECT id FROM @ WHERE name = 'Bob'))",
                 "id IN (SELECT id FROM @_mail WHERE address = 'bob')",
                 "id IN (SELECT id FROM @ WHERE name = 'Bob' AND id NOT IN (SELECT id FROM @_mail))",
                 "id IN (SELECT id FROM @ WHERE name > 'B') AND id NOT IN (SELECT id FROM @)"

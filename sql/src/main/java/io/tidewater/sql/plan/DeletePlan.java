@@ -197,6 +197,11 @@ public final class DeletePlan {
     }
 
     private Expr withConstants(Expr given, Set<Long> seesDeleted) {
+        return withConstants(given, seesDeleted, Set.of());
+    }
+
+    /** @param ifNegated what is seen under one more NOT. Under an odd number, a deleted row could only spare rows */
+    private Expr withConstants(Expr given, Set<Long> seesDeleted, Set<Long> ifNegated) {
         for (int side = 0; side < 2 && Exprs.isOperation(given, Operator.EQUAL); side++) {
             // With deleted rows and their versions, it may give more than one value.
             if (given.children().get(side) instanceof Expr.Subquery one
@@ -208,11 +213,15 @@ public final class DeletePlan {
                                 one.query(),
                                 given.children().get(1 - side),
                                 Operator.EQUAL),
-                        seesDeleted);
+                        seesDeleted,
+                        ifNegated);
             }
         }
-        Set<Long> below = Exprs.isOperation(given, Operator.NOT) || isTestForTrue(given) ? Set.of() : seesDeleted;
-        Expr node = given.mapChildren(child -> withConstants(child, below));
+        Expr node = given.mapChildren(child -> isTestForTrue(given)
+                ? withConstants(child, Set.of())
+                : Exprs.isOperation(given, Operator.NOT)
+                        ? withConstants(child, /* seesDeleted= */ ifNegated, /* ifNegated= */ seesDeleted)
+                        : withConstants(child, seesDeleted, ifNegated));
         return node instanceof Expr.Subquery subquery
                 ? constants.replace(subquery, shownTo(subquery.query(), seesDeleted))
                 : node;
