@@ -23,6 +23,6 @@
 
 **Cost.** A wait for `erased` reads the pointer and the root, for up to 2 s. It does without them in an outage.
 
-**What is left.** A token's progress, which never reads the store, still lists `erased` as reached on such a copy.
+**Missed at first.** A token's progress still listed `erased` as reached on such a copy. It now takes the same look at the store before it says so.
 
 **Tests.** `OldStoreTest.aRestoreGoesOnFromFilesThatLackAnEraseAndCallsItsTokenLost`, `BackupsTest.aStoreWhoseRecordAloneHasAnEraseOfTheEarlierBackupDoesNotReplaceIt` and `DeletedPositionsTest.aRestoreGivesUpOnlyADeleteThatAnOldCopyKnowsNothingOf`.

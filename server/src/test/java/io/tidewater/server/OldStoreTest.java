@@ -100,9 +100,11 @@ class OldStoreTest {
                     cluster.sql(0, "ERASE FROM t WHERE id = 1").get("token").asText();
             cluster.sql(0, "DELETE FROM t WHERE id = 2");
             awaitErased(cluster, erased).ok();
+            assertThat(partitionsNotErased(cluster, erased)).isEqualTo("[]");
 
             whileStopped(cluster, () -> copy.forEach((key, bytes) -> store.put(key, bytes, soon())));
             assertThat(awaitErased(cluster, erased).text()).contains("has rows that were erased");
+            assertThat(partitionsNotErased(cluster, erased)).isEqualTo("[0]");
             whileStopped(
                     cluster,
                     () -> Stream.of("n1", "n2", "n3")
@@ -130,6 +132,13 @@ class OldStoreTest {
 
     private static InProcessCluster.Answer awaitErased(InProcessCluster cluster, String token) {
         return cluster.post(0, "/v1/wait", Map.of("tokens", List.of(token), "stage", "erased", "timeout_ms", 120_000));
+    }
+
+    private static String partitionsNotErased(InProcessCluster cluster, String token) {
+        return cluster.post(0, "/v1/progress", Map.of("tokens", List.of(token)))
+                .ok()
+                .at("/tables/0/stages/erased/waiting")
+                .toString();
     }
 
     private static void whileStopped(InProcessCluster cluster, Runnable change) {

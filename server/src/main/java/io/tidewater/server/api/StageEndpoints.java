@@ -94,7 +94,7 @@ public final class StageEndpoints {
     }
 
     /** Empty unless a token's cut has an ERASE. The stage has no watermark, so all partitions reach it together. */
-    private static Optional<TokenProgress.OfStage> erasedProgress(List<Token> tokens, TableDefinition table) {
+    private Optional<TokenProgress.OfStage> erasedProgress(List<Token> tokens, TableDefinition table) {
         Erasures erasures = table.erasures();
         return tokens.stream()
                 .flatMap(token -> token.cuts().stream())
@@ -103,12 +103,21 @@ public final class StageEndpoints {
                 .max(Integer::compare)
                 .filter(erasures::anyThrough)
                 .map(version -> new TokenProgress.OfStage(
-                        erasures.scrubbed() >= Math.min(version, erasures.latest())
+                        erasures.scrubbed() >= Math.min(version, erasures.latest()) && !isOldCopy(table)
                                 ? List.of()
                                 : IntStream.range(0, table.partitionCount())
                                         .boxed()
                                         .toList(),
                         List.of()));
+    }
+
+    private boolean isOldCopy(TableDefinition table) {
+        try {
+            services.lake().requireRewritesOf(table);
+            return false;
+        } catch (TidewaterException _) {
+            return true;
+        }
     }
 
     private void await(Exchange exchange) throws IOException {
