@@ -27,7 +27,7 @@ An earlier note held that the preview's guards cannot be told from TRYs that a u
 - A statement brings the position of each of its rows to one node. A DELETE scans once instead of twice.
 - A DELETE with text or a subquery is refused beyond 32 MiB of positions, and an ERASE that is not plain beyond 8 MiB.
 - A read that needs over 1 MiB of positions tests its rows on one node. That is mostly changes, and reads just after a DELETE.
-- Converting takes a scan for each old statement, and up to nine for one with a zoned `TIMETZ`. If a DELETE's meaning was in doubt, views and indexes are rebuilt, and no change reports the rows that come back.
+- Converting takes a scan for each old statement, and up to nine for one with a zoned `TIMETZ`. If a DELETE's meaning was in doubt, views and indexes are rebuilt, and [cuts whose rows change expire](bugs/a-mended-delete-changed-earlier-cuts.md).
 
 ## Not mended
 

@@ -1,12 +1,15 @@
 package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.Query;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.server.sql.Answer;
 import io.tidewater.spi.cluster.Cluster;
@@ -68,6 +71,11 @@ class ConversionTest {
     }
 
     private static final Map<Old, Token> BEFORE = new HashMap<>();
+    private static final Map<Old, Token> AFTER = new HashMap<>();
+
+    /** What was read at that cut before the raise. */
+    private static final Map<Old, String> SHOWN = new HashMap<>();
+
     private static InProcessCluster cluster;
     private static TidewaterClient client;
     private static Cluster controller;
@@ -136,6 +144,37 @@ class ConversionTest {
                 .isEqualTo(old.kind == Kind.ERASE ? "[]" : "[[" + old.taken + ", -1]]");
     }
 
+    static Stream<Old> deletes() {
+        return statements().filter(old -> old.kind != Kind.ERASE);
+    }
+
+    @ParameterizedTest
+    @MethodSource("deletes")
+    void aCutExpiresJustIfItsRowsHaveChanged(Old old) {
+        Query at = idsOf(old).at(AFTER.get(old));
+        Query changes = idsOf(old).since(AFTER.get(old)).changes();
+        if (rows(idsOf(old)).equals(SHOWN.get(old))) {
+            assertThat(rows(at)).isEqualTo(SHOWN.get(old));
+            assertThat(rows(changes)).isEqualTo("[]");
+        } else {
+            for (Query query : List.of(at, changes)) {
+                assertThatThrownBy(() -> rows(query))
+                        .isInstanceOfSatisfying(
+                                TidewaterException.class,
+                                e -> assertThat(e.code()).isEqualTo(ErrorCode.CUT_EXPIRED));
+            }
+        }
+        Token fresh = Token.parse(cluster.sql(0, idsOf(old).sql()).get("cut").asText());
+        assertThat(rows(idsOf(old).at(fresh))).isEqualTo(rows(idsOf(old).after(AFTER.get(old))));
+        assertThat(rows(idsOf(old).since(fresh).changes())).isEqualTo("[]");
+    }
+
+    /** A scan and a lookup, which could disagree about a wrong text. */
+    private static Query idsOf(Old old) {
+        return Query.of(
+                "SELECT id FROM %s UNION ALL SELECT id FROM %<s WHERE id IN (8, 9) ORDER BY 1".formatted(old.table()));
+    }
+
     @Test
     void guardsThatTheUserWroteStay() {
         assertThat(rows(Query.of("SELECT id FROM own ORDER BY 1"))).isEqualTo("[[1], [2], [4], [5], [6], [7]]");
@@ -190,6 +229,8 @@ class ConversionTest {
                     .get("cut")
                     .asText());
             client.whenReached("published", List.of(after)).join();
+            AFTER.put(old, after);
+            SHOWN.put(old, rows(idsOf(old).at(after)));
         }
     }
 

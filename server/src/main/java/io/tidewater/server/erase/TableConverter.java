@@ -109,11 +109,11 @@ final class TableConverter implements AutoCloseable {
 
     private void convert(TableDefinition table, Deletion old) {
         Conversions.Converted converted = parts.query().conversions().convert(table, old, NodeParts.afterLongScan());
-        replace(
-                latest -> latest.deletions().contains(old),
-                latest -> converted.mayDiffer()
-                        ? latest.withConvertedInNewGeneration(converted.deletion())
-                        : latest.withConverted(converted.deletion()));
+        replace(latest -> latest.deletions().contains(old), latest -> switch (converted.difference()) {
+            case NONE -> latest.withConverted(converted.deletion());
+            case POSSIBLE -> latest.withConvertedInNewGeneration(converted.deletion());
+            case CERTAIN -> latest.withMended(converted.deletion());
+        });
     }
 
     private void replace(Predicate<TableDefinition> isDue, UnaryOperator<TableDefinition> change) {

@@ -10,8 +10,15 @@ public interface Conversions {
     /** The feature level from which positions are stored. */
     int LEVEL = 6;
 
-    /** @param mayDiffer whether reads may have hidden other rows until now */
-    record Converted(Deletion deletion, boolean mayDiffer) {}
+    /** Whether reads have hidden other rows until now. */
+    enum Difference {
+        NONE,
+        /** The text takes the same rows today, but what was computed from it on another day may not. */
+        POSSIBLE,
+        CERTAIN
+    }
+
+    record Converted(Deletion deletion, Difference difference) {}
 
     Converted convert(TableDefinition table, Deletion old, Deadline deadline);
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastTime no marked row has a later value in the time column, in the unit of that column
  * @param positions if not null, they stand for the predicate, which is then empty
  * @param isPlain true if the predicate was kept since it can neither fail nor change
+ * @param mendedIn if its conversion changed which rows it takes, the first schema version whose cuts were read with the right ones
  */
 public record Deletion(
         int schemaVersion,
@@ -30,20 +31,30 @@ public record Deletion(
         List<Integer> fieldIds,
         long lastTime,
         @Since(6) @Nullable DeletedPositions positions,
-        @Since(6) @Nullable Boolean isPlain) {
+        @Since(6) @Nullable Boolean isPlain,
+        @Since(6) @Nullable Integer mendedIn) {
     /** As feature level 5 has it, with any predicate. */
     public Deletion(int schemaVersion, List<Long> boundary, String predicate, List<Integer> fieldIds, long lastTime) {
-        this(schemaVersion, boundary, predicate, fieldIds, lastTime, null, null);
+        this(schemaVersion, boundary, predicate, fieldIds, lastTime, null, null, null);
     }
 
     /** The same DELETE, without its predicate. */
     public Deletion withPositions(DeletedPositions found, long lastTimeFound) {
-        return new Deletion(schemaVersion, boundary, "", List.of(), lastTimeFound, found, null);
+        return new Deletion(schemaVersion, boundary, "", List.of(), lastTimeFound, found, null, null);
     }
 
     /** The same DELETE, which keeps its predicate for good. */
     public Deletion asPlain() {
-        return new Deletion(schemaVersion, boundary, predicate, fieldIds, lastTime, null, true);
+        return new Deletion(schemaVersion, boundary, predicate, fieldIds, lastTime, null, true, null);
+    }
+
+    Deletion asMendedIn(int version) {
+        return new Deletion(schemaVersion, boundary, predicate, fieldIds, lastTime, positions, isPlain, version);
+    }
+
+    /** Whether it took other rows when this cut was made. */
+    public boolean wasWrongAt(Cut cut) {
+        return mendedIn != null && cut.schemaVersion() < mendedIn && countsAt(cut);
     }
 
     /** Whether it is as feature level 5 has it. Any other never changes. */
@@ -63,7 +74,14 @@ public record Deletion(
 
     Deletion packed() {
         return new Deletion(
-                schemaVersion, PackedBoundary.of(boundary), predicate, fieldIds, lastTime, positions, isPlain);
+                schemaVersion,
+                PackedBoundary.of(boundary),
+                predicate,
+                fieldIds,
+                lastTime,
+                positions,
+                isPlain,
+                mendedIn);
     }
 
     /** A cut that lacks some of the rows that it saw could not tell which of them were live. */

@@ -194,6 +194,14 @@ public record TableDefinition(
                 .withDeletions(revision + 1, deletionsWith(converted));
     }
 
+    /** Likewise for one that did take other rows. One more schema version tells the cuts that were read with those from later ones. */
+    public TableDefinition withMended(Deletion converted) {
+        int version = schema().version() + 2;
+        TableDefinition next =
+                withConvertedInNewGeneration(converted.asMendedIn(version)).skipping(version);
+        return next.withDeletions(revision + 1, next.deletions);
+    }
+
     /** The next revision, in which this stands for the pending ERASE of its version. */
     public TableDefinition withConverted(Erasure converted) {
         return withErasures(erasures.withConverted(converted));
@@ -283,6 +291,11 @@ public record TableDefinition(
     /** The next revision. The erasure's version must be the next. */
     public TableDefinition withErasure(Erasure erasure) {
         return erasing(erasures.with(erasure), schemasWithNextOfRun(), views, indexes);
+    }
+
+    /** Likewise for two at once. */
+    public TableDefinition withErasure(Erasure first, Erasure second) {
+        return withErasure(first).withErasure(second).withDeletions(revision + 1, deletions);
     }
 
     /** The next revision, with the same schema version. */

@@ -1,10 +1,12 @@
 package io.tidewater.sql.run;
 
 import io.tidewater.columns.filter.PositionSet;
+import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.QueryErrors;
@@ -56,7 +58,7 @@ public final class ConditionConverter implements Conversions {
                         matches(unerased.withExpiredRows(), before, deadline), stored, table, old, empty.get())
                 : Optional.empty();
         if (same.isPresent()) {
-            return new Converted(withPositions(table, old, same.get(), old.lastTime(), deadline), false);
+            return new Converted(withPositions(table, old, same.get(), old.lastTime(), deadline), Difference.NONE);
         }
         Cut now = deadline.await(readers.cuts().get().choose(table.id(), List.of(), List.of(), false, deadline))
                 .cut();
@@ -87,7 +89,27 @@ public final class ConditionConverter implements Conversions {
                         found.requirePositions(),
                         goesFurther ? found.lastTime() : old.lastTime(),
                         deadline),
-                goesFurther || !meanings.isEmpty());
+                goesFurther || (!meanings.isEmpty() && takesOthers(liveThen, stored, table, found))
+                        ? Difference.CERTAIN
+                        : meanings.isEmpty() ? Difference.NONE : Difference.POSSIBLE);
+    }
+
+    private static boolean takesOthers(
+            ConditionMatches live, ErasureCondition text, TableDefinition table, FoundRows meant) {
+        RowFilter.Positions isMeant = meant.requirePositions().newTest();
+        return live.read(text, table, FoundRows.columnsOf(table), ConditionMatches.namesOf(table), rows -> {
+            long count = 0;
+            for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {
+                for (int row = 0; row < batch.rowCount(); row++) {
+                    if (!isMeant.contains(
+                            batch.column(0).intAt(row), batch.column(1).longAt(row))) {
+                        return true;
+                    }
+                }
+                count += batch.rowCount();
+            }
+            return count != meant.count();
+        });
     }
 
     /**

@@ -35,6 +35,10 @@ record ConditionMatches(
         Scans scans, Engine engine, Cut cut, boolean isLong, UnaryOperator<BatchStream> owner, Deadline deadline) {
     private static final String INPUT = "candidates";
 
+    ConditionMatches of(Scans others) {
+        return new ConditionMatches(others, engine, cut, isLong, owner, deadline);
+    }
+
     /** @param empty makes what the rows are added to */
     FoundRows find(ErasureCondition condition, TableDefinition table, Supplier<FoundRows> empty) {
         return read(
@@ -103,7 +107,7 @@ record ConditionMatches(
         }
     }
 
-    private static String namesOf(TableDefinition table) {
+    static String namesOf(TableDefinition table) {
         return FoundRows.columnsOf(table).stream()
                 .map(column -> Deletion.nameOf(column.fieldId()))
                 .collect(Collectors.joining(", "));

@@ -321,7 +321,9 @@ final class RunningQuery {
 
     /** A statement that named no cut has done nothing to earn CUT_EXPIRED, and would get a newer one if it ran again. */
     TidewaterException blameless(TidewaterException reason) {
-        if (reason.code() != ErrorCode.CUT_EXPIRED || !request.at().isEmpty()) {
+        if (reason.code() != ErrorCode.CUT_EXPIRED
+                || !request.at().isEmpty()
+                || tables().stream().anyMatch(table -> SinceCuts.precedeMend(request.since(), table))) {
             return reason;
         }
         return new TidewaterException(

@@ -13,6 +13,7 @@ import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.plan.Source;
 import io.tidewater.sql.resolve.LiveScans;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,12 @@ final class SinceCuts {
     /** Fails if rows were deleted between the start and this cut, and the request would not hear of it. */
     static LiveScans.Start startOf(QueryRequest request, TableDefinition table, Cut end) {
         Cut start = findStart(request, table).orElse(null);
+        if (precedeMend(request.since(), table) || precedeMend(request.at(), table)) {
+            throw new TidewaterException(
+                    ErrorCode.CUT_EXPIRED,
+                    "At this cut a DELETE hid the wrong rows of %s, which raising the feature level has mended. Read the table again"
+                            .formatted(table.name()));
+        }
         int before = start == null ? 0 : table.deletionsAt(start).size();
         if (start != null && !request.changes() && table.deletionsAt(end).size() > before) {
             throw new TidewaterException(
@@ -75,6 +82,17 @@ final class SinceCuts {
                             .formatted(table.name()));
         }
         return new LiveScans.Start(table, before);
+    }
+
+    /** Whether their cut had a DELETE that took other rows than it does now. */
+    static boolean precedeMend(List<Token> tokens, TableDefinition table) {
+        return !tokens.isEmpty()
+                && tokens.stream()
+                        .flatMap(token -> token.cuts().stream())
+                        .filter(cut -> cut.tableId() == table.id())
+                        .max(Comparator.comparingInt(Cut::schemaVersion))
+                        .filter(cut -> table.deletions().stream().anyMatch(deletion -> deletion.wasWrongAt(cut)))
+                        .isPresent();
     }
 
     private static boolean hasStart(QueryRequest request, TableDefinition table) {
