@@ -10,3 +10,5 @@ The cut of the earlier read has an erased row, so it expires and gives no second
 
 So an ERASE is not one instant among concurrent writes. To leave nothing of a key, stop its writers first. Taking those rows too would need leaders to hold back writes while an ERASE runs,
 which for retention [costs writes in an outage](bugs/a-due-floor-refuses-late-rows-in-an-outage.md).
+
+This judgment was later reversed: it is [a bug, and is fixed](bugs/a-row-replaced-during-an-erase-became-live.md).

@@ -1,6 +1,6 @@
 # A row that is replaced during an ERASE becomes live
 
-**Still open.** One fix was tried and taken back.
+Fixed at feature level 6, at the second attempt.
 
 **Found by** two independent testers (models), on cuts and with a record of requests. It needs no fault.
 
@@ -30,4 +30,21 @@ Its test passed, with the condition `id = 1`. Before any release, an independent
 The second has a small fix, but any other lasting failure of that step, such as too many positions, would stop reads just the same. The first needs a join of the late rows with all erased rows, by key and version, while reads wait.
 So the mechanism was removed. A closed condition means nothing beyond its own cut, and reads should not wait for a background step that can fail.
 
-**Tests**, in `StoredPositionsTest`. `expectedFailureARowThatWasReadAsReplacedDuringAnEraseBecomesLive` shows the bug. A fix must also pass `anEraseLeavesLiveRowsThatAreWrittenWhileItRuns`. `anEraseEndsIfRetentionTakesAStepWhileItRuns` passed with the failed fix too: that fault took about 25 ERASEs under writes and a retention of 12 s.
+## Fix
+
+Something must stand still between the last look and the edit. It is now the few writes that could lose, and no read. [The manual](../../docs/internals/erasure.md#late-rows-that-lose) has the steps.
+The verdict above on refusing keys was wrong: it went by the condition. A primary key includes the time, so an erased meter's next reading has another key, and passes.
+
+Two separate tests keep it from taking a wrong row: a late row goes only if an erased row has its key and at least its version, and only if an ordinary read finds it dead. Withdrawing a hold is always safe, since the ERASE then starts again.
+
+| Also considered | Verdict |
+|---|---|
+| A hold in the leaders' memory alone | A new leader would not know it, and it could not time out, since an edit can take effect late |
+| The keys in the definition or the store | They are personal data, and would have to be scrubbed |
+| A Bloom filter of the keys | Its false hits would refuse nearly every large batch |
+| Ending the hold with the ERASE's own edit | A leader could take the row while another node still reads without the ERASE |
+
+**Cost.** Only on tables with a version column: an ERASE scans its rows' keys once more, and makes two more edits. With late losers it also joins, and waits for another seal. Each write enters a map while it is under way.
+Batches that could lose wait while the ERASE comes in force, which is 11 s with a node down, and a whole store outage if that leaves the edit uncertain. Beyond 131,072 erased rows that is every batch with a row of no later time and no higher version. A leader that restarts meanwhile refuses all of the table's batches. The hold and its message are formats of level 6.
+
+**Tests**, in `StoredPositionsTest`: `aRowThatWasReadAsReplacedDuringAnEraseGoesWithItsKey` and the five after it.

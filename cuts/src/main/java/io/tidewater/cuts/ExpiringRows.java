@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
  * On a leader, holds back the rows that a due retention floor would remove from a table with a primary key. The floor can then reach
  * every such row that a read may have seen. One that it missed would outlive the row that had replaced it. Any thread may call.
  */
-public final class ExpiringRows {
+public final class ExpiringRows implements WriteGate {
     private static final long RETRY_MILLIS = 200;
     private static final long POLL_MILLIS = 5;
 
@@ -45,7 +45,7 @@ public final class ExpiringRows {
         cluster.subscribe(state -> unchecked.keySet().retainAll(state.tables().keySet()));
     }
 
-    /** Passes a write to the log. One that must wait can still be found to be a retry. */
+    @Override
     public CompletableFuture<WriteAck> append(
             WriteRequest request, Function<WriteRequest, CompletableFuture<WriteAck>> log) {
         TablePlacement known = cluster.state().tables().get(request.tableId());

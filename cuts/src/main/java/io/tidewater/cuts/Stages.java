@@ -19,6 +19,8 @@ import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.ShortReads;
 import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.stage.HeldKeys;
+import io.tidewater.spi.stage.KeyHold;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -50,6 +52,8 @@ public final class Stages implements Cuts {
     private final StartRecords starts;
     private final ResolvedDeletes resolvedDeletes;
     private final ExpiringRows expiringRows;
+    private final HeldWrites heldWrites;
+    private final KeyHolds keyHolds;
     private final Catalog catalog;
     private final Executor executor;
     private final Map<Long, TableCutState> memories = new ConcurrentHashMap<>();
@@ -72,6 +76,9 @@ public final class Stages implements Cuts {
         this.starts = new StartRecords(fanout, cluster, sources.hotTier(), catalog);
         this.resolvedDeletes = new ResolvedDeletes(cluster, sources.derived(), timer);
         this.expiringRows = new ExpiringRows(cluster, catalog, timer);
+        this.heldWrites = new HeldWrites(cluster);
+        this.keyHolds = new KeyHolds(node, cluster);
+        node.peers().serve(HeldWrites.TELL, (notice, _) -> heldWrites.hear(notice));
         this.chooser = new CutChooser(
                 fanout,
                 router,
@@ -121,8 +128,13 @@ public final class Stages implements Cuts {
     }
 
     /** Every write must reach this node's logs through it. */
-    public ExpiringRows expiringRows() {
-        return expiringRows;
+    public WriteGate writeGate() {
+        return (request, log) -> heldWrites.append(request, passed -> expiringRows.append(passed, log));
+    }
+
+    @Override
+    public KeyHold hold(long tableId, HeldKeys keys, Deadline deadline) {
+        return keyHolds.begin(tableId, keys, this, deadline);
     }
 
     @Override

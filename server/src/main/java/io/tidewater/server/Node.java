@@ -266,7 +266,7 @@ public final class Node implements AutoCloseable {
         lake.useCuts(stages);
         FairLogs fairLogs = own(new FairLogs(context, log.logs()));
         WriteGateway writes =
-                new WriteGateway(context, cluster, fairLogs, lake.catalog(), router, stages, stages.expiringRows());
+                new WriteGateway(context, cluster, fairLogs, lake.catalog(), router, stages, stages.writeGate());
         laterWrites.complete(writes);
 
         own(lake.startPublishing(query.positionDeletes()));

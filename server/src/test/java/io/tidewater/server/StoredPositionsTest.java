@@ -1,12 +1,15 @@
 package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.Query;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.columns.filter.PositionSet;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.schema.Column;
 import io.tidewater.server.sql.Answer;
@@ -16,6 +19,7 @@ import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.ErasureCondition;
 import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -34,6 +38,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
 
 /** The positions that DELETE and ERASE store. In statements, @ stands for the test's own table. */
@@ -185,9 +191,8 @@ class StoredPositionsTest {
         assertThat(rows(query("FROM @"))).isEqualTo("[[2]]");
     }
 
-    /** The row should stay dead, or go with its key. */
     @Test
-    void expectedFailureARowThatWasReadAsReplacedDuringAnEraseBecomesLive() {
+    void aRowThatWasReadAsReplacedDuringAnEraseGoesWithItsKey() {
         run(
                 "CREATE TABLE @ (id INTEGER PRIMARY KEY, v INTEGER) WITH (partitions = 2, key = id, version = v)",
                 "INSERT INTO @ VALUES (1, 5), (2, 5)");
@@ -195,8 +200,91 @@ class StoredPositionsTest {
             run("INSERT INTO @ VALUES (1, 4)");
             assertThat(rows(query("FROM @ ORDER BY 1"))).isEqualTo("[[1, 5], [2, 5]]");
         });
-        change(1, "ERASE FROM @ WHERE id = 1");
-        assertThat(rows(query("FROM @ ORDER BY 1"))).isEqualTo("[[1, 4], [2, 5]]");
+        Token erased = change(2, "ERASE FROM @ WHERE id = 1");
+
+        assertThat(rows(query("FROM @"))).isEqualTo("[[2, 5]]");
+        client.whenReached("erased", List.of(erased)).join();
+        assertThat(rows(query("FROM @").at(erased))).isEqualTo("[[2, 5]]");
+    }
+
+    @Test
+    void anEqualVersionThatIsWrittenDuringAnEraseGoesOnlyIfItIsDead() {
+        run(
+                "CREATE TABLE @ (id TEXT, day DATE, v INTEGER, PRIMARY KEY (id, day)) WITH (partitions = 1, time = day, version = v)",
+                "INSERT INTO @ VALUES ('deleted', current_date, 5), ('live', current_date, 5)");
+        change(1, "DELETE FROM @ WHERE id = 'deleted'");
+        duringErase(
+                () -> run(
+                        "INSERT INTO @ VALUES ('deleted', current_date, 5), ('live', current_date, 5), ('new', current_date, 1)"));
+
+        change(3, "ERASE FROM @");
+
+        assertThat(rows(query("SELECT id FROM @ ORDER BY 1"))).isEqualTo("[[live], [new]]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"BIGINT", "TEXT", "UUID", "BLOB", "DECIMAL(30, 2)", "TIMESTAMPTZ"})
+    void aLowerVersionWaitsOnceAnEraseHasLookedForTheLastTime(String type) {
+        String key = switch (type) {
+            case "UUID" -> "md5('%s')::UUID";
+            case "TIMESTAMPTZ" -> "'2027-01-0%s'::TIMESTAMPTZ";
+            default -> "'%s'::" + type;
+        };
+        String insert = "INSERT INTO @ VALUES (" + key + ", %s)";
+        run(
+                "CREATE TABLE @ (id " + type + " PRIMARY KEY, v INTEGER) WITH (partitions = 2, version = v)",
+                insert.formatted(1, 5));
+        List<Token> cuts = new CopyOnWriteArrayList<>();
+        Map<String, Object> lower = Map.of("sql", query(insert.formatted(1, 3)).sql(), "timeout_ms", 300);
+        duringErase(() -> {
+            run(insert.formatted(1, 4));
+            duringErase(() -> {
+                cluster.post(0, "/v1/sql", lower);
+                run(insert.formatted(2, 1));
+                cuts.add(Token.parse(cluster.sql(0, query("SELECT v FROM @").sql())
+                        .get("cut")
+                        .asText()));
+            });
+        });
+
+        change(2, "ERASE FROM @ WHERE id = " + key.formatted(1));
+
+        assertThat(rows(query("SELECT v FROM @").at(cuts.getFirst()).withoutErased()))
+                .isEqualTo("[[1]]");
+        run(insert.formatted(1, 3));
+        assertThat(rows(query("SELECT v FROM @ ORDER BY 1"))).isEqualTo("[[1], [3]]");
+    }
+
+    @Test
+    void anEraseThatFailsHoldsNoRowBack() {
+        run(
+                "CREATE TABLE @ (id INTEGER PRIMARY KEY, v INTEGER) WITH (partitions = 2, version = v)",
+                "INSERT INTO @ VALUES (1, 5)");
+        duringErase(() -> {
+            run("INSERT INTO @ VALUES (1, 4)");
+            OVERRIDES.put("prepareErasure", (_, _) -> {
+                throw new TidewaterException(ErrorCode.TOO_LARGE, "No room");
+            });
+        });
+
+        assertThatThrownBy(() -> run("ERASE FROM @")).hasMessageContaining("No room");
+
+        run("INSERT INTO @ VALUES (1, 3)");
+        InProcessCluster.eventually(() -> definition().erasures().holds() == null);
+        assertThat(rows(query("FROM @"))).isEqualTo("[[1, 5]]");
+    }
+
+    @Test
+    void theHoldOfANodeThatHasDiedIsWithdrawn() {
+        run("CREATE TABLE @ (id INTEGER PRIMARY KEY, v INTEGER) WITH (partitions = 2, version = v)");
+        Erasures held = definition().erasures().withHolds(List.of(new Erasures.Hold(7, 1)));
+        controller
+                .alterTable(definition().withErasures(held), Deadline.afterMillis(60_000))
+                .join();
+
+        InProcessCluster.eventually(() -> definition().erasures().holds() == null);
+
+        change(1, "INSERT INTO @ VALUES (1, 1)");
     }
 
     @Test

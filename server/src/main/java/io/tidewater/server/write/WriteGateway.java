@@ -19,8 +19,8 @@ import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.core.wire.Method;
-import io.tidewater.cuts.ExpiringRows;
 import io.tidewater.cuts.Stages;
+import io.tidewater.cuts.WriteGate;
 import io.tidewater.cuts.route.LeaderRouter;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
@@ -82,7 +82,7 @@ public final class WriteGateway implements RowWriter {
     private final Catalog catalog;
     private final LeaderRouter router;
     private final Stages stages;
-    private final ExpiringRows expiringRows;
+    private final WriteGate gate;
     private final WriteTimes times;
 
     public WriteGateway(
@@ -92,14 +92,14 @@ public final class WriteGateway implements RowWriter {
             Catalog catalog,
             LeaderRouter router,
             Stages stages,
-            ExpiringRows expiringRows) {
+            WriteGate gate) {
         this.node = node;
         this.cluster = cluster;
         this.logs = logs;
         this.catalog = catalog;
         this.router = router;
         this.stages = stages;
-        this.expiringRows = expiringRows;
+        this.gate = gate;
         this.times = new WriteTimes(node.metrics());
         node.peers().serve(FORWARD, (write, _) -> appendForwarded(write));
         node.peers().serve(FORWARD_STATUS, (request, _) -> {
@@ -259,7 +259,7 @@ public final class WriteGateway implements RowWriter {
                     .withRetryAfterMillis(OLD_STORE_HINT_MILLIS)
                     .toException());
         }
-        return expiringRows.append(request, logs::append);
+        return gate.append(request, logs::append);
     }
 
     /** The latest in which all columns, or just those of the batch, have the write's fingerprint. */

@@ -62,4 +62,9 @@ public interface Cuts {
     }
 
     CompletableFuture<Watermarks> watermarks(long tableId, Deadline deadline);
+
+    /** Begins to keep such rows out of all later cuts. It needs feature level 6. */
+    default KeyHold hold(long tableId, HeldKeys keys, Deadline deadline) {
+        throw new UnsupportedOperationException();
+    }
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param generation the schema version in which rows were last removed, or a conversion changed what a DELETE takes. Nothing that was computed from rows before it may be used
  * @param footprints of the removed ones, oldest first. The first may stand for many
  * @param runs the schema versions that ERASEs and new generations have made. The table lists only the last of each run
+ * @param holds null if there are none
  */
 public record Erasures(
         List<Erasure> pending,
@@ -30,9 +31,10 @@ public record Erasures(
         int generation,
         List<Erasure.Footprint> footprints,
         List<Run> runs,
-        Fence fence) {
+        Fence fence,
+        @Since(6) @Nullable List<Hold> holds) {
     public static final Erasures NONE =
-            new Erasures(List.of(), 0, 0, 0, List.of(), 0, List.of(), List.of(), new Fence(0, List.of()));
+            new Erasures(List.of(), 0, 0, 0, List.of(), 0, List.of(), List.of(), new Fence(0, List.of()), null);
 
     private static final int MAX_FOOTPRINTS = 16;
 
@@ -60,6 +62,27 @@ public record Erasures(
             return Stream.concat(
                     Stream.ofNullable(earlier).flatMap(List::stream), Stream.of(new Fence(schemaVersion, positions)));
         }
+    }
+
+    /** While it stands, leaders refuse rows that could lose to those which a running ERASE has found. It names that node's run. */
+    public record Hold(long runId, long number) {}
+
+    public Stream<Hold> allHolds() {
+        return Stream.ofNullable(holds).flatMap(List::stream);
+    }
+
+    public Erasures withHolds(List<Hold> next) {
+        return new Erasures(
+                pending,
+                rewriting,
+                removed,
+                scrubbed,
+                boundary,
+                generation,
+                footprints,
+                runs,
+                fence,
+                next.isEmpty() ? null : next);
     }
 
     /** The latest ERASE, or 0. */
@@ -92,15 +115,15 @@ public record Erasures(
     }
 
     public Erasures rewritingThrough(int version) {
-        return new Erasures(pending, version, removed, scrubbed, boundary, generation, footprints, runs, fence);
+        return new Erasures(pending, version, removed, scrubbed, boundary, generation, footprints, runs, fence, holds);
     }
 
     public Erasures scrubbedThrough(int version) {
-        return new Erasures(pending, rewriting, removed, version, boundary, generation, footprints, runs, fence);
+        return new Erasures(pending, rewriting, removed, version, boundary, generation, footprints, runs, fence, holds);
     }
 
     public Erasures with(Fence next) {
-        return new Erasures(pending, rewriting, removed, scrubbed, boundary, generation, footprints, runs, next);
+        return new Erasures(pending, rewriting, removed, scrubbed, boundary, generation, footprints, runs, next, holds);
     }
 
     /**
@@ -158,7 +181,8 @@ public record Erasures(
                 generation,
                 footprints,
                 runsWith(next.schemaVersion()),
-                fence);
+                fence,
+                holds);
     }
 
     Erasures withConverted(Erasure converted) {
@@ -169,7 +193,7 @@ public record Erasures(
         List<Erasure> next = pending.stream()
                 .map(erasure -> erasure.schemaVersion() == converted.schemaVersion() ? converted : erasure)
                 .toList();
-        return new Erasures(next, rewriting, removed, scrubbed, boundary, generation, footprints, runs, fence);
+        return new Erasures(next, rewriting, removed, scrubbed, boundary, generation, footprints, runs, fence, holds);
     }
 
     /** The earlier ones, in a table that has had the versions of these. */
@@ -183,12 +207,13 @@ public record Erasures(
                 generation,
                 earlier.footprints,
                 runs,
-                earlier.fence);
+                earlier.fence,
+                holds);
     }
 
     Erasures inGeneration(int version) {
         return new Erasures(
-                pending, rewriting, removed, scrubbed, boundary, version, footprints, runsWith(version), fence);
+                pending, rewriting, removed, scrubbed, boundary, version, footprints, runsWith(version), fence, holds);
     }
 
     /** @param nextGeneration a new schema version, or the present generation if no row can have gone */
@@ -211,7 +236,8 @@ public record Erasures(
                 nextGeneration,
                 kept,
                 nextGeneration == generation ? runs : runsWith(nextGeneration),
-                fence);
+                fence,
+                holds);
     }
 
     private List<Run> runsWith(int version) {

@@ -100,7 +100,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
         showCreate = new ShowCreate(names, parser, views);
         ddl = new Ddl(cluster, readers, names, parser, views, selects, log, node.settings());
         Deletes deletes = new Deletes(selects, log, readers, cluster);
-        rehearsals = () -> new DeleteRehearsal(names, deletes, new Erases(deletes, selects, readers.catalog()));
+        rehearsals = () -> new DeleteRehearsal(names, deletes, new Erases(deletes, selects, readers));
     }
 
     @Override

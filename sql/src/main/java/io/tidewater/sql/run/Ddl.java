@@ -80,7 +80,7 @@ final class Ddl {
             QueryLog log,
             Settings settings) {
         this.deletes = new Deletes(selects, log, readers, cluster);
-        this.erases = new Erases(deletes, selects, readers.catalog());
+        this.erases = new Erases(deletes, selects, readers);
         this.proposals = new Proposals(cluster, names);
         this.selects = selects;
         this.undropMillis = settings.get(UNDROP_TIME);
@@ -171,7 +171,7 @@ final class Ddl {
                                 prepared.done().rows(),
                                 table.name(),
                                 prepared.erasure().schemaVersion()),
-                () -> replace(latestLike(table).withErasure(prepared.erasure()), query));
+                () -> prepared.commit(latestLike(table), next -> replace(next, query)));
         return prepared.done();
     }
 

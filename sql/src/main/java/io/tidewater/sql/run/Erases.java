@@ -1,11 +1,16 @@
 package io.tidewater.sql.run;
 
 import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.ErasureCondition;
+import io.tidewater.spi.stage.HeldKeys;
+import io.tidewater.spi.stage.KeyHold;
 import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.PrimaryKey;
 import io.tidewater.spi.table.TableDefinition;
@@ -15,7 +20,9 @@ import io.tidewater.sql.plan.DeletePlan;
 import io.tidewater.sql.statement.ParsedCommand;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Works out the {@link Erasure} that an ERASE stands for, and stores which rows it takes. */
 final class Erases {
@@ -31,9 +38,34 @@ final class Erases {
     private static final String SEES_DELETED = "The subqueries of an ERASE see deleted rows too";
     private static final String FOR_LIVE_ROWS = "To go by live rows alone, write WHERE (condition) IS TRUE";
 
-    record Prepared(Erasure erasure, Deletes.Done done) {}
+    /** @param late that of its {@link LateLosers}, if it has any */
+    record Prepared(
+            Erasure erasure,
+            @Nullable Erasure late,
+            @Nullable KeyHold hold,
+            Deletes.Done done) {
+        /** @param edit it returns once every node has the definition */
+        void commit(TableDefinition latest, Consumer<TableDefinition> edit) {
+            boolean isDecided = false;
+            try {
+                if (hold != null && !hold.standsIn(latest)) {
+                    throw overtaken(latest);
+                }
+                edit.accept(late == null ? latest.withErasure(erasure) : latest.withErasure(erasure, late));
+                isDecided = true;
+            } catch (TidewaterException e) {
+                isDecided = e.problem().outcome() == Outcome.NOT_WRITTEN;
+                throw e;
+            } finally {
+                if (hold != null) {
+                    Deadline.awaitWithoutLimit(hold.end(isDecided));
+                }
+            }
+        }
+    }
 
-    private record Examined(ErasureCondition stored, FoundRows rows, Cut next) {}
+    private record Examined(
+            Deletes.Begun begun, ClosedCondition closed, ErasureCondition stored, FoundRows rows, Cut next) {}
 
     /** The stored rows that meet a condition, with those that are replaced, deleted or expired. */
     private record Matches(ClosedCondition closed, ErasureCondition condition, FoundRows rows) {
@@ -44,21 +76,75 @@ final class Erases {
 
     private final Deletes deletes;
     private final Selects selects;
+    private final QueryReaders readers;
     private final Catalog catalog;
 
-    Erases(Deletes deletes, Selects selects, Catalog catalog) {
+    Erases(Deletes deletes, Selects selects, QueryReaders readers) {
         this.deletes = deletes;
         this.selects = selects;
-        this.catalog = catalog;
+        this.readers = readers;
+        this.catalog = readers.catalog();
     }
 
     /** Blocks until every row that it has seen is durable. It holds only for this revision of the table. */
     Prepared prepare(ParsedCommand.Delete erase, TableDefinition table, RunningQuery query) {
         Examined found = examine(erase, table, 0, query);
-        return new Prepared(
+        Prepared prepared = new Prepared(
                 catalog.prepareErasure(
                         table.id(), found.stored, found.rows.footprint(found.next.schemaVersion()), query.deadline()),
+                null,
+                null,
                 new Deletes.Done(found.rows.count(), deletes.tokenOf(found.next, query)));
+        return deletes.storesPositions() && found.rows.count() > 0 && HeldKeys.canLoseToEarlierRows(table)
+                ? holdingKeys(prepared, found.closed, new LateLosers(table, found.stored), found.begun, query)
+                : prepared;
+    }
+
+    /** A row that loses to an erased one is then either erased with it, or written once the ERASE is in force. */
+    private Prepared holdingKeys(
+            Prepared found, ClosedCondition closed, LateLosers losers, Deletes.Begun begun, RunningQuery query) {
+        TableDefinition table = begun.table();
+        HeldKeys keys = deletes.asPartOf(
+                query,
+                List.of(begun.at()),
+                part -> losers.keys(selects.plan(closed.rows(), part).matches(begun.cut(), true)));
+        KeyHold hold = query.hold(readers.cuts().get().hold(table.id(), keys, query.deadline()), held -> {
+            var _ = held.end(false);
+        });
+        try {
+            query.await(hold.whenEffective());
+            Deletes.Begun later = deletes.begin(begun.command(), table, query);
+            if (later.cut().schemaVersion() != table.schema().version()) {
+                throw overtaken(table);
+            }
+            FoundRows late = deletes.asPartOf(query, List.of(later.at()), part -> {
+                ConditionMatches live = selects.plan(closed.rows(), part).matches(later.cut(), false);
+                return losers.find(keys, live.of(readers.unerased(live.engine(), List.of(table))), live);
+            });
+            if (late.count() == 0) {
+                return new Prepared(found.erasure, null, hold, found.done);
+            }
+            Cut durable = deletes.awaitNextCut(later, query);
+            Cut next = new Cut(table.id(), durable.positions(), durable.schemaVersion() + 1, durable.floors());
+            ErasureCondition stored = new ErasureCondition(
+                            "", List.of(), losers.erased().filters(), Deletes.boundaryOf(next))
+                    .withPositions(late.requirePositions().toBytes());
+            return new Prepared(
+                    found.erasure,
+                    catalog.prepareErasure(table.id(), stored, late.footprint(next.schemaVersion()), query.deadline()),
+                    hold,
+                    new Deletes.Done(found.done.rows() + late.count(), deletes.tokenOf(next, query)));
+        } catch (RuntimeException e) {
+            var _ = hold.end(true);
+            throw e;
+        }
+    }
+
+    private static TidewaterException overtaken(TableDefinition table) {
+        return Problem.of(ErrorCode.UNAVAILABLE, "Table %s was changed meanwhile; try again".formatted(table.name()))
+                .withOutcome(Outcome.NOT_WRITTEN)
+                .withRetryAfterMillis(0)
+                .toException();
     }
 
     /** Fails as {@link #prepare} would after so many others, but stores nothing. */
@@ -109,7 +195,7 @@ final class Erases {
                     ? stored.asPlain()
                     : stored.withPositions(taken.rows.requirePositions().toBytes());
         }
-        return new Examined(stored, taken.rows, next);
+        return new Examined(begun, taken.closed, stored, taken.rows, next);
     }
 
     private static List<ClosedCondition> withDeleted(DeletePlan plan) {

@@ -1,0 +1,138 @@
+package io.tidewater.cuts;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.Since;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteRequest;
+import io.tidewater.core.wire.Empty;
+import io.tidewater.core.wire.Method;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.stage.HeldKeys;
+import io.tidewater.spi.table.Erasures;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** On a leader, refuses the batches that the {@linkplain Erasures#holds holds} in their table's definition keep out. Any thread may call. */
+final class HeldWrites implements WriteGate {
+    /**
+     * @param revision the one that brings the hold into the definition
+     * @param keys null once no row need wait
+     * @param confirms whether to answer only once the log has every write that was let in without the hold
+     */
+    record Notice(
+            long tableId,
+            long revision,
+            Erasures.Hold hold,
+            @Nullable HeldKeys keys,
+            boolean confirms) {}
+
+    @Since(6)
+    static final Method<Notice, Empty> TELL = Method.of(862, "erase.hold", Method.Lane.BULK, Notice.class, Empty.class)
+            .withDetours();
+
+    static final long CONFIRM_MILLIS = 2_000;
+
+    private static final long RETRY_MILLIS = 100;
+    private static final long MAX_KEY_BYTES = 8 << 20;
+
+    private final Cluster cluster;
+    private final Map<Erasures.Hold, Notice> notices = new ConcurrentHashMap<>();
+
+    private final Set<Write> underWay = ConcurrentHashMap.newKeySet();
+
+    private record Write(long tableId, CompletableFuture<Void> end) {}
+
+    HeldWrites(Cluster cluster) {
+        this.cluster = cluster;
+        cluster.subscribe(state -> notices.values().removeIf(notice -> isOver(notice, state)));
+    }
+
+    private static boolean isOver(Notice notice, ClusterState state) {
+        TablePlacement table = state.tables().get(notice.tableId);
+        return table == null
+                || (table.definition().revision() >= notice.revision
+                        && table.definition().erasures().allHolds().noneMatch(notice.hold::equals));
+    }
+
+    CompletableFuture<Empty> hear(Notice notice) {
+        keep(notice);
+        if (!notice.confirms) {
+            return CompletableFuture.completedFuture(Empty.VALUE);
+        }
+        TablePlacement known = cluster.state().tables().get(notice.tableId);
+        CompletableFuture<?> heard = known != null && known.definition().revision() >= notice.revision
+                ? CompletableFuture.completedFuture(null)
+                : cluster.refresh(Deadline.afterMillis(CONFIRM_MILLIS));
+        return heard.thenCompose(_ -> CompletableFuture.allOf(underWay.stream()
+                        .filter(write -> write.tableId == notice.tableId)
+                        .map(Write::end)
+                        .toArray(CompletableFuture<?>[]::new)))
+                .thenApply(_ -> Empty.VALUE);
+    }
+
+    private synchronized void keep(Notice notice) {
+        long otherBytes = notices.values().stream()
+                .filter(other -> !other.hold.equals(notice.hold))
+                .map(Notice::keys)
+                .filter(Objects::nonNull)
+                .mapToLong(keys -> (long) Long.BYTES * keys.hashes().length)
+                .sum();
+        HeldKeys keys = notice.keys == null || otherBytes < MAX_KEY_BYTES ? notice.keys : notice.keys.withAnyKey();
+        notices.put(notice.hold, new Notice(notice.tableId, notice.revision, notice.hold, keys, false));
+    }
+
+    @Override
+    public CompletableFuture<WriteAck> append(
+            WriteRequest request, Function<WriteRequest, CompletableFuture<WriteAck>> log) {
+        TablePlacement known = cluster.state().tables().get(request.tableId());
+        if (known == null || !HeldKeys.canLoseToEarlierRows(known.definition())) {
+            return log.apply(request);
+        }
+        // It is noted before the definition is read, so whoever knows a hold finds every write that does not.
+        Write write = new Write(request.tableId(), new CompletableFuture<>());
+        underWay.add(write);
+        TableDefinition table =
+                cluster.state().tables().getOrDefault(request.tableId(), known).definition();
+        return CompletableFuture.completedFuture(request)
+                .thenCompose(_ -> log.apply(
+                        table.erasures().holds() != null && mustWait(request.batch(), table)
+                                ? request.refusedIfNew(refusal(table))
+                                : request))
+                .whenComplete((_, _) -> {
+                    underWay.remove(write);
+                    write.end.complete(null);
+                });
+    }
+
+    /** A node that was not told a hold's keys lets no row in. */
+    private boolean mustWait(ColumnBatch batch, TableDefinition table) {
+        return table.erasures()
+                .allHolds()
+                .map(notices::get)
+                .anyMatch(notice -> notice == null
+                        || (notice.keys != null
+                                && notice.keys.passesAny(HeldKeys.fieldIdsOf(table).stream()
+                                        .map(fieldId -> batch.column(batch.indexOf(fieldId)))
+                                        .toList())));
+    }
+
+    private static Problem refusal(TableDefinition table) {
+        return Problem.of(
+                        ErrorCode.UNAVAILABLE,
+                        "The batch may have keys of %s that are being erased just now".formatted(table.name()))
+                .withOutcome(Outcome.NOT_WRITTEN)
+                .withRetryAfterMillis(RETRY_MILLIS);
+    }
+}
