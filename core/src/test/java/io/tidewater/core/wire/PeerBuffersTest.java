@@ -99,6 +99,23 @@ class PeerBuffersTest {
         assertEchoes(node(buffers), 100);
     }
 
+    @Test
+    void aHungDiskIsWaitedForOnceAndUsedAgainWhenItAnswers() {
+        CompletableFuture<Void> diskAnswers = new CompletableFuture<>();
+        List<CompletableFuture<Void>> attempts = new CopyOnWriteArrayList<>();
+        PeerBuffers buffers = new PeerBuffers(SHARE_BYTES, folder, work -> attempts.add(diskAnswers.thenRun(work)));
+        Connection node = node(buffers);
+
+        assertEchoes(node, 2 * SHARE_BYTES);
+        assertEchoes(node, 2 * SHARE_BYTES);
+        assertThat(attempts).hasSize(1);
+        assertThat(buffers.spilledBytes()).isZero();
+
+        diskAnswers.complete(null);
+        assertEchoes(node, 2 * SHARE_BYTES);
+        assertThat(buffers.spilledBytes()).isPositive();
+    }
+
     private void assertEchoes(Connection node, int bytes) {
         byte[] message = message(bytes);
         assertThat(Arrays.mismatch(node.call(ECHO, message, 30_000).join(), message))

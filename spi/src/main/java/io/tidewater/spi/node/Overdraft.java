@@ -10,7 +10,8 @@ import java.util.function.LongSupplier;
 /**
  * The only way past a share. On a small node one legal request can outgrow its share, so it borrows heap that other shares are
  * not using, once the heap has been seen to have it. All borrowers have one ceiling. A crowd of them gets a third of that, and the
- * rest is for one that dwarfs the others, or for the one large request that is passing through. Any thread may call.
+ * rest is for one that dwarfs the others, or for the one large request that is passing through. Small borrowers keep a
+ * sixteenth of the ceiling beside large ones. Any thread may call.
  */
 final class Overdraft {
     /** Borrowers who keep being refused must not keep the collector busy. */
@@ -25,6 +26,7 @@ final class Overdraft {
     private final Heap heap;
     private final LongSupplier clockMillis;
     private final AtomicLong lentBytes = new AtomicLong();
+    private final AtomicLong smallLoanBytes = new AtomicLong();
     private final AtomicLong refusals = new AtomicLong();
 
     private volatile long seenRoomBytes;
@@ -52,6 +54,7 @@ final class Overdraft {
         requirePossible(toBytes);
         if (toBytes != fromBytes) {
             change(toBytes - fromBytes, toBytes, mayStay);
+            smallLoanBytes.addAndGet((isSmall(toBytes) ? toBytes : 0) - (isSmall(fromBytes) ? fromBytes : 0));
         }
     }
 
@@ -92,15 +95,21 @@ final class Overdraft {
         }
         // A crowd must not make a network thread wait for the collector.
         boolean mayCollect = !mayStay || !(Thread.currentThread() instanceof FastThreadLocalThread);
+        boolean isAmongFewSmall = isSmall(ownBytes) && smallLoanBytes.get() + moreBytes <= ceilingBytes / 16;
         long allBytes;
         do {
             allBytes = lentBytes.get() + moreBytes;
-            long limitBytes = !mayStay || 4 * ownBytes > 3 * allBytes ? ceilingBytes : ceilingBytes / 3;
+            long limitBytes =
+                    !mayStay || isAmongFewSmall || 4 * ownBytes > 3 * allBytes ? ceilingBytes : ceilingBytes / 3;
             if (allBytes > limitBytes || !(isSeenToHold(allBytes) || (mayCollect && holdsOnceCollected(allBytes)))) {
                 refusals.incrementAndGet();
                 throw MemoryPool.overloaded();
             }
         } while (!lentBytes.compareAndSet(allBytes - moreBytes, allBytes));
+    }
+
+    private boolean isSmall(long loanBytes) {
+        return loanBytes <= ceilingBytes / 1024;
     }
 
     private synchronized boolean holdsOnceCollected(long bytes) {

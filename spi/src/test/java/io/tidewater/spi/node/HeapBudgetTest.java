@@ -68,6 +68,19 @@ class HeapBudgetTest {
     }
 
     @Test
+    void aLargeLoanLeavesSmallOnesASixteenth() {
+        heap.freeBytes = 2_048;
+        HeapBudget borrowing = new MemoryPool(30, new Overdraft(1_024, heap, () -> nowMillis)).newBudget(0);
+        borrowing.newClaim().resize(600);
+        for (int round = 0; round < 2; round++) {
+            var small = Stream.generate(borrowing::newClaim).limit(64).toList();
+            small.forEach(claim -> claim.resize(1));
+            assertThat(refusalOf(borrowing.newClaim(), 1)).isEqualTo(ErrorCode.OVERLOADED);
+            small.forEach(HeapBudget.Claim::close);
+        }
+    }
+
+    @Test
     void nothingIsBorrowedThatOtherSharesAreUsing() {
         heap.freeBytes = 20;
         HeapBudget.Claim claim = budget.newClaim();
