@@ -24,6 +24,6 @@ What every row has, such as a column that always says `sum`, marks none.
 
 **Cost.** Those questions, and about 15% more time to check a CSV file with three text columns, in one comparison on a busy machine.
 
-**What is left.** Amid a file, a full row [under a word that the list lacks](load-took-unmarked-totals-for-rows.md) needs more proof. One round sum beside an empty field other than the first counts as chance.
+**What is left.** Amid a file, a full row [under a word that the list lacks](load-took-unmarked-totals-for-rows.md) is data. One round sum beside an empty field other than the first counts as chance.
 
 **Tests.** `FaithfulLoadTest.csvThatCouldLoseSomethingIsRefused`, `wantingTheLastRowDoesNotLetSubtotalsIn` and `aLargeValueThatComesAgainIsNoTotal`.

@@ -14,13 +14,9 @@ It asked about 499 of 500 generated reports with such subtotals, and about no mo
 But those files had random numbers, and real ones have steps. Before any release, another tester found that it refused readings by the quarter hour, since 0 + 15 + 30 = 45, and advised removing every fourth row.
 Terms of 12, 24 and 36 months, quartiles, and orders of 19.99, 19.99 and 39.98 were refused too. The last have just the form of a subtotal, so the rule was removed.
 
-**A second attempt.** `RepeatedSums` starts from the words of the first 20,000 fields. It asks if every row with some word holds the sum of the rows since the last, and those rows have no data of their own.
-Each exact sum counts in its addends' greatest common step, and equal ones once, so steps of 15 or 12 weigh as little as 1 + 2. At least two must differ, with a product of 500 or more.
+**A second attempt failed too.** It asked if every row with some word held the exact sum of the rows since the last, weighing each sum in its addends' common step. It asked about all of 500 generated reports, and about none of 2,000 small ordinary files.
+Another tester (a model) then showed that it refused a double-entry journal, where a credit is the sum of its debits, and sales with a daily payout. Those are data with just the form of subtotals, so numbers alone cannot tell them apart, and the rule was removed.
 
-It asks about all of 500 generated reports, against none before, and about none of 2,000 small files of orders, counts and steps. No real files were at hand to try.
+**What is left.** Amid a file, an unlisted word's total is data. So is a `Total` among other names that is far from the sum, which has the form of a filling station's row.
 
-**Cost.** A long table whose rows are net, tax and gross is asked about, as it was under the word `Total`.
-
-**What is left.** Under an unlisted word, these are still data: a single total, a few small or round ones, totals above their parts, and ones beside an average or an index. So is a `Total` among other names that is far from the sum, which has the form of a filling station's row.
-
-**Tests.** `FaithfulLoadTest.csvThatCouldLoseSomethingIsRefused`, `subtotalsUnderAnUnlistedWordAreRefused` and `plainRowsThatAddUpAreNoTotals`. `expectedFailureOneSubtotalUnderAnUnlistedWordIsLoaded` shows what is left.
+**Tests.** `FaithfulLoadTest.csvThatCouldLoseSomethingIsRefused` and `plainRowsThatAddUpAreNoTotals`. `expectedFailureSubtotalsUnderAnUnlistedWordAreLoaded` shows what is left.

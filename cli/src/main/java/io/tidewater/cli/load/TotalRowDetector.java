@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>rows that add up, if a word or an empty field marks them, or they come last;
  *   <li>rows that are labelled as totals, unless they stand among the others and are filled like them;
- *   <li>{@linkplain RepeatedSums rows that add up again and again} under any word;
  *   <li>a last row that alone makes a new column TEXT.
  * </ol>
  */
@@ -37,7 +36,6 @@ final class TotalRowDetector {
     private static final int SAMPLE_ROWS = 64;
 
     private static final String SUMS_ABOVE = "is the sum of the rows above";
-    private static final String COUNTS_AGAIN = "is a total of other rows, and would count them again";
     private static final List<Convention> CONVENTIONS = Convention.of(ColumnType.DOUBLE);
     private static final List<Sign> SIGNS = List.of(Sign.values());
 
@@ -120,7 +118,6 @@ final class TotalRowDetector {
     private final Filling others;
     private @Nullable FileRow firstLabelled;
     private @Nullable FileRow lastLabelled;
-    private @Nullable Chunk firstChunk;
     private long firstRowNumber = Long.MAX_VALUE;
     private final List<FileRow> lastRows = new ArrayList<>();
 
@@ -139,7 +136,6 @@ final class TotalRowDetector {
     }
 
     void see(Chunk chunk) {
-        firstChunk = chunk;
         firstRowNumber = chunk.row(0).number();
         // What every row has marks none.
         int[] worded = IntStream.range(firstColumn, names.size())
@@ -225,7 +221,6 @@ final class TotalRowDetector {
             }
         }
         firstRowNumber = Math.min(firstRowNumber, later.firstRowNumber);
-        firstChunk = firstChunk == null ? later.firstChunk : firstChunk;
         labelled.append(later.labelled);
         others.append(later.others);
         firstLabelled = firstLabelled == null ? later.firstLabelled : firstLabelled;
@@ -255,7 +250,7 @@ final class TotalRowDetector {
         }
         Stream<Optional<Suspect>> atTheEnd =
                 footerRows == null ? Stream.of(lastLabel(), lastWord(isTextByLastRow), lastSum()) : Stream.empty();
-        Suspect suspect = Stream.concat(Stream.of(markedSums(), oddLabels(), repeatedSums()), atTheEnd)
+        Suspect suspect = Stream.concat(Stream.of(markedSums(), oddLabels()), atTheEnd)
                 .flatMap(Optional::stream)
                 .filter(each -> !(isFooter(each.row, each.count) && Objects.equals(footerRows, 0)))
                 .findFirst()
@@ -291,14 +286,12 @@ final class TotalRowDetector {
                         .flatMap(each -> each.finish().stream())
                         .map(found -> isFooter(found.first(), found.count())
                                 ? labelIn(found.first(), 1).orElse(new Suspect(found.first(), column, SUMS_ABOVE, 1))
-                                : new Suspect(found.first(), column, COUNTS_AGAIN, found.count())))
+                                : new Suspect(
+                                        found.first(),
+                                        column,
+                                        "is a total of other rows, and would count them again",
+                                        found.count())))
                 .max(Comparator.comparingLong(Suspect::count).thenComparing(each -> !isFooter(each.row, each.count)));
-    }
-
-    private Optional<Suspect> repeatedSums() {
-        return Optional.ofNullable(firstChunk)
-                .flatMap(chunk -> new RepeatedSums(chunk, columns).find())
-                .map(found -> new Suspect(found.first(), found.column(), COUNTS_AGAIN, found.count()));
     }
 
     /**
