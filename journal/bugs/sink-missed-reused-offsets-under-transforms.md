@@ -30,3 +30,5 @@ If a filter has dropped the last record, the sink fetches it when Connect commit
 **What is left.** A Kafka from a backup that has regained both its epoch and its end is known only by timestamps. It is missed if producers repeat them, or if all 12 offsets are empty and no record since the last gap has a later one.
 
 **Tests.** `LostTailTest.transformsDoNotHideThatKafkaWasPutBack`, and the six after it.
+
+**A regression, mended.** The witness was first a last field of the commit, so the preview's plugin took that for an operator's. A tester (a model) went back to it, and a new table got 10 of 110 records. The witness now stands behind the topic's ID (`CheckpointTest`).

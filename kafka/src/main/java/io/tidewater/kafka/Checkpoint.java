@@ -30,8 +30,9 @@ record Checkpoint(
     static final long NO_TABLE = 0;
     static final long NOTHING = -1;
 
+    /** Earlier plugins take a commit with another number of colons for an operator's, so new parts stand behind the topic's ID. */
     private static final Pattern FORMAT =
-            Pattern.compile("tidewater:(-?\\d+):([^:@]+)(?:@(-?\\d+))?:([^:]+):(\\d+):(-?\\d+):(\\d+):?([^:]*)");
+            Pattern.compile("tidewater:(-?\\d+):([^:@]+)(?:@(-?\\d+))?@?([^:]*):([^:]+):(\\d+):(-?\\d+):(\\d+)");
 
     /** Empty for a commit that the sink did not make, such as an operator's. */
     static Optional<Checkpoint> of(OffsetAndMetadata commit) {
@@ -41,11 +42,11 @@ record Checkpoint(
                         Long.parseLong(parts.group(1)),
                         parts.group(2),
                         KafkaBookmark.parseEpoch(parts.group(3)),
-                        parts.group(4),
-                        Long.parseLong(parts.group(5)),
+                        parts.group(5),
                         Long.parseLong(parts.group(6)),
                         Long.parseLong(parts.group(7)),
-                        Witness.parse(parts.group(8))));
+                        Long.parseLong(parts.group(8)),
+                        Witness.parse(parts.group(4))));
     }
 
     Checkpoint at(long newWritten, long newNext, Witness newWitness) {
@@ -60,11 +61,10 @@ record Checkpoint(
                         ":",
                         "tidewater",
                         "" + tableId,
-                        topicId + "@" + leaderEpoch,
+                        topicId + "@" + leaderEpoch + "@" + witness.text(),
                         key,
                         "" + origin,
                         "" + written,
-                        "" + next,
-                        witness.text()));
+                        "" + next));
     }
 }
