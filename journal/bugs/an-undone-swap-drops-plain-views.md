@@ -18,7 +18,7 @@
 
 The first version also refused a purge for a view whose source view had been dropped, and remembered only one former table. The same tester found both. The second version looked only at the last dropped table of the name, and another tester lost views after two attempts.
 
-That tester also lost views to `PURGE TABLE` of the dropped new table, and to `CREATE OR REPLACE VIEW`, which forgot the note. A purge now returns them first, unless a third table has the name by then, and a new text keeps the note.
+That tester also lost views to `PURGE TABLE` of the dropped new table, and to `CREATE OR REPLACE VIEW`, which forgot the note. A purge now returns them first, unless a third table has the name by then, and a new text keeps the note, also that of a view which the old one read.
 So that a purge revives nothing that was meant to go, a drop with `CASCADE` takes the note away.
 
 **Cost.** The note needs feature level 6, so both faults remain until that is raised. A drop after a rename can need `CASCADE`. A view returns as it was when its table was dropped, as with `UNDROP`, and goes with that table once `catalog.undrop_time` has passed.

@@ -197,6 +197,16 @@ class PlainViewHomesTest {
     }
 
     @Test
+    void aViewThatNowReadsTheTableItselfReturnsToo() {
+        run(
+                "ALTER TABLE keyed RENAME TO readings",
+                "CREATE OR REPLACE VIEW dues AS SELECT count(*) AS n FROM readings");
+        run("DROP TABLE readings", "ALTER TABLE old RENAME TO readings");
+
+        assertThat(rows("FROM dues")).isEqualTo("[[0]]");
+    }
+
+    @Test
     void aPurgeBringsBackNoViewThatWasDroppedByCascade() {
         run("ALTER TABLE keyed RENAME TO readings", "DROP TABLE readings CASCADE", "PURGE TABLE readings");
 

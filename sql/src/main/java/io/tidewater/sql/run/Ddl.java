@@ -351,7 +351,7 @@ final class Ddl {
             // A new ID tells a PostgreSQL block that has read the old view that the name has another meaning.
             PlainView view = new PlainView(newId(), create.name(), sql, sources);
             old.ifPresentOrElse(
-                    entry -> replacePlainView(entry, table, PlainViewHomes.inPlaceOf(entry.plainView(), view), query),
+                    entry -> replacePlainView(entry, table, PlainViewHomes.inPlaceOf(entry, view), query),
                     () -> replace(TableDefinitions.addPlainView(table, view), query));
         }
     }

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -51,11 +52,20 @@ final class PlainViewHomes {
                 .toList();
     }
 
-    /** A view's new text, which can return to the same tables as the old if it reads the same name. */
-    static PlainView inPlaceOf(PlainView old, PlainView view) {
-        return old.sources().getFirst().equals(view.sources().getFirst())
-                ? view.withFormerTables(old.formerTables())
-                : view;
+    /** A view's new text, which can return to the same tables as the old if it reads the name that the old led to. */
+    static PlainView inPlaceOf(Entry old, PlainView view) {
+        TableDefinition home = old.table();
+        return Stream.iterate(
+                        Optional.of(old.plainView()),
+                        Optional::isPresent,
+                        link -> link.flatMap(
+                                each -> home.findPlainView(each.sources().getFirst())))
+                .flatMap(Optional::stream)
+                .limit(home.plainViews().size())
+                .filter(link -> link.sources().getFirst().equals(view.sources().getFirst()))
+                .findFirst()
+                .map(link -> view.withFormerTables(link.formerTables()))
+                .orElse(view);
     }
 
     /** The same revision, whose views will return to no other table. A note of the table itself stays, for {@link #guestsOf}. */
