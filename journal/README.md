@@ -4,7 +4,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 code as it was then. [The manual](../README.md#manual) describes it now, and [Performance](../docs/performance.md) has the current figures.
 
 [bugs/](bugs) has one file for each bug that testers found in a release or in a fix: who found it, how it showed, its cause, the fix, what failed, its cost and its test.
-[cost-of-the-fixes](cost-of-the-fixes.md) times those of 0.4.0 together, and [a second entry](cost-of-the-fixes-in-0.5.md) those of 0.5.0. [open-leads](open-leads.md) lists what is still to be tried, and [set-aside](set-aside.md) what was built and taken out again. [set-aside](set-aside.md) names work that was built, and taken out again.
+[cost-of-the-fixes](cost-of-the-fixes.md) times those of 0.4.0 together, and [a second entry](cost-of-the-fixes-in-0.5.md) those of 0.5.0. [open-leads](open-leads.md) lists what is still to be tried, and [set-aside](set-aside.md) what was built and taken out again.
 
 ## The write path and the log
 
@@ -205,6 +205,8 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [runs-scenes](runs-scenes.md) | Restarts and floods on cores of their own |
 | [runs-floods](runs-floods.md) | Floods and restarts on 24 small nodes |
 | [runs-stalls](runs-stalls.md) | 10,000 producers through a crash, and 20 minutes of a slow store |
+| [runs-smallest-nodes](runs-smallest-nodes.md) | Everything at once on nodes of 384 MiB |
+| [runs-teaching-the-checker](runs-teaching-the-checker.md) | The kinds of bug that `check` had missed, and which it now finds |
 | [runs-release-figures](runs-release-figures.md) | Five minutes of the burst, against 0.4.0 |
 | [runs-release-peers](runs-release-peers.md) | 0.5.0 beside the peers and the first complete version |
 | [runs-release-checks](runs-release-checks.md) | The independent checks of 0.5.0: the three failures, rolling upgrades and long records |

@@ -86,7 +86,7 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Rights | `FORBIDDEN` against `NOT_FOUND` tells whether a name exists, and a native write by a table's ID is refused in the table's name | Reading |
 | Console | It shows a struct's whole-number keys first, and two statements at once get a message about PIVOT | Seen |
 | ERASE | It runs a guarded form of its condition, which is proved only on live rows. One that fails on very many dead rows takes a statement for each | Reading |
-| ERASE | On an old copy of the store that lacks it, a wait for `erased` is refused, but the token's progress lists that stage as reached. Once footprints are merged, a later ERASE can expire a read at a write from before it | Reading |
+| ERASE | Once footprints are merged, a later ERASE can expire a read at a write from before it | Reading |
 | Positions | An old condition whose positions are too large stays text, and a dropped table is converted only when it is brought back. A failed statement's object stays until the next schema version | Reading |
 | Positions | A DELETE is acknowledged before every node has fetched its object, so an outage just then fails reads there. `backup` can give up while many DELETEs are being converted | Reading |
 | PostgreSQL | Refused: `jsonb`, `json_agg`, `#>>`, `to_date`, `make_interval`, `initcap`, `width_bucket`, `every`, `LIKE ANY`, `OVERLAPS`, `unnest(a, b)`, ISO 8601 intervals, `'today'`, `date_part($1, ts)` and `EXISTS (SELECT FROM ...)` | Seen |
@@ -106,10 +106,20 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | SQL | `OuterAsOfJoins` can go with a DuckDB that has its commit `fe9ee98b391`. 2.0.1.0 lacks it, and still averages intervals wrongly | Reading |
 | Tokens | `/v1/progress` can say `waiting` for `resolved` after it has said `reached`, if the watermark's own token names a DELETE that is not yet listed | Ten times in a record of 30 minutes |
 | Producers | If a restore loses a takeover, the live holder may be shut out in favour of its dead predecessor | Reading |
-| Overload | A leader's proof could rest on any pong to a ping sent after the question, so that late round trips need no lease. With thread priorities on, [one flood](runs-floods.md) of 24 starved nodes did not recover | Reading; seen once |
+| Overload | That 9,500 arriving followers no longer get a node marked slow is not confirmed on real nodes. With thread priorities on, [one flood](runs-floods.md) of 24 starved nodes did not recover | Reading; seen once |
 | Restores | On an old copy from before the raise to level 6 that also lacks an ERASE, rows of an earlier DELETE may return, since its positions omit the erased rows | Reading |
 | ERASE | One with 4,900 values and a row that fails its cast timed out in place of giving the error | Seen once |
 | Kafka | A principal in `tidewater.kafka.*` that may only describe a topic may fail the check of a record's timestamp. Hundreds of partitions in one task are checked one at a time | Reading |
 | Python | A bookmark from before the upgrade is refused on a table whose column was replaced long ago | Reading |
 | Views | A view whose dead rows overflow a decimal sum listed failures to merge its pieces. Its reads were right | Seen once |
 | Controller | The simulation never loses a commit, so it does not reach `PlacementSurvey`. Three empty voters of five were not run. A leap that is interrupted after its write to the record may need `discard-logs` below level 6, if the log nodes have restarted too | Reading |
+| Threads | The log's and HTTP's threads still share other locks with virtual threads, such as the router's timer's. Only writes and status calls over HTTP are paced | Reading |
+| Store | A node that starts on a late or narrow store takes it for down for 1 to 3 s, and then keeps a window of about 8. A lookup that waits for a slow store until its deadline gets `TIMEOUT`, without a hint | Seen in the scenes |
+| Positions | A cut that was read in the other season does not expire if a preview's DELETE with a zoned `TIMETZ` is right on the day of the raise | Reading |
+| Start | After a restore on an overloaded machine, [one node froze](runs-teaching-the-checker.md#a-stall-still-unexplained) for about 70 s, until `SpareCarriers` had lent 1,024 carriers | Seen once, without a thread dump |
+| Tests | `check` has a rule for deleted rows in `stale_ok` reads, but did not meet that bug on `5a5a387d` | Four minutes of `hub-cut` |
+| Lake | After a planned restart, the committer found a file of the restarted node missing from the store, and had it made again. No row was lost | Seen once |
+| Producers | Restoring an older backup after two chained restores lowers the count of restores, so generations that were lost may come again | Reading |
+| Kafka | With 200 partitions in one task and Kafka 20 ms away, no partition opened in 120 s. The proxy was not ruled out | Seen |
+| Views | An undone swap loses plain views if the old table is undropped after the new one was purged | Seen once |
+| PostgreSQL | A batch of 210 DELETEs of three keys meets the limit of 200 in its rehearsal. `ORDER BY 1, current_user::text` is a syntax error | Seen once each |

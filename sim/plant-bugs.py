@@ -29,7 +29,7 @@ LOG_BUGS = {
     "restart-forgets-lease": ("LocalPartitions", "context.now() + LogTiming.LEASE_GRANTED_MILLIS", "0"),
     "lease-runs-from-answer": ("ReplicaLink", "pong.sentMillis() + LogTiming.LEASE", "context.now() + LogTiming.LEASE"),
     "lease-outlives-fence": ("LocalPartition", "leader.endSession();", ""),
-    "watermark-without-lease": ("LeaderPositionProver", "&& leadership.leaseUntilMillis() > now", ""),
+    "watermark-without-lease": ("LeaderPositionProver", "leadership.leaseUntilMillis() > nowMillis &&", ""),
     "position-without-lease": ("HotReader", "|| !lease.holdsAt(nowMillis)", ""),
     "vouch-for-one-copy": ("FollowerVouching", "theirs >= claim.target", "true"),
     "duplicate-acknowledged-early": ("Sequencer", "replica.numberHolding(position) : replica", "0 : replica"),
@@ -108,7 +108,7 @@ COMMITTER_BUGS = {
         "|| (!layout.remove(replace.inputs()) && false)",
     ),
     "commits-a-condemned-file": ("CommitPlan", "ObjectKeys.version(key) < condemnedBelow", "false"),
-    "lost-seal-is-not-made-again": ("SealQueue", "seals.getFirst().answeredVersion > root.version()", "true"),
+    "lost-seal-is-not-made-again": ("SealQueue", "seals.getFirst().answeredVersion <= root.version()", "false"),
     "collector-ignores-pins": ("Garbage", "Stream.concat(at.kept().stream(), inUse.stream())", "at.kept().stream()"),
 }
 PLANNER_BUGS = {
