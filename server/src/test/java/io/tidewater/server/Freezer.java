@@ -16,8 +16,6 @@ import io.tidewater.spi.log.PartitionLogs;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
 /** Freezes one partition on every node: only the work on its views, or all of it. */
@@ -30,7 +28,6 @@ final class Freezer implements Interposer {
 
     private volatile boolean whollyFrozen;
     private volatile boolean leaderMuted;
-    private volatile Executor proofs = Runnable::run;
 
     Freezer(int partition) {
         frozen = partition;
@@ -47,11 +44,6 @@ final class Freezer implements Interposer {
     /** The partition's leader gives no cut, as if it were cut off from those who ask. */
     void muteLeader() {
         leaderMuted = true;
-    }
-
-    /** Every leader and follower takes this long for its positions. */
-    void delayProofs(long millis) {
-        proofs = CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS);
     }
 
     void thaw() {
@@ -124,16 +116,14 @@ final class Freezer implements Interposer {
             @Override
             public CompletableFuture<long[]> provePositions(long tableId) {
                 return real.provePositions(tableId)
-                        .thenComposeAsync(
-                                positions -> leaderMuted && positions.length > frozen && positions[frozen] >= 0
-                                        ? new CompletableFuture<>()
-                                        : CompletableFuture.completedFuture(withoutFrozen(positions)),
-                                proofs);
+                        .thenCompose(positions -> leaderMuted && positions.length > frozen && positions[frozen] >= 0
+                                ? new CompletableFuture<>()
+                                : CompletableFuture.completedFuture(withoutFrozen(positions)));
             }
 
             @Override
             public CompletableFuture<long[]> provePositionsFor(long tableId, String leaderId) {
-                return real.provePositionsFor(tableId, leaderId).thenApplyAsync(this::withoutFrozen, proofs);
+                return real.provePositionsFor(tableId, leaderId).thenApply(this::withoutFrozen);
             }
 
             private long[] withoutFrozen(long[] positions) {

@@ -240,6 +240,10 @@ class StoreClientTest {
         server.setFaults(Faults.parse("{\"down\": true}"));
         CompletableFuture<Void> upload = CompletableFuture.runAsync(() -> store.putFile("sealed", file, later()));
         Waiting.await("the upload has been tried", store::isKnownDown);
+        // An attempt that is still on its way has the sound bytes, and could rightly succeed.
+        Waiting.await(
+                "no attempt is on its way",
+                () -> metrics.all().get("store_requests_in_flight").value().getAsDouble() == 0);
 
         content[sizeBytes / 2] ^= 1;
         Files.write(file.path(), content, StandardOpenOption.WRITE);
