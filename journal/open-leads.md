@@ -99,7 +99,7 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Kafka | Until a sink has seen that Kafka lost a tail, the reused offsets get tokens: one partition confirms a whole topic. A stale broker can give an earlier topic's ID | Reading |
 | Producers | A status call can wait for the store though its fence is durable, if its producer wrote again in an outage and the leader then changed. Beyond about 15 unfinished split writes, Python's oldest may be refused after any DELETE | Reading |
 | Loading | Amid a file, a total under an unlisted word is data if it is rounded, or alone and short. So is a `Total` among other names that is far from the sum. Quotes join two lines of prose in which no number counts up. DuckDB holds 2,048 rows of a Parquet file outside the heap, whatever their size | Seen; reading |
-| Memory | Network threads write the files for messages beyond their share, so a disk that hangs just then stops that thread | Reading |
+| Memory | Network threads fill and unmap the files of messages between nodes, so a disk that hangs just after one was made could stop one. Beside a large loan, follows are refused before their own limit | Reading |
 | Memory | Shares give way only once a collection has shown a tight heap, and the JVM's own 20 MB are in no share. An answer between nodes is whole in memory while it is encoded or decoded. A leader bounds other nodes' status calls, and an owner their reads of a mirror, only by count. A running ERASE's positions are not counted | Reading |
 | Views | Each different dead row on which a view fails still takes one small statement | Reading |
 | Memory | `MemoryCeiling` may refuse a statement that reserves much and touches little | Reading |
