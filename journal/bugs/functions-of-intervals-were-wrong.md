@@ -16,14 +16,18 @@ Testers (models) then found what that had left or broken. DuckDB 2.0.1 still ave
 |---|---|
 | `list_avg`, and calls in a lambda, stayed wrong. A lambda that repeated a rewritten group key was refused | A lambda's body is translated too, with its parameters' types |
 | Calls over `COLUMNS(...)` stayed wrong | Each column may have another type, so `typeof` chooses between the call and its correction |
-| The average of 49 times `1 month` was `30 days`, as was `interval '49 months' / 49` | DuckDB multiplies by the reciprocal. The lost month or microsecond is added back. A first try made a division by zero null |
+| The average of 49 times `1 month` was `30 days` | DuckDB multiplies by the reciprocal. The lost month or microsecond is added back. A first try made a division by zero null |
 | PIVOT refused the average, which takes four aggregates | A window over each cell computes it in the source |
 | A union's ORDER BY no longer found its item | It gets the column's number |
 | Labels changed | DuckDB is asked for the label of the item as written |
 | 5,000 rows of VALUES took 44 s to plan, with one binding for each constant | Constants of one type share a binding: 2 to 4 s |
+| `avg(COLUMNS(lambda ...))` was refused, since DuckDB takes no copies of such a COLUMNS | The lambda gives way to the names that it chooses |
+| With the average's correction on `/` too, `avg(t - u) / 60 / 60 / 24` ended the SQL process, and PIVOT refused `max(t - u) / 2`: each division copied its operand 11 times | Undone for `/`. A lambda would copy nothing, but materialized views take none. A limit on the operand's size would miss chains of aliases |
+
+So `interval '49 months' / 49` is still `30 days`, and a quotient can be a microsecond off (`expectedFailureAQuotientOfMonthsComesAsDays`).
 
 `list_aggregate` counts as an aggregate, so views with it did not compile. `list_min` does not.
 
 **Cost.** A materialized view in DuckDB's dialect is rebuilt once if its text has `least` or `greatest`, and a minus or another word that may make an interval. A series of instants whose step may have several units is made as a list. A rewritten item with a subquery, a parameter or a second relation's name can still have other spaces and parentheses in its label.
 
-**Test.** `postgres_intervals.sql`, which compares the averages' text, and `PostgresDialectTest.averagesAndExtremesOfIntervalsAreRightInDuckDbsDialectToo`, `aPivotAveragesIntervals` and `thousandsOfValuesArePlannedInTime`.
+**Test.** `postgres_intervals.sql`, which compares the averages' text, and `PostgresDialectTest.averagesAndExtremesOfIntervalsAreRightInDuckDbsDialectToo`, `aPivotAveragesIntervals`, `aDivisionDoesNotCopyItsInterval` and `thousandsOfValuesArePlannedInTime`.

@@ -24,3 +24,5 @@
 **Cost.** `system.columns` plans each view twice. A ragged array of `real`, `bytea` or `interval` is now an error, as in PostgreSQL.
 
 **Test.** In `test_postgres_dialect.py`: `test_parameters_have_the_types_that_asyncpg_expects`, `test_arrays_that_json_would_misspell`, `test_the_catalog_has_the_types_of_a_view`, and the last lines of `postgres_clauses.sql` and `postgres_parameters.sql`. What is left is in the two `expectedFailure` tests of `PostgresDialectTest`.
+
+A tester (a model) then found that without FROM the keys of ORDER BY got labels too, which is a syntax error. `CatalogRewriter` now ends the items there (`aSortKeyGetsNoLabel`).

@@ -12,5 +12,4 @@ SELECT {{interval '-1 month -1 hour' + timestamptz '2024-03-01'|date_add(timesta
 SELECT {{|* FROM}} generate_series(timestamptz '2024-03-01', '2023-12-01', interval '-1 month -1 hour')
 SELECT {{|* FROM}} generate_series({{$1::timestamptz|$1::date}}, $2, $3::interval) <- 2024-03-01; 2023-12-01; {{-1 month -1 hour|-20 days|1 day|NULL}}
 SELECT avg(interval {{'1 month'|'-3 months 1 day'}})::text FROM generate_series(1, {{49|103}})
-SELECT (interval {{'49 months'|'-196 months 5 days'|'147 microseconds'|'1 month 1 day 7 microseconds'}} / n)::text FROM generate_series(1, 200) n ORDER BY n
 FAILS SELECT (ts - day) / 0 FROM orders

@@ -337,6 +337,23 @@ def test_executemany_and_a_pipeline_write_all_of_their_rows_or_none(connection, 
     assert connection.execute(f"FROM {table} ORDER BY n").fetchall() == [(1,), (2,), (3,)]
 
 
+def test_a_pipelines_own_delete_does_not_fail_its_inserts(connection, table):
+    connection.execute(f"CREATE TABLE {table} (n INTEGER); INSERT INTO {table} VALUES (1)")
+    with connection.pipeline():
+        connection.execute(f"DELETE FROM {table} WHERE n > 0")
+        connection.execute(f"INSERT INTO {table} VALUES (2)")
+        connection.execute("SELECT 1")
+        connection.execute(f"INSERT INTO {table} VALUES (3)")
+
+    assert connection.execute(f"FROM {table} ORDER BY n").fetchall() == [(2,), (3,)]
+
+
+def test_the_catalog_answers_psql_18_on_foreign_keys(connection):
+    query = """SELECT conname FROM pg_catalog.pg_constraint, pg_catalog.pg_partition_ancestors('16384')
+        WHERE conrelid = relid AND contype = 'f' AND conparentid = 0"""
+    assert connection.execute(query).fetchall() == []
+
+
 def test_a_cancel_between_statements_stops_their_request_and_no_other(cluster, connection, table):
     connection.execute(f"CREATE TABLE {table} (id BIGINT)")
     with psycopg.connect(url_of(cluster), autocommit=True) as writer:

@@ -81,6 +81,7 @@ class PostgresDialectTest extends PostgresFixture {
                 "SELECT list_reduce([span, INTERVAL 48 HOUR], lambda x, y: least(x, y)) FROM lengths WHERE id = 9",
                 "SELECT [x * least(span, span) FOR x IN [1]][1] FROM lengths WHERE id > 5 GROUP BY least(span, span)",
                 "SELECT span FROM (SELECT avg(COLUMNS(*)) FROM lengths) WHERE id = 4.5",
+                "SELECT span FROM (SELECT avg(COLUMNS(lambda c: c LIKE 's%')) FROM lengths)",
                 "SELECT least(*COLUMNS(*)) FROM (SELECT span, INTERVAL 48 HOUR FROM lengths WHERE id = 9)",
                 "SELECT avg(span) FROM lengths UNION SELECT INTERVAL 2 DAY ORDER BY avg(span) LIMIT 1",
                 "SELECT least(span, '48 hours', NULL) FROM lengths WHERE id = 9",
@@ -121,6 +122,25 @@ class PostgresDialectTest extends PostgresFixture {
 
         assertThat(run("SELECT max(least(b - a, 5)) FROM (VALUES " + rows + ") v(a, b)"))
                 .containsExactly("1");
+    }
+
+    @Test
+    void aDivisionDoesNotCopyItsInterval() throws SQLException {
+        String spans = "(SELECT 1 AS k, to_days(86400) AS span)";
+
+        assertThat(run("FROM " + spans + " PIVOT (max(span) / 2 FOR k IN (1))")).containsExactly("43200 days");
+        assertThat(run("SELECT avg(span) / 60 / 60 / 24 FROM " + spans)).containsExactly("1 day");
+    }
+
+    @Test
+    void aSortKeyGetsNoLabel() throws SQLException {
+        assertThat(run("SELECT 1 ORDER BY 1, current_user::text LIMIT 1")).containsExactly("1");
+    }
+
+    /** PostgreSQL has 1 month. DuckDB multiplies by the reciprocal, which falls just short. */
+    @Test
+    void expectedFailureAQuotientOfMonthsComesAsDays() throws SQLException {
+        assertThat(run("SELECT interval '49 months' / 49")).containsExactly("30 days");
     }
 
     /** PostgreSQL refuses the row. A column has no place for a length. */

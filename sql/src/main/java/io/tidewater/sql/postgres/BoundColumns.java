@@ -19,6 +19,29 @@ record BoundColumns(Terms terms) {
         return expr.nodes(Expr.Star.class).anyMatch(Expr.Star::columns);
     }
 
+    /** DuckDB takes copies of one COLUMNS in an expression, unless a lambda chooses them. So this lists what each lambda chooses. */
+    Expr withNamesForLambdas(Expr expr, List<Column> from) {
+        return expr.rewrite(node -> {
+            if (!(node instanceof Expr.Star star
+                    && star.pattern() != null
+                    && star.pattern().contains(part -> Exprs.isOperation(part, Operator.LAMBDA)))) {
+                return node;
+            }
+            Expr[] chosen = of(Item.of(star), from).stream()
+                    .map(column -> Expr.Literal.of(column.name()))
+                    .toArray(Expr[]::new);
+            return chosen.length == 0
+                    ? star
+                    : new Expr.Star(
+                            star.relation(),
+                            star.exclude(),
+                            star.replace(),
+                            star.rename(),
+                            true,
+                            Expr.Call.of("list_value", chosen));
+        });
+    }
+
     /** The name that DuckDB gives an item without an alias. Empty if it has one for each of several columns. */
     String labelOf(Expr item, List<Column> from) {
         if (item instanceof Expr.Star

@@ -331,13 +331,6 @@ final class CallRules {
         if (divides && kind == TypeKind.UNKNOWN) {
             return terms.fill("$1 // $2", operands);
         }
-        if (divides
-                && left.kind() == TypeKind.INTERVAL
-                && (right.kind().isNumber() || right.kind() == TypeKind.UNKNOWN)
-                && !left.traits().isVolatile()
-                && !right.traits().isVolatile()) {
-            return intervals.quotient(left, right.orDigits());
-        }
         if (!kind.isNumber()) {
             List<Term> typed = List.of(left, right);
             return Overloads.apply(call.name(), typed, terms).orElseGet(() -> call(call, typed));

@@ -373,7 +373,10 @@ final class Expressions {
             return terms.over(rebuilt, operands);
         }
         if (Intervals.mayBeWrong(expr) && BoundColumns.expands(expr) && mayGiveIntervals(rebuilt, names)) {
-            return new Intervals(terms).correctedWhereInterval(rebuilt, operands);
+            Expr listed = new BoundColumns(terms).withNamesForLambdas(expr, names.from());
+            return listed.equals(expr)
+                    ? new Intervals(terms).correctedWhereInterval(rebuilt, operands)
+                    : translate(listed, names);
         }
         if (!isRewritten) {
             return new Intervals(terms).corrected(rebuilt, operands).orElseGet(() -> terms.over(rebuilt, operands));

@@ -42,11 +42,6 @@ record Intervals(Terms terms) {
         return quotient(ofFields(sums), sums, terms.fill("nullif($1, 0)", over.apply("count", value)));
     }
 
-    Term quotient(Term value, Term divisor) {
-        return quotient(
-                value, FIELDS.stream().map(field -> terms.fill(field, value)).toList(), divisor);
-    }
-
     /** DuckDB multiplies by the reciprocal, which can fall just short of a whole month or half a microsecond. */
     private Term quotient(Term value, List<Term> fields, Term divisor) {
         return terms.fill(

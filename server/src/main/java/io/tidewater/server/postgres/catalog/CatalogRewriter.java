@@ -208,7 +208,8 @@ public final class CatalogRewriter {
             boolean inCast = namesRelation && peek(-2).is("cast") && peek(-1).is("(");
             while (next < lexemes.size() && !(depth > 1 && (closes(peek(0)) || (argument && peek(0).is(","))))) {
                 boolean beginsItem = inItems && (peek(-1).is("select") || peek(-1).is(","));
-                inItems = peek(0).is("select") || (inItems && !peek(0).is("from"));
+                boolean endsItems = peek(0).is("from") || (peek(0).is("order") && peek(1).is("by"));
+                inItems = peek(0).is("select") || (inItems && !endsItems);
                 itemStart = beginsItem ? next : itemStart;
                 step(parts, beginsItem, inCast);
                 String label = labels.get(new WholeItems.Span(itemStart, next));

@@ -52,7 +52,8 @@ final class HeldRows implements AutoCloseable {
                     "A transaction can write to one table, and this one has written to %s; %s"
                             .formatted(table.name(), ADVICE));
         }
-        if (target.schemaToWrite().version() != table.schemaToWrite().version()) {
+        // A DELETE raises the schema's version too, so only the columns tell.
+        if (!target.schema().columns().equals(table.schema().columns())) {
             throw SqlState.SERIALIZATION_FAILURE.error(
                     "%s was altered after this transaction's first write; start again".formatted(table.name()));
         }

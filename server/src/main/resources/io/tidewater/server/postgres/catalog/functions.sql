@@ -33,6 +33,7 @@ col_description = CAST(NULL AS TEXT);
 shobj_description = CAST(NULL AS TEXT);
 pg_get_expr = CAST(NULL AS TEXT);
 pg_get_partkeydef = CAST(NULL AS TEXT);
+pg_partition_ancestors = SELECT CAST(NULL AS BIGINT) AS relid WHERE false;
 pg_get_triggerdef = CAST(NULL AS TEXT);
 pg_get_serial_sequence = CAST(NULL AS TEXT);
 pg_get_statisticsobjdef_columns = CAST(NULL AS TEXT);
