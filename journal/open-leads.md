@@ -122,4 +122,4 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Producers | Restoring an older backup after two chained restores lowers the count of restores, so generations that were lost may come again | Reading |
 | Kafka | With 200 partitions in one task and Kafka 20 ms away, no partition opened in 120 s. The proxy was not ruled out | Seen |
 | Views | An undone swap loses plain views if the old table is undropped after the new one was purged | Seen once |
-| PostgreSQL | A batch of 210 DELETEs of three keys meets the limit of 200 in its rehearsal. `ORDER BY 1, current_user::text` is a syntax error | Seen once each |
+| PostgreSQL | A batch of 210 DELETEs of three keys meets the limit of 200 in its rehearsal. `CANCEL QUERY` of an ERASE in its hold answered, yet the ERASE succeeded 16 s later | Seen once each |
