@@ -124,3 +124,4 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Views | An undone swap loses plain views if the old table is undropped after the new one was purged | Seen once |
 | PostgreSQL | A batch of 210 DELETEs of three keys meets the limit of 200 in its rehearsal. `CANCEL QUERY` of an ERASE in its hold answered, yet the ERASE succeeded 16 s later | Seen once each |
 | Follow | With round trips of 600 to 840 ms, most `follow` calls and 135 of 339 reads got `UNAVAILABLE`. Beside 48 followers on a busy machine, three of five DELETEs failed. A follower that joins leaves its group's last wait running at the leaders | Seen once each; reading |
+| Memory | A sort that fits was once refused for lack of memory, 0.4 s after another had been closed in mid-result on the same SQL process. The cause was not shown. `EngineLimitsTest` met it while its tests shared one process | Seen once |

@@ -19,8 +19,8 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -35,19 +35,19 @@ class EngineLimitsTest {
             Map.of("query.memory_bytes", "64MiB", "query.spill_bytes", "128MiB", "query.threads", "2");
 
     @TempDir
-    private static Path directory;
+    private Path directory;
 
-    private static LoopbackNode node;
-    private static DuckEngine engine;
+    private LoopbackNode node;
+    private DuckEngine engine;
 
-    @BeforeAll
-    static void start() {
+    @BeforeEach
+    void start() {
         node = new LoopbackNode("n1", directory, LIMITS);
         engine = new DuckEngine(node.context());
     }
 
-    @AfterAll
-    static void stop() {
+    @AfterEach
+    void stop() {
         engine.close();
         node.close();
     }
@@ -221,11 +221,11 @@ class EngineLimitsTest {
                 .toList();
     }
 
-    private static Engine.Spool spool(int rows) {
+    private Engine.Spool spool(int rows) {
         return engine.materialize(engine.run(EngineStatement.of("FROM range(" + rows + ")"), soon()));
     }
 
-    private static int sortOnDisk(int rows) {
+    private int sortOnDisk(int rows) {
         EngineStatement wide = EngineStatement.of("SELECT repeat('x', 10000) FROM range(" + rows + ")");
         return Results.rowsOf(
                         engine.sort(engine.run(wide, soon()), Long.MAX_VALUE).drain())
@@ -250,7 +250,7 @@ class EngineLimitsTest {
         return Deadline.afterMillis(60_000);
     }
 
-    private static List<@Nullable Object> row(String sql) {
+    private List<@Nullable Object> row(String sql) {
         return Results.rowsOf(engine.run(EngineStatement.of(sql), soon()).drain())
                 .getFirst();
     }
