@@ -55,23 +55,6 @@ record BackupContents(ClusterRecord record, List<TableImages.Image> images) {
     }
 
     private static TableDefinition withoutFloors(TableDefinition table) {
-        return new TableDefinition(
-                table.id(),
-                table.name(),
-                0,
-                table.partitionCount(),
-                table.schemas(),
-                table.timeFieldId(),
-                table.keyFieldId(),
-                table.retentionMillis(),
-                table.views(),
-                table.indexes(),
-                table.plainViews(),
-                0,
-                false,
-                table.dropped(),
-                table.primaryKey(),
-                table.deletions(),
-                table.erasures());
+        return table.toBuilder().revision(0).floors(0, false).build();
     }
 }

@@ -167,21 +167,8 @@ final class RetentionSimulation {
     private void setRetention(int days) {
         TableDefinition old = root.table();
         published = old;
-        commit(new TableUpdate.Define(new TableDefinition(
-                old.id(),
-                old.name(),
-                old.revision() + 1,
-                PARTITIONS,
-                old.schemas(),
-                old.timeFieldId(),
-                old.keyFieldId(),
-                days * DAY_MILLIS,
-                List.of(),
-                List.of(),
-                List.of(),
-                old.floorCount(),
-                old.floorIsDue(),
-                null)));
+        commit(new TableUpdate.Define(
+                old.next().retentionMillis(days * DAY_MILLIS).build()));
     }
 
     private void decide() {

@@ -102,62 +102,25 @@ public record TableDefinition(
                 Erasures.NONE);
     }
 
-    /** One without a primary key or deletions. */
-    public TableDefinition(
-            long id,
-            String name,
-            long revision,
-            int partitionCount,
-            List<Schema> schemas,
-            int timeFieldId,
-            int keyFieldId,
-            long retentionMillis,
-            List<ViewDefinition> views,
-            List<IndexDefinition> indexes,
-            List<PlainView> plainViews,
-            long floorCount,
-            boolean floorIsDue,
-            @Nullable Dropped dropped) {
-        this(
-                id,
-                name,
-                revision,
-                partitionCount,
-                schemas,
-                timeFieldId,
-                keyFieldId,
-                retentionMillis,
-                views,
-                indexes,
-                plainViews,
-                floorCount,
-                floorIsDue,
-                dropped,
-                null,
-                List.of(),
-                Erasures.NONE);
+    /** The first revision of a table with these columns and nothing else. */
+    public static TableBuilder builder(long id, String name, int partitionCount, Schema schema) {
+        return new TableDefinition(
+                        id, name, 1, partitionCount, List.of(schema), NO_FIELD, NO_FIELD, 0, List.of(), List.of())
+                .toBuilder();
+    }
+
+    public TableBuilder toBuilder() {
+        return new TableBuilder(this);
+    }
+
+    /** Begins the next revision. */
+    public TableBuilder next() {
+        return toBuilder().revision(revision + 1);
     }
 
     /** The next revision, which null brings back. */
     public TableDefinition withDropped(@Nullable Dropped value) {
-        return new TableDefinition(
-                id,
-                name,
-                revision + 1,
-                partitionCount,
-                schemas,
-                timeFieldId,
-                keyFieldId,
-                retentionMillis,
-                views,
-                indexes,
-                plainViews,
-                floorCount,
-                floorIsDue,
-                value,
-                primaryKey,
-                deletions,
-                erasures);
+        return next().dropped(value).build();
     }
 
     /** The next revision, with the same columns. It leaves out the versions below this one. */
@@ -238,24 +201,7 @@ public record TableDefinition(
     }
 
     private TableDefinition withDeletions(long revision, List<Deletion> deletions) {
-        return new TableDefinition(
-                id,
-                name,
-                revision,
-                partitionCount,
-                schemas,
-                timeFieldId,
-                keyFieldId,
-                retentionMillis,
-                views,
-                indexes,
-                plainViews,
-                floorCount,
-                floorIsDue,
-                dropped,
-                primaryKey,
-                deletions,
-                erasures);
+        return toBuilder().revision(revision).deletions(deletions).build();
     }
 
     /** Those without which it cannot be read: the positions of its DELETEs, and the conditions of its pending ERASEs. */
@@ -348,24 +294,11 @@ public record TableDefinition(
 
     private TableDefinition erasing(
             Erasures erasures, List<Schema> schemas, List<ViewDefinition> views, List<IndexDefinition> indexes) {
-        return new TableDefinition(
-                id,
-                name,
-                revision + 1,
-                partitionCount,
-                schemas,
-                timeFieldId,
-                keyFieldId,
-                retentionMillis,
-                views,
-                indexes,
-                plainViews,
-                floorCount,
-                floorIsDue,
-                dropped,
-                primaryKey,
-                deletions,
-                erasures);
+        return next().erasures(erasures)
+                .schemas(schemas)
+                .views(views)
+                .indexes(indexes)
+                .build();
     }
 
     /** Those that count at the cut, which are always the first ones. */
@@ -380,24 +313,9 @@ public record TableDefinition(
     private TableDefinition withSameColumns(int leastVersion, List<Deletion> deletions) {
         Schema last = schema();
         Schema next = new Schema(Math.max(last.version() + 1, leastVersion), last.columns(), last.lastFieldId());
-        return new TableDefinition(
-                id,
-                name,
-                revision + 1,
-                partitionCount,
-                Stream.concat(schemas.stream(), Stream.of(next)).toList(),
-                timeFieldId,
-                keyFieldId,
-                retentionMillis,
-                views,
-                indexes,
-                plainViews,
-                floorCount,
-                floorIsDue,
-                dropped,
-                primaryKey,
-                deletions,
-                erasures);
+        return next().schemas(Stream.concat(schemas.stream(), Stream.of(next)).toList())
+                .deletions(deletions)
+                .build();
     }
 
     /** How many columns its rows can have, hidden and dropped ones included. Release 0.4.0 left gaps in field IDs at each restore. */
@@ -413,45 +331,11 @@ public record TableDefinition(
     }
 
     public TableDefinition withPlainViews(long revision, List<PlainView> value) {
-        return new TableDefinition(
-                id,
-                name,
-                revision,
-                partitionCount,
-                schemas,
-                timeFieldId,
-                keyFieldId,
-                retentionMillis,
-                views,
-                indexes,
-                value,
-                floorCount,
-                floorIsDue,
-                dropped,
-                primaryKey,
-                deletions,
-                erasures);
+        return toBuilder().revision(revision).plainViews(value).build();
     }
 
     public TableDefinition withFloors(long count, boolean isDue) {
-        return new TableDefinition(
-                id,
-                name,
-                revision + 1,
-                partitionCount,
-                schemas,
-                timeFieldId,
-                keyFieldId,
-                retentionMillis,
-                views,
-                indexes,
-                plainViews,
-                count,
-                isDue,
-                dropped,
-                primaryKey,
-                deletions,
-                erasures);
+        return next().floors(count, isDue).build();
     }
 
     public Optional<PlainView> findPlainView(String viewName) {

@@ -5,7 +5,6 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnNames;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
-import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.PlainView;
 import io.tidewater.spi.table.PrimaryKey;
@@ -49,24 +48,12 @@ public final class TableDefinitions {
                 "The time column must be a TIMESTAMP, TIMESTAMPTZ or DATE");
         require(key == null || !INEXACT_TYPES.contains(key.type()), "The key cannot be a REAL or DOUBLE column");
         requireTime(fieldId(time), command.retentionMillis());
-        return new TableDefinition(
-                id,
-                objectName(command.name()),
-                1,
-                command.partitions(),
-                List.of(schema),
-                fieldId(time),
-                fieldId(key),
-                command.retentionMillis(),
-                List.of(),
-                List.of(),
-                List.of(),
-                0,
-                false,
-                null,
-                primaryKey,
-                List.of(),
-                Erasures.NONE);
+        return TableDefinition.builder(id, objectName(command.name()), command.partitions(), schema)
+                .timeFieldId(fieldId(time))
+                .keyFieldId(fieldId(key))
+                .retentionMillis(command.retentionMillis())
+                .primaryKey(primaryKey)
+                .build();
     }
 
     private static @Nullable PrimaryKey primaryKey(ParsedCommand.CreateTable command, Schema schema) {
@@ -314,26 +301,14 @@ public final class TableDefinitions {
 
     private static TableDefinition revise(
             TableDefinition table, String name, List<Schema> schemas, long retentionMillis) {
-        return new TableDefinition(
-                table.id(),
-                name,
-                table.revision() + 1,
-                table.partitionCount(),
-                schemas,
-                table.timeFieldId(),
-                table.keyFieldId(),
-                retentionMillis,
-                table.views().stream()
+        return table.next()
+                .name(name)
+                .schemas(schemas)
+                .retentionMillis(retentionMillis)
+                .views(table.views().stream()
                         .map(view -> view.afterRetention(table.retentionMillis(), retentionMillis))
-                        .toList(),
-                table.indexes(),
-                table.plainViews(),
-                table.floorCount(),
-                table.floorIsDue(),
-                table.dropped(),
-                table.primaryKey(),
-                table.deletions(),
-                table.erasures());
+                        .toList())
+                .build();
     }
 
     private static TableDefinition withStages(
@@ -341,24 +316,7 @@ public final class TableDefinitions {
         require(
                 views.size() + indexes.size() <= MAX_STAGES,
                 "A table can have at most %s views and indexes".formatted(MAX_STAGES));
-        return new TableDefinition(
-                table.id(),
-                table.name(),
-                table.revision() + 1,
-                table.partitionCount(),
-                table.schemas(),
-                table.timeFieldId(),
-                table.keyFieldId(),
-                table.retentionMillis(),
-                views,
-                indexes,
-                table.plainViews(),
-                table.floorCount(),
-                table.floorIsDue(),
-                table.dropped(),
-                table.primaryKey(),
-                table.deletions(),
-                table.erasures());
+        return table.next().views(views).indexes(indexes).build();
     }
 
     private static String objectName(String name) {
