@@ -111,7 +111,7 @@ class FormatsTest {
 
     @Test
     void noStableLevelHasChanged() throws IOException, ReflectiveOperationException {
-        for (int level = Build.FIRST_LEVEL; level <= Build.STABLE_LEVEL; level++) {
+        for (int level = Build.FIRST_LEVEL; level <= Build.RELEASED_LEVEL; level++) {
             String name = "level-%d.txt".formatted(level);
             Path now = Files.write(Path.of("target", name), describe(level));
             assertThat(now)

@@ -12,8 +12,11 @@ public record Build(String release, int newestLevel) {
     /** Releases before it had formats of their own, which a cluster leaves when all its nodes restart on a later one. */
     public static final int FIRST_LEVEL = 5;
 
-    /** That of a new cluster. Its formats are frozen, and {@code FormatsTest} holds them to that. */
-    public static final int STABLE_LEVEL = 6;
+    /** The last release's. The formats up to it are frozen, and {@code FormatsTest} holds them to that. */
+    public static final int RELEASED_LEVEL = 6;
+
+    /** That of a new cluster, and the one to which an operator raises an upgraded cluster. */
+    public static final int STABLE_LEVEL = 7;
 
     /**
      * The property lets developers try the next level, and the raise to it. It is off since that level's formats may still change,
