@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +42,7 @@ public record ControllerMetadata(
         boolean replaced,
         int featureLevel,
         @Since(6) @Nullable Waivers waivers) {
-    public static final ControllerMetadata EMPTY = new ControllerMetadata(
-            0, 0, false, List.of(), null, List.of(), 0, Map.of(), Displaced.NONE, List.of(), false, 0, null);
+    public static final ControllerMetadata EMPTY = new Builder().build();
 
     /** A request that finished within this many versions is still among {@link #finished}. */
     public static final int MAX_FINISHED = 128;
@@ -92,217 +92,61 @@ public record ControllerMetadata(
     }
 
     public ControllerMetadata raisedTo(int level) {
-        return new ControllerMetadata(
-                clusterId,
-                epochCeiling,
-                logsDiscarded,
-                draining,
-                pending,
-                finished,
-                unsettledVersion,
-                places,
-                displaced,
-                removed,
-                replaced,
-                Math.max(level, featureLevel),
-                waivers);
+        return with(next -> next.featureLevel = Math.max(level, featureLevel));
     }
 
     public ControllerMetadata withPlaces(Map<String, String> value) {
-        return new ControllerMetadata(
-                clusterId,
-                epochCeiling,
-                logsDiscarded,
-                draining,
-                pending,
-                finished,
-                unsettledVersion,
-                value,
-                displaced,
-                removed,
-                replaced,
-                featureLevel,
-                waivers);
+        return with(next -> next.places = value);
     }
 
     public ControllerMetadata withWaivers(@Nullable Waivers value) {
-        return new ControllerMetadata(
-                clusterId,
-                epochCeiling,
-                logsDiscarded,
-                draining,
-                pending,
-                finished,
-                unsettledVersion,
-                places,
-                displaced,
-                removed,
-                replaced,
-                featureLevel,
-                value);
+        return with(next -> next.waivers = value);
     }
 
     public ControllerMetadata withDisplaced(Displaced value) {
-        return new ControllerMetadata(
-                clusterId,
-                epochCeiling,
-                logsDiscarded,
-                draining,
-                pending,
-                finished,
-                unsettledVersion,
-                places,
-                value,
-                removed,
-                replaced,
-                featureLevel,
-                waivers);
+        return with(next -> next.displaced = value);
     }
 
     public ControllerMetadata withRemoved(String nodeId) {
-        List<String> next = Stream.concat(Stream.of(nodeId), removed.stream())
+        List<String> changed = Stream.concat(Stream.of(nodeId), removed.stream())
                 .distinct()
                 .limit(MAX_REMOVED)
                 .toList();
-        return new ControllerMetadata(
-                clusterId,
-                epochCeiling,
-                logsDiscarded,
-                draining,
-                pending,
-                finished,
-                unsettledVersion,
-                places,
-                displaced,
-                next,
-                replaced,
-                featureLevel,
-                waivers);
+        return with(next -> next.removed = changed);
     }
 
     public ControllerMetadata withReplaced(boolean value) {
-        return new ControllerMetadata(
-                clusterId,
-                epochCeiling,
-                logsDiscarded,
-                draining,
-                pending,
-                finished,
-                unsettledVersion,
-                places,
-                displaced,
-                removed,
-                value,
-                featureLevel,
-                waivers);
+        return with(next -> next.replaced = value);
     }
 
     public ControllerMetadata withClusterId(long value) {
-        return new ControllerMetadata(
-                value,
-                epochCeiling,
-                logsDiscarded,
-                draining,
-                pending,
-                finished,
-                unsettledVersion,
-                places,
-                displaced,
-                removed,
-                replaced,
-                featureLevel,
-                waivers);
+        return with(next -> next.clusterId = value);
     }
 
     public ControllerMetadata withEpochCeiling(int value) {
-        return new ControllerMetadata(
-                clusterId,
-                value,
-                logsDiscarded,
-                draining,
-                pending,
-                finished,
-                unsettledVersion,
-                places,
-                displaced,
-                removed,
-                replaced,
-                featureLevel,
-                waivers);
+        return with(next -> next.epochCeiling = value);
     }
 
     public ControllerMetadata withLogsDiscarded() {
-        return new ControllerMetadata(
-                clusterId,
-                epochCeiling,
-                true,
-                draining,
-                pending,
-                finished,
-                unsettledVersion,
-                places,
-                displaced,
-                removed,
-                replaced,
-                featureLevel,
-                waivers);
+        return with(next -> next.logsDiscarded = true);
     }
 
     public ControllerMetadata withDraining(String nodeId, boolean value) {
-        Set<String> next = new TreeSet<>(draining);
+        Set<String> changed = new TreeSet<>(draining);
         if (value) {
-            next.add(nodeId);
+            changed.add(nodeId);
         } else {
-            next.remove(nodeId);
+            changed.remove(nodeId);
         }
-        return new ControllerMetadata(
-                clusterId,
-                epochCeiling,
-                logsDiscarded,
-                List.copyOf(next),
-                pending,
-                finished,
-                unsettledVersion,
-                places,
-                displaced,
-                removed,
-                replaced,
-                featureLevel,
-                waivers);
+        return with(next -> next.draining = List.copyOf(changed));
     }
 
     public ControllerMetadata withPending(@Nullable Pending value) {
-        return new ControllerMetadata(
-                clusterId,
-                epochCeiling,
-                logsDiscarded,
-                draining,
-                value,
-                finished,
-                unsettledVersion,
-                places,
-                displaced,
-                removed,
-                replaced,
-                featureLevel,
-                waivers);
+        return with(next -> next.pending = value);
     }
 
     public ControllerMetadata withUnsettledVersion(long value) {
-        return new ControllerMetadata(
-                clusterId,
-                epochCeiling,
-                logsDiscarded,
-                draining,
-                pending,
-                finished,
-                value,
-                places,
-                displaced,
-                removed,
-                replaced,
-                featureLevel,
-                waivers);
+        return with(next -> next.unsettledVersion = value);
     }
 
     /** Whether every node that serves clients knows the meanings that had changed by this version. */
@@ -311,21 +155,70 @@ public record ControllerMetadata(
     }
 
     public ControllerMetadata withFinished(long requestId) {
-        List<Long> next = new ArrayList<>(finished.subList(finished.size() == MAX_FINISHED ? 1 : 0, finished.size()));
-        next.add(requestId);
-        return new ControllerMetadata(
-                clusterId,
-                epochCeiling,
-                logsDiscarded,
-                draining,
-                null,
-                List.copyOf(next),
-                unsettledVersion,
-                places,
-                displaced,
-                removed,
-                replaced,
-                featureLevel,
-                waivers);
+        List<Long> changed =
+                new ArrayList<>(finished.subList(finished.size() == MAX_FINISHED ? 1 : 0, finished.size()));
+        changed.add(requestId);
+        return with(next -> {
+            next.pending = null;
+            next.finished = List.copyOf(changed);
+        });
+    }
+
+    private ControllerMetadata with(Consumer<Builder> change) {
+        Builder next = new Builder(this);
+        change.accept(next);
+        return next.build();
+    }
+
+    /** The only caller of the constructor. Its fields start with the values of an empty state. */
+    private static final class Builder {
+        private long clusterId;
+        private int epochCeiling;
+        private boolean logsDiscarded;
+        private List<String> draining = List.of();
+        private @Nullable Pending pending;
+        private List<Long> finished = List.of();
+        private long unsettledVersion;
+        private Map<String, String> places = Map.of();
+        private Displaced displaced = Displaced.NONE;
+        private List<String> removed = List.of();
+        private boolean replaced;
+        private int featureLevel;
+        private @Nullable Waivers waivers;
+
+        Builder() {}
+
+        Builder(ControllerMetadata from) {
+            clusterId = from.clusterId;
+            epochCeiling = from.epochCeiling;
+            logsDiscarded = from.logsDiscarded;
+            draining = from.draining;
+            pending = from.pending;
+            finished = from.finished;
+            unsettledVersion = from.unsettledVersion;
+            places = from.places;
+            displaced = from.displaced;
+            removed = from.removed;
+            replaced = from.replaced;
+            featureLevel = from.featureLevel;
+            waivers = from.waivers;
+        }
+
+        ControllerMetadata build() {
+            return new ControllerMetadata(
+                    clusterId,
+                    epochCeiling,
+                    logsDiscarded,
+                    draining,
+                    pending,
+                    finished,
+                    unsettledVersion,
+                    places,
+                    displaced,
+                    removed,
+                    replaced,
+                    featureLevel,
+                    waivers);
+        }
     }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -83,24 +84,7 @@ public record ClusterRecord(
 
     /** What a new cluster of this feature level starts from. */
     static ClusterRecord noneAt(int level) {
-        return new ClusterRecord(
-                level,
-                0,
-                0,
-                0,
-                List.of(),
-                List.of(),
-                Map.of(),
-                List.of(),
-                0,
-                Map.of(),
-                0,
-                Map.of(),
-                List.of(),
-                0,
-                List.of(),
-                List.of(),
-                History.NONE);
+        return new Builder().build().with(next -> next.formatVersion = level);
     }
 
     /** It names no voters. */
@@ -130,28 +114,27 @@ public record ClusterRecord(
             case null -> {}
         }
         int ceiling = state.metadata().epochCeiling();
-        return new ClusterRecord(
-                state.metadata().requiredLevel(),
-                state.incarnation(),
-                state.version(),
-                state.highestEpoch() > ceiling - EPOCH_HEADROOM / 2 ? Math.addExact(ceiling, EPOCH_HEADROOM) : ceiling,
-                List.copyOf(tables.values()),
-                dropped,
-                credentials,
-                state.ring().stream().sorted().toList(),
-                state.metadata().clusterId(),
-                Map.of(),
-                0,
-                state.metadata().places(),
-                created,
-                0,
-                state.metadata().displaced().runIds(),
-                state.members().values().stream()
-                        .filter(member -> !member.state().isRunning())
-                        .map(Member::id)
-                        .sorted()
-                        .toList(),
-                state.cluster().history());
+        Builder next = new Builder();
+        next.credentials = credentials;
+        next.formatVersion = state.metadata().requiredLevel();
+        next.incarnation = state.incarnation();
+        next.version = state.version();
+        next.epochCeiling =
+                state.highestEpoch() > ceiling - EPOCH_HEADROOM / 2 ? Math.addExact(ceiling, EPOCH_HEADROOM) : ceiling;
+        next.tables = List.copyOf(tables.values());
+        next.droppedTables = dropped;
+        next.ingestNodes = state.ring().stream().sorted().toList();
+        next.clusterId = state.metadata().clusterId();
+        next.places = state.metadata().places();
+        next.createdTables = created;
+        next.displacedRuns = state.metadata().displaced().runIds();
+        next.downNodes = state.members().values().stream()
+                .filter(member -> !member.state().isRunning())
+                .map(Member::id)
+                .sorted()
+                .toList();
+        next.history = state.cluster().history();
+        return next.build();
     }
 
     /**
@@ -161,7 +144,7 @@ public record ClusterRecord(
      */
     public ClusterRecord restoredAt(Instant now, Instant backedUpAt) {
         long age = Math.clamp(now.getEpochSecond() - backedUpAt.getEpochSecond(), 0, MAX_EPOCH_BY_CLOCK);
-        return with(Math.max(clockAt(now), incarnation + age) + 1, version, epochCeiling, clusterId, voters, claim);
+        return with(next -> next.incarnation = Math.max(clockAt(now), incarnation + age) + 1);
     }
 
     private static long clockAt(Instant now) {
@@ -170,24 +153,18 @@ public record ClusterRecord(
 
     /** This backup's record as that of a new cluster, which has no voters yet. No folder of an earlier cluster fits it. */
     ClusterRecord planted(long newClusterId, Instant backedUpAt) {
-        return new ClusterRecord(
-                Math.max(formatVersion, Build.FIRST_LEVEL),
-                incarnation,
-                version,
-                epochCeiling,
-                tables,
-                List.of(),
-                credentials,
-                ingestNodes,
-                newClusterId,
-                Map.of(),
-                0,
-                Map.of(),
-                List.of(),
-                Math.max(1, backedUpAt.getEpochSecond()),
-                List.of(),
-                List.of(),
-                history);
+        return with(next -> {
+            next.formatVersion = Math.max(formatVersion, Build.FIRST_LEVEL);
+            next.droppedTables = List.of();
+            next.clusterId = newClusterId;
+            next.voters = Map.of();
+            next.claim = 0;
+            next.places = Map.of();
+            next.createdTables = List.of();
+            next.backedUpAtSecond = Math.max(1, backedUpAt.getEpochSecond());
+            next.displacedRuns = List.of();
+            next.downNodes = List.of();
+        });
     }
 
     /** Whether a restore has written it, and no cluster has taken it up yet. */
@@ -207,27 +184,15 @@ public record ClusterRecord(
                 Math.max(epochCeiling, Math.clamp(Math.max(clock, epochCeiling + sinceBackup), 0, MAX_EPOCH_BY_CLOCK));
         // Only epochs leap far ahead of the clock. The rest stay in order even if an older backup is restored later.
         long age = Math.min(sinceBackup, MAX_EPOCH_BY_CLOCK);
-        return new ClusterRecord(
-                formatVersion,
-                Math.max(clock, incarnation),
-                Math.max(clock * VERSIONS_PER_SECOND, version + age * VERSIONS_PER_SECOND),
-                floor,
-                tables.stream()
-                        .map(table -> table.skipping(
-                                Math.clamp(Math.max(clock, table.schema().version() + age), 0, MAX_EPOCH_BY_CLOCK)))
-                        .toList(),
-                droppedTables,
-                credentials,
-                ingestNodes,
-                clusterId,
-                voters,
-                claim,
-                places,
-                createdTables,
-                backedUpAtSecond,
-                displacedRuns,
-                downNodes,
-                history);
+        return with(next -> {
+            next.incarnation = Math.max(clock, incarnation);
+            next.version = Math.max(clock * VERSIONS_PER_SECOND, version + age * VERSIONS_PER_SECOND);
+            next.epochCeiling = floor;
+            next.tables = tables.stream()
+                    .map(table -> table.skipping(
+                            Math.clamp(Math.max(clock, table.schema().version() + age), 0, MAX_EPOCH_BY_CLOCK)))
+                    .toList();
+        });
     }
 
     /**
@@ -240,45 +205,14 @@ public record ClusterRecord(
 
     /** The record of the cluster whose voters run at these places. */
     ClusterRecord keptAt(Map<String, String> newPlaces) {
-        return new ClusterRecord(
-                formatVersion,
-                incarnation,
-                version,
-                epochCeiling,
-                tables,
-                droppedTables,
-                credentials,
-                ingestNodes,
-                clusterId,
-                voters,
-                claim,
-                newPlaces,
-                createdTables,
-                0,
-                displacedRuns,
-                downNodes,
-                history);
+        return with(next -> {
+            next.places = newPlaces;
+            next.backedUpAtSecond = 0;
+        });
     }
 
     ClusterRecord withHistory(History newHistory) {
-        return new ClusterRecord(
-                formatVersion,
-                incarnation,
-                version,
-                epochCeiling,
-                tables,
-                droppedTables,
-                credentials,
-                ingestNodes,
-                clusterId,
-                voters,
-                claim,
-                places,
-                createdTables,
-                backedUpAtSecond,
-                displacedRuns,
-                downNodes,
-                newHistory);
+        return with(next -> next.history = newHistory);
     }
 
     ClusterRecord with(DurableTables.Fallback fallback) {
@@ -291,47 +225,36 @@ public record ClusterRecord(
 
     /** For a backup, whose tables were each chosen at a moment of their own. */
     public ClusterRecord withTables(List<TableDefinition> others) {
-        return new ClusterRecord(
-                formatVersion,
-                incarnation,
-                version,
-                epochCeiling,
-                others,
-                droppedTables,
-                credentials,
-                ingestNodes,
-                clusterId,
-                voters,
-                claim,
-                places,
-                createdTables,
-                backedUpAtSecond,
-                displacedRuns,
-                downNodes,
-                history);
+        return with(next -> next.tables = others);
     }
 
     /** The same content, numbered above every version and epoch that can be in use. */
     public ClusterRecord leap(long newIncarnation) {
-        return with(
-                newIncarnation,
-                newIncarnation == 1 && version == 0 ? 1 : version + VERSION_LEAP,
-                Math.addExact(epochCeiling, EPOCH_HEADROOM),
-                clusterId,
-                voters,
-                0);
+        return with(next -> {
+            next.incarnation = newIncarnation;
+            next.version = newIncarnation == 1 && version == 0 ? 1 : version + VERSION_LEAP;
+            next.epochCeiling = Math.addExact(epochCeiling, EPOCH_HEADROOM);
+            next.claim = 0;
+        });
     }
 
     public ClusterRecord renumber(long newVersion, int newEpochCeiling) {
-        return with(incarnation, newVersion, newEpochCeiling, clusterId, voters, claim);
+        return with(next -> {
+            next.version = newVersion;
+            next.epochCeiling = newEpochCeiling;
+        });
     }
 
     public ClusterRecord ownedBy(long newClusterId, Map<String, String> newVoters) {
-        return with(incarnation, version, epochCeiling, newClusterId, newVoters, 0);
+        return with(next -> {
+            next.clusterId = newClusterId;
+            next.voters = newVoters;
+            next.claim = 0;
+        });
     }
 
     ClusterRecord withClaim(long nonce) {
-        return with(incarnation, version, epochCeiling, clusterId, voters, nonce);
+        return with(next -> next.claim = nonce);
     }
 
     /** Whether this record holds all that the other does, so that writing the other would add nothing. */
@@ -359,35 +282,78 @@ public record ClusterRecord(
                         .noneMatch(state.tables()::containsKey);
     }
 
-    private ClusterRecord with(
-            long newIncarnation,
-            long newVersion,
-            int newEpochCeiling,
-            long newClusterId,
-            Map<String, String> newVoters,
-            long newClaim) {
-        return new ClusterRecord(
-                formatVersion,
-                newIncarnation,
-                newVersion,
-                newEpochCeiling,
-                tables,
-                droppedTables,
-                credentials,
-                ingestNodes,
-                newClusterId,
-                newVoters,
-                newClaim,
-                places,
-                createdTables,
-                backedUpAtSecond,
-                displacedRuns,
-                downNodes,
-                history);
-    }
-
     @Override
     public String toString() {
         return "ClusterRecord[incarnation %s, version %s]".formatted(incarnation, version);
+    }
+
+    private ClusterRecord with(Consumer<Builder> change) {
+        Builder next = new Builder(this);
+        change.accept(next);
+        return next.build();
+    }
+
+    /** The only caller of the constructor. Its fields start with the values of an empty record. */
+    private static final class Builder {
+        private int formatVersion;
+        private long incarnation;
+        private long version;
+        private int epochCeiling;
+        private List<TableDefinition> tables = List.of();
+        private List<Long> droppedTables = List.of();
+        private Map<String, String> credentials = Map.of();
+        private List<String> ingestNodes = List.of();
+        private long clusterId;
+        private Map<String, String> voters = Map.of();
+        private long claim;
+        private Map<String, String> places = Map.of();
+        private List<Long> createdTables = List.of();
+        private long backedUpAtSecond;
+        private List<Long> displacedRuns = List.of();
+        private List<String> downNodes = List.of();
+        private History history = History.NONE;
+
+        Builder() {}
+
+        Builder(ClusterRecord from) {
+            formatVersion = from.formatVersion;
+            incarnation = from.incarnation;
+            version = from.version;
+            epochCeiling = from.epochCeiling;
+            tables = from.tables;
+            droppedTables = from.droppedTables;
+            credentials = from.credentials;
+            ingestNodes = from.ingestNodes;
+            clusterId = from.clusterId;
+            voters = from.voters;
+            claim = from.claim;
+            places = from.places;
+            createdTables = from.createdTables;
+            backedUpAtSecond = from.backedUpAtSecond;
+            displacedRuns = from.displacedRuns;
+            downNodes = from.downNodes;
+            history = from.history;
+        }
+
+        ClusterRecord build() {
+            return new ClusterRecord(
+                    formatVersion,
+                    incarnation,
+                    version,
+                    epochCeiling,
+                    tables,
+                    droppedTables,
+                    credentials,
+                    ingestNodes,
+                    clusterId,
+                    voters,
+                    claim,
+                    places,
+                    createdTables,
+                    backedUpAtSecond,
+                    displacedRuns,
+                    downNodes,
+                    history);
+        }
     }
 }
