@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,11 +58,12 @@ class ReleasedBackupTest {
     }
 
     /** Its tables have two versions of some rows, two DELETEs, a finished ERASE and a pending one. */
-    @Test
+    @ParameterizedTest
+    @ValueSource(strings = {"level-5", "0.5.0"})
     @Timeout(600)
-    void aBackupOfLevelFiveInFormatTwoHasItsKeysDeletesAndErases() throws IOException {
+    void aBackupHasItsKeysDeletesAndErases(String release) throws IOException {
         try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 3, Map.of())) {
-            restore(cluster, "level-5");
+            restore(cluster, release);
 
             for (Map.Entry<String, String> table : Map.of(
                             "keyed", "[[14,144,21,14,14]]", "plain", "[[21,183,28,21,21]]")

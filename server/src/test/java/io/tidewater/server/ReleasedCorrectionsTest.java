@@ -15,12 +15,12 @@ import java.util.function.Consumer;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Like {@link ReleasedDataTest}, for the folders of a cluster of the first build of level 5, which was killed. Never change the archive.
+ * Like {@link ReleasedDataTest}, for the folders of clusters that were killed. Never change an archive.
  *
- * <p>Its tables {@code keyed} and {@code plain} were given the IDs 0 to 19 in version 1, and 0 to 9 in version 2. An ERASE of 19
+ * <p>Their tables {@code keyed} and {@code plain} were given the IDs 0 to 19 in version 1, and 0 to 9 in version 2. An ERASE of 19
  * finished, a cut was taken, and DELETEs took 0 and 1, and 10 and 11. An ERASE of 5 is pending.
  */
 class ReleasedCorrectionsTest {
@@ -40,10 +40,10 @@ class ReleasedCorrectionsTest {
         }
     };
 
-    @ParameterizedTest(name = "with its disks: {0}")
-    @ValueSource(booleans = {true, false})
-    void keysDeletesErasesAndTheirTokensAllHold(boolean withDisks) throws IOException {
-        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/released/level-5-corrections.zip"))) {
+    @ParameterizedTest(name = "{0}, with its disks: {1}")
+    @CsvSource({"level-5, true", "level-5, false", "0.5.0, true", "0.5.0, false"})
+    void keysDeletesErasesAndTheirTokensAllHold(String release, boolean withDisks) throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/released", release + "-corrections.zip"))) {
             for (String folder :
                     withDisks ? List.of("store", "tokens", "n1", "n2", "n3") : List.of("store", "tokens")) {
                 PathUtils.copyDirectory(zip.getPath(folder), directory.resolve(folder));

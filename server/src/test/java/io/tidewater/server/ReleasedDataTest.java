@@ -49,7 +49,9 @@ class ReleasedDataTest {
         "0.4.0, true",
         "0.4.0, false",
         "level-5, true",
-        "level-5, false"
+        "level-5, false",
+        "0.5.0, true",
+        "0.5.0, false"
     })
     void tablesViewsIndexesProducersAndTokensAreAllThere(String release, boolean withDisks) throws IOException {
         Path archive = ARCHIVES.resolve(release + ".zip");
