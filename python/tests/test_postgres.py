@@ -2,6 +2,8 @@
 
 import asyncio
 import datetime as dt
+import os
+import socket
 import subprocess
 import time
 import uuid
@@ -337,15 +339,56 @@ def test_executemany_and_a_pipeline_write_all_of_their_rows_or_none(connection, 
     assert connection.execute(f"FROM {table} ORDER BY n").fetchall() == [(1,), (2,), (3,)]
 
 
-def test_a_pipelines_own_delete_does_not_fail_its_inserts(connection, table):
-    connection.execute(f"CREATE TABLE {table} (n INTEGER); INSERT INTO {table} VALUES (1)")
-    with connection.pipeline():
-        connection.execute(f"DELETE FROM {table} WHERE n > 0")
-        connection.execute(f"INSERT INTO {table} VALUES (2)")
-        connection.execute("SELECT 1")
+def test_nothing_may_follow_a_delete_in_a_pipeline(connection, table):
+    connection.execute(f"CREATE TABLE {table} (n INTEGER); INSERT INTO {table} VALUES (1), (2)")
+    delete = f"DELETE FROM {table} WHERE n = %s"
+    with pytest.raises(psycopg.errors.ActiveSqlTransaction), connection.pipeline():
+        connection.execute(delete, [1])
         connection.execute(f"INSERT INTO {table} VALUES (3)")
+    with pytest.raises(psycopg.errors.ActiveSqlTransaction):
+        connection.cursor().executemany(delete, [[1], [2]])
+    # This asks for the answer with a Flush, and could go on without a Sync.
+    with pytest.raises(psycopg.errors.ActiveSqlTransaction), connection.pipeline():
+        connection.execute(delete, [1]).fetchall()
+    assert connection.execute(f"FROM {table} ORDER BY n").fetchall() == [(1,), (2,)]
 
+    with connection.pipeline() as pipeline:
+        connection.execute(delete, [1])
+        pipeline.sync()
+        connection.execute(f"INSERT INTO {table} VALUES (3)")
     assert connection.execute(f"FROM {table} ORDER BY n").fetchall() == [(2,), (3,)]
+
+
+def test_each_driver_runs_a_delete_by_itself(cluster, connection, table):
+    connection.execute(f"CREATE TABLE {table} (n INTEGER); INSERT INTO {table} FROM range(8)")
+    delete = f"DELETE FROM {table} WHERE n = "
+
+    async def with_asyncpg():
+        other = await asyncpg.connect(url_of(cluster))
+        tags = [await other.execute(delete + "0"), await other.execute(delete + "$1", 1)]
+        await other.executemany(delete + "$1", [[2]])
+        await other.close()
+        return tags
+
+    assert asyncio.run(with_asyncpg()) == ["DELETE 1"] * 2
+    assert connection.execute(delete + "%s", [3]).rowcount == 1
+    connection.cursor().executemany(delete + "%s", [[4]])
+    assert psql(cluster, delete + "5") == ["DELETE 1"]
+
+    # Other drivers send a Close or a Flush between each Execute and its Sync.
+    def message(kind, body=b""):
+        return kind + (len(body) + 4).to_bytes(4, "big") + body
+
+    with socket.socket(fileno=os.dup(connection.pgconn.socket)) as raw:
+        parse = message(b"P", b"\0" + f"{delete}6".encode() + bytes(3))
+        run = parse + message(b"B", bytes(8)) + message(b"E", bytes(5))
+        raw.sendall(run + message(b"C", b"P\0") + message(b"H") + message(b"S"))
+        raw.settimeout(60)
+        answer = b""
+        while not answer.endswith(message(b"Z", b"I")):
+            answer += raw.recv(1024)
+    assert answer == b"".join([*map(message, (b"1", b"2")), message(b"C", b"DELETE 1\0"), message(b"3"), answer[-6:]])
+    assert connection.execute(f"FROM {table}").fetchall() == [(7,)]
 
 
 def test_the_catalog_answers_psql_18_on_foreign_keys(connection):

@@ -409,87 +409,45 @@ class PostgresBlocksTest extends PostgresFixture {
     }
 
     @Test
-    void aDeleteOfABatchThatIsCountedAsFailedHasDeletedNothing() throws SQLException {
-        run("CREATE TABLE reloaded (n INTEGER NOT NULL); INSERT INTO reloaded VALUES (1), (2), (3)");
-        for (String failing : List.of("INSERT INTO reloaded VALUES (NULL)", "INSERT INTO reloaded FROM absent")) {
-            assertThat(countsOf("DELETE FROM reloaded WHERE n = 1", "ERASE FROM reloaded WHERE n = 2", failing))
-                    .containsOnly(Statement.EXECUTE_FAILED);
+    void aDeleteThatDoesNotEndItsBatchIsRefusedBeforeItRuns() throws SQLException {
+        run("CREATE TABLE thinned (n INTEGER NOT NULL); INSERT INTO thinned VALUES (1)");
+        for (String first : List.of("DELETE FROM thinned WHERE n = 1; ", "ERASE FROM thinned WHERE n = 1; ")) {
+            for (String rest : List.of(
+                    "INSERT INTO thinned SELECT max(n) FROM thinned",
+                    "INSERT INTO thinned VALUES (2)",
+                    "DELETE FROM thinned WHERE n = 2",
+                    "CREATE TABLE thinned (n INTEGER)",
+                    "SELECT 1; SELECT absent",
+                    "SET application_name = 'a'; SELECT absent",
+                    "COMMIT",
+                    "no statement")) {
+                assertThat(stateOf(() -> run(first + rest))).as(rest).isEqualTo("25001");
+                assertThat(countsOf((first + rest).split("; ", -1))).containsOnly(Statement.EXECUTE_FAILED);
+                assertThat(run("FROM thinned")).as(rest).containsExactly("1");
+            }
         }
-        assertThat(countsOf("DELETE FROM reloaded WHERE absent", "INSERT INTO reloaded VALUES (4)"))
+        assertThat(countsOf("INSERT INTO thinned VALUES (2)", "DELETE FROM thinned WHERE n = 1"))
                 .containsOnly(Statement.EXECUTE_FAILED);
-        assertThat(run("FROM reloaded ORDER BY n")).containsExactly("1", "2", "3");
 
-        assertThat(countsOf(
-                        "DELETE FROM reloaded WHERE n < 3",
-                        "DELETE FROM reloaded WHERE n = 1",
-                        "INSERT INTO reloaded VALUES (1)"))
-                .containsExactly(2, 0, 1);
-        assertThat(countsOf("DELETE FROM reloaded WHERE n = 3", "INSERT INTO reloaded SELECT n + 4 FROM reloaded"))
-                .containsExactly(1, 1);
-        assertThat(run("FROM reloaded ORDER BY n")).containsExactly("1", "5");
+        assertThat(countsOf("SET application_name = 'a'", "DELETE FROM thinned WHERE n = 1"))
+                .containsExactly(0, 1);
+        assertThat(run("FROM thinned")).isEmpty();
     }
 
+    /** From its fifth run on, pgJDBC names the statement. */
     @Test
-    void noDeleteRunsIfALaterStatementOfItsBatchWouldFail() throws SQLException {
-        run(
-                "CREATE TABLE thinned (n INTEGER PRIMARY KEY, s TEXT) WITH (partitions = 1); INSERT INTO thinned VALUES (1, '1'), (2, 'x')");
-        run("CREATE TABLE unthinned (n INTEGER)");
-        String copy = "INSERT INTO thinned SELECT n + 2, s FROM thinned";
-        for (String rest : List.of(
-                "DELETE FROM thinned WHERE absent",
-                "DELETE FROM thinned WHERE s::INTEGER = 5",
-                "ERASE FROM thinned WHERE s = 'x'",
-                "INSERT INTO thinned SELECT s::INTEGER, s FROM thinned",
-                copy + "; INSERT INTO thinned VALUES (NULL, '')",
-                copy + "; INSERT INTO unthinned VALUES (1)",
-                copy + "; " + copy,
-                copy + " WHERE false; DELETE FROM thinned WHERE absent",
-                "INSERT INTO thinned VALUES (3, ''); DELETE FROM thinned WHERE n = 2",
-                "INSERT INTO thinned VALUES (3, ''); DROP TABLE unthinned",
-                "INSERT INTO thinned VALUES (3, ''); SELECT count(*) FROM thinned",
-                "INSERT INTO thinned VALUES (3, ''); SHOW tidewater.token",
-                "SET tidewater.level = 'none'",
-                "SELECT absent FROM thinned")) {
-            assertThat(countsOf(("DELETE FROM thinned WHERE n = 1; " + rest).split("; ", -1)))
-                    .containsOnly(Statement.EXECUTE_FAILED);
-            assertThat(run("SELECT n FROM thinned ORDER BY n")).as(rest).containsExactly("1", "2");
+    void aDeleteByItselfRunsHoweverOftenItIsPrepared() throws SQLException {
+        run("CREATE TABLE weeded (n INTEGER) WITH (partitions = 1); INSERT INTO weeded FROM range(8)");
+        try (PreparedStatement delete = connection.prepareStatement("DELETE FROM weeded WHERE n = ?;")) {
+            for (int n = 0; n < 6; n++) {
+                delete.setInt(1, n);
+                assertThat(delete.executeUpdate()).isOne();
+            }
+            delete.setInt(1, 6);
+            delete.addBatch();
+            assertThat(delete.executeBatch()).containsExactly(1);
         }
-
-        assertThat(countsOf("DELETE FROM thinned WHERE n = 1", copy, "INSERT INTO thinned VALUES (4, 'last')"))
-                .containsExactly(1, 1, 1);
-        assertThat(run("FROM thinned ORDER BY n")).containsExactly("2|x", "4|last");
-    }
-
-    @Test
-    void aBatchOfMoreDeletesThanATableTakesDeletesNothing() throws SQLException {
-        run("CREATE TABLE weeded (n INTEGER) WITH (partitions = 1); INSERT INTO weeded FROM range(201)");
-
-        assertThat(countsOf(IntStream.range(0, 201)
-                        .mapToObj(n -> "DELETE FROM weeded WHERE n = " + n)
-                        .toArray(String[]::new)))
-                .containsOnly(Statement.EXECUTE_FAILED);
-        assertThat(run("SELECT count(*) FROM weeded")).containsExactly("201");
-    }
-
-    @Test
-    void deletesOfABatchThatWillFindTheirRowsGoneTakeNoRoom() throws SQLException {
-        run("CREATE TABLE raked (n INTEGER) WITH (partitions = 1); INSERT INTO raked FROM range(4)");
-
-        assertThat(IntStream.of(countsOf(IntStream.range(0, 201)
-                                .mapToObj(n -> "DELETE FROM raked WHERE n " + (n == 0 ? "< 2" : "= " + n % 3))
-                                .toArray(String[]::new)))
-                        .sum())
-                .isEqualTo(3);
-        assertThat(run("FROM raked")).containsExactly("3");
-    }
-
-    @Test
-    void expectedFailureADeleteStaysIfItMakesALaterStatementFail() throws SQLException {
-        run("CREATE TABLE emptied (n INTEGER NOT NULL); INSERT INTO emptied VALUES (1)");
-
-        assertThat(countsOf("DELETE FROM emptied WHERE n = 1", "INSERT INTO emptied SELECT max(n) FROM emptied"))
-                .containsOnly(Statement.EXECUTE_FAILED);
-        assertThat(run("FROM emptied")).isEmpty();
+        assertThat(run("FROM weeded")).containsExactly("7");
     }
 
     private int[] countsOf(String... entries) throws SQLException {

@@ -93,7 +93,6 @@ final class MessageLoop {
                 beginCall();
                 if (!skipping || message.type() == 'S') {
                     answer(message);
-                    executor.deletes().noteMessage(message.type(), message.sizeBytes());
                 }
             } catch (UncheckedIOException e) {
                 throw e.getCause();
@@ -104,8 +103,8 @@ final class MessageLoop {
     }
 
     private void answer(FrontendMessage message) throws IOException {
-        if ("QHS".indexOf(message.type()) >= 0) {
-            executor.deletes().run();
+        if (executor.delete().isWaiting() && !mayFollowDelete(message)) {
+            executor.delete().requireNone();
         }
         switch (message.type()) {
             case 'Q' -> query(message);
@@ -124,11 +123,16 @@ final class MessageLoop {
         }
     }
 
+    /** Some drivers put a Close or a Flush before each Sync. One that sends no more after its Flush waits for the DELETE's answer. */
+    private boolean mayFollowDelete(FrontendMessage message) throws IOException {
+        return message.type() == 'S' || message.type() == 'C' || (message.type() == 'H' && in.hasMore());
+    }
+
     private void report(RuntimeException failure) {
         if (in.lastRequestType() == 'd') {
             return;
         }
-        executor.deletes().giveUp();
+        executor.delete().drop();
         if (!(failure instanceof PostgresException)
                 && TidewaterException.from(failure).code() == ErrorCode.INTERNAL) {
             LOG.error("A PostgreSQL statement failed unexpectedly", failure);
@@ -151,6 +155,7 @@ final class MessageLoop {
 
     private void sync() {
         skipping = false;
+        executor.delete().run();
         session.sync();
         ready();
     }
@@ -280,7 +285,7 @@ final class MessageLoop {
     private void close(FrontendMessage message) {
         (namesStatement(message) ? session.statements() : session.portals()).remove(message.string());
         message.end();
-        out.send('3');
+        executor.delete().confirmClose();
     }
 
     private static boolean namesStatement(FrontendMessage message) {

@@ -28,12 +28,6 @@ public interface SqlService {
     /** What an INSERT would write, and the cut at which it has read. */
     record Insertion(TableDefinition table, ColumnBatch rows, Token cut) {}
 
-    /** Tries DELETEs and ERASEs that are to run one after another, on today's rows and without effect. One thread uses it. */
-    interface Rehearsal {
-        /** Throws what the statement would, also if its table has no room for it after those that were added before. */
-        void add(QueryRequest delete, Access access, CompletableFuture<?> cancel);
-    }
-
     default SqlResult execute(QueryRequest request, Access access) {
         return execute(request, access, new CompletableFuture<>());
     }
@@ -58,8 +52,6 @@ public interface SqlService {
 
     /** Computes an INSERT's rows, and leaves it to the caller to write them. */
     Insertion evaluate(QueryRequest insert, Access access, CompletableFuture<?> cancel);
-
-    Rehearsal newRehearsal();
 
     /** Finds a statement's types without running it. The tables that it reads have the columns of its {@code at} cut, if it has one. */
     Description describe(QueryRequest request, Access access);

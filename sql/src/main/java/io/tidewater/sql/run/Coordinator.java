@@ -41,7 +41,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Runs each kind of statement, with this node as its coordinator. */
@@ -70,7 +69,6 @@ public final class Coordinator implements SqlService, AutoCloseable {
     private final Selects selects;
     private final Inserts inserts;
     private final Ddl ddl;
-    private final Supplier<DeleteRehearsal> rehearsals;
     private final ShowCreate showCreate;
     private final PausePlaces pauses;
 
@@ -101,8 +99,6 @@ public final class Coordinator implements SqlService, AutoCloseable {
         inserts = new Inserts(names, parser, selects, writer, node.memory());
         showCreate = new ShowCreate(names, parser, views);
         ddl = new Ddl(cluster, readers, names, parser, views, selects, log, node.settings());
-        Deletes deletes = new Deletes(selects, log, readers, cluster);
-        rehearsals = () -> new DeleteRehearsal(names, deletes, new Erases(deletes, selects, readers));
     }
 
     @Override
@@ -214,19 +210,6 @@ public final class Coordinator implements SqlService, AutoCloseable {
             query.addRows(rows.batch().rowCount());
             query.end(null);
             return new Insertion(rows.table(), rows.batch(), rows.cut());
-        });
-    }
-
-    @Override
-    public Rehearsal newRehearsal() {
-        DeleteRehearsal rehearsal = rehearsals.get();
-        return (request, access, cancel) -> asQuery(request, access, cancel, query -> {
-            if (!(parse(request.sql()) instanceof ParsedCommand.Delete delete)) {
-                throw SqlErrors.invalid("Expected a DELETE or an ERASE");
-            }
-            rehearsal.add(delete, query);
-            query.end(null);
-            return delete;
         });
     }
 

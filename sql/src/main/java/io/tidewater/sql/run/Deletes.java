@@ -50,11 +50,8 @@ final class Deletes {
     /** @param deletion null if it matches no row */
     record Prepared(@Nullable Deletion deletion, Done done) {}
 
-    /**
-     * @param taken the rows' {@link PositionSet}, or their {@link Digest} if the condition is kept
-     * @param deletion stores what it needs, for the cut from which it holds
-     */
-    private record Examined(long rows, Object taken, Function<Cut, Deletion> deletion) {}
+    /** @param deletion stores what it needs, for the cut from which it holds */
+    private record Examined(long rows, Function<Cut, Deletion> deletion) {}
 
     /** @param at the cuts of the table and of those that its subqueries read */
     record Begun(ParsedCommand.Delete command, TableDefinition table, DeletePlan plan, Token at, Cut cut) {}
@@ -115,15 +112,6 @@ final class Deletes {
         return finish(begun, examine(begun, query), query);
     }
 
-    /** Fails as {@link #prepare} would after so many others, but stores nothing. */
-    void rehearse(
-            ParsedCommand.Delete delete, TableDefinition table, DeleteRehearsal.Taken others, RunningQuery query) {
-        Examined found = examine(begin(delete, table, query), query);
-        if (found.rows > 0 && others.add(found.taken)) {
-            requireRoom(table, others.count() - 1);
-        }
-    }
-
     private Examined examine(Begun begun, RunningQuery query) {
         if (!storesPositions()) {
             return keepingCondition(begun, UnaryOperator.identity(), query);
@@ -143,7 +131,6 @@ final class Deletes {
         PositionSet positions = found.requirePositions();
         return new Examined(
                 found.count(),
-                positions,
                 next -> new Deletion(next.schemaVersion(), boundaryOf(next), "", List.of(), 0)
                         .withPositions(
                                 catalog.storePositions(
@@ -175,7 +162,6 @@ final class Deletes {
         }
         return new Examined(
                 survey.digest.rows,
-                survey.digest,
                 next -> mark.apply(new Deletion(
                         next.schemaVersion(),
                         boundaryOf(next),
@@ -191,12 +177,12 @@ final class Deletes {
             Token seen = query.await(cuts.get().forClient(Token.of(List.of(begun.cut))));
             return new Prepared(null, new Done(0, seen.withLastRows(begun.at.lastRows())));
         }
-        requireRoom(begun.table, 0);
+        requireRoom(begun.table);
         return new Prepared(found.deletion.apply(next), new Done(found.rows, tokenOf(next, query)));
     }
 
-    private static void requireRoom(TableDefinition table, int others) {
-        if (table.deletions().size() + others >= MAX_DELETIONS) {
+    private static void requireRoom(TableDefinition table) {
+        if (table.deletions().size() >= MAX_DELETIONS) {
             throw new TidewaterException(
                     ErrorCode.TOO_LARGE,
                     "A table can have %s DELETEs, since each read applies them all. Copy its rows to a new table"

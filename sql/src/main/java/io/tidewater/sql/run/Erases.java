@@ -92,7 +92,7 @@ final class Erases {
 
     /** Blocks until every row that it has seen is durable. It holds only for this revision of the table. */
     Prepared prepare(ParsedCommand.Delete erase, TableDefinition table, RunningQuery query) {
-        Examined found = examine(erase, table, 0, query);
+        Examined found = examine(erase, table, query);
         Prepared prepared = new Prepared(
                 catalog.prepareErasure(
                         table.id(), found.stored, found.rows.footprint(found.next.schemaVersion()), query.deadline()),
@@ -145,21 +145,10 @@ final class Erases {
         }
     }
 
-    /** Fails as {@link #prepare} would after so many others, but stores nothing. */
-    void rehearse(ParsedCommand.Delete erase, TableDefinition table, int others, RunningQuery query) {
-        examine(erase, table, others, query);
-    }
-
-    private Examined examine(ParsedCommand.Delete erase, TableDefinition table, int others, RunningQuery query) {
+    private Examined examine(ParsedCommand.Delete erase, TableDefinition table, RunningQuery query) {
         int maxPending = Math.clamp(MAX_PENDING_RANGES / table.partitionCount(), 1, MAX_PENDING);
-        if (others >= maxPending) {
-            throw new TidewaterException(
-                    ErrorCode.TOO_LARGE,
-                    "A batch can have %s ERASEs of %s. Put many values in one statement"
-                            .formatted(maxPending, table.name()));
-        }
         List<Erasure> pending = table.erasures().pending();
-        if (pending.size() + others >= maxPending || table.erasures().pendingBytes() >= MAX_PENDING_BYTES) {
+        if (pending.size() >= maxPending || table.erasures().pendingBytes() >= MAX_PENDING_BYTES) {
             throw QueryErrors.overloaded(
                     "%s ERASEs wait for the files of %s to be rewritten. Try again later, with many values in one statement"
                             .formatted(pending.size(), table.name()));

@@ -15,7 +15,6 @@ import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.server.postgres.statement.Lexer;
 import io.tidewater.server.postgres.statement.Statement;
 import io.tidewater.server.postgres.wire.Errors;
-import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.sql.Access;
@@ -33,7 +32,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -63,10 +61,6 @@ final class Backend {
         tables = new NamedTables(services, session);
         dialect = new Dialect(session, services.cluster());
         translations = new Translations(() -> session.variables().dialect());
-    }
-
-    NamedTables tables() {
-        return tables;
     }
 
     Token lastWrite() {
@@ -223,7 +217,9 @@ final class Backend {
                     "CREATE OR REPLACE cannot be rolled back, so it cannot run in a transaction; turn autocommit on");
         }
         if (writes && (block == null ? session.holdsRows() : !block.mayDefine(change.keyword()))) {
-            throw comesTooLate(change);
+            throw SqlState.ACTIVE_TRANSACTION.error(
+                    "%s cannot be rolled back, so it cannot run at this point of a transaction; commit first, and send it before any INSERT"
+                            .formatted(change.keyword().toUpperCase(Locale.ROOT)));
         }
         QueryRequest request = requestOf(change, flat, parameters, deadline, cancel);
         try (SqlResult result = execute(request, session.access(), cancel)) {
@@ -241,30 +237,6 @@ final class Backend {
         } catch (TidewaterException e) {
             throw explain(noteFailure(e), change.sql());
         }
-    }
-
-    static PostgresException comesTooLate(Statement.Change change) {
-        return SqlState.ACTIVE_TRANSACTION.error(
-                "%s cannot be rolled back, so it cannot run at this point of a transaction; commit first, and send it before any INSERT"
-                        .formatted(change.keyword().toUpperCase(Locale.ROOT)));
-    }
-
-    /** See {@link SqlService.Rehearsal}. */
-    BiConsumer<Statement.Change, Portal> newRehearsal() {
-        SqlService.Rehearsal rehearsal = services.sql().newRehearsal();
-        return (delete, portal) -> {
-            CompletableFuture<Void> cancel = session.startWork();
-            Access access = session.access();
-            UnrolledStatement written = unroll(delete.sql().text(), portal.oids, portal.parameters);
-            QueryRequest request =
-                    requestOf(delete, written.withSql(dialect.change(written)), portal.parameters, deadline(), cancel);
-            explaining(
-                    delete.sql(),
-                    () -> services.workers().await(() -> {
-                        rehearsal.add(request, access, cancel);
-                        return request;
-                    }));
-        };
     }
 
     private QueryRequest requestOf(

@@ -5,7 +5,6 @@ import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.server.postgres.wire.MemoryReservation;
 import io.tidewater.spi.table.TableDefinition;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -41,15 +40,6 @@ final class ImplicitTransaction {
         return held != null;
     }
 
-    int rowCount() {
-        return held == null ? 0 : held.count();
-    }
-
-    /** The count is one that it has had. */
-    void keepFirstRows(int count) {
-        held = HeldRows.firstOf(held, count);
-    }
-
     /** The highest that was set for any of the held rows. */
     Level level() {
         return level;
@@ -83,16 +73,6 @@ final class ImplicitTransaction {
         Settings taken = settings == null ? new Settings(current, current) : settings;
         settings = null;
         return taken;
-    }
-
-    /** Runs a statement that came before the held rows. */
-    <T> T beforeRows(Supplier<T> statement) {
-        HeldRows later = takeRows();
-        try {
-            return statement.get();
-        } finally {
-            held = later;
-        }
     }
 
     /** The caller writes them or not, and closes them. */

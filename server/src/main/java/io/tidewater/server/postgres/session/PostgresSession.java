@@ -429,7 +429,7 @@ public final class PostgresSession implements AutoCloseable {
         }
     }
 
-    static PostgresException errorOf(RuntimeException failure) {
+    private static PostgresException errorOf(RuntimeException failure) {
         return failure instanceof PostgresException known
                 ? known
                 : Errors.of(TidewaterException.from(failure).problem());

@@ -40,7 +40,7 @@ public final class SessionExecutor {
     private final MessageWriter out;
     private final MemoryReservation memory;
     private final CopyProtocol copies;
-    private final DeferredDeletes deletes;
+    private final PendingDelete delete;
 
     public SessionExecutor(PostgresSession session, MessageReader in, MessageWriter out, MemoryReservation memory) {
         this.session = session;
@@ -48,11 +48,11 @@ public final class SessionExecutor {
         this.out = out;
         this.memory = memory;
         copies = new CopyProtocol(session, in, out, memory);
-        deletes = new DeferredDeletes(session, out);
+        delete = new PendingDelete(session, out);
     }
 
-    public DeferredDeletes deletes() {
-        return deletes;
+    public PendingDelete delete() {
+        return delete;
     }
 
     public PreparedQuery prepare(Statement statement, List<Integer> declaredOids) {
@@ -121,7 +121,6 @@ public final class SessionExecutor {
     /** Starts a query, which costs no more than planning it once, and never a statement that changes anything. */
     public Optional<RowEncoder> describe(Portal portal) {
         session.admit(portal.prepared.statement);
-        deletes.runBefore(portal);
         if (portal.prepared.statement instanceof Statement.SetConfig) {
             return Optional.of(portal.prepared.encoder(RowCursor.textColumns("set_config"), portal.formats));
         }
@@ -135,7 +134,6 @@ public final class SessionExecutor {
     public void execute(Portal portal, int maxRows) throws IOException {
         Statement statement = portal.prepared.statement;
         session.admit(statement);
-        deletes.runBefore(portal);
         Optional<RowCursor> rows = rowsOf(portal);
         if (rows.isPresent()) {
             send(portal, rows.get(), maxRows > 0 ? maxRows : Long.MAX_VALUE);
@@ -145,7 +143,7 @@ public final class SessionExecutor {
             throw SqlState.WRONG_STATE.error("This portal has already been run");
         } else {
             portal.done = true;
-            if (!deletes.defer(portal)) {
+            if (!delete.defer(portal)) {
                 out.commandComplete(perform(portal));
             }
         }
@@ -410,7 +408,7 @@ public final class SessionExecutor {
         return tag;
     }
 
-    static String valueOf(Statement.Assign assign, Portal portal) {
+    private static String valueOf(Statement.Assign assign, Portal portal) {
         return assign.values().stream().map(each -> valueOf(each, portal)).collect(Collectors.joining(", "));
     }
 

@@ -78,6 +78,11 @@ public final class MessageReader {
         return bounded(type(silence));
     }
 
+    /** Whether bytes of another message have come already. */
+    public boolean hasMore() throws IOException {
+        return in.available() > 0;
+    }
+
     /** For how long the next request has been awaited. Any thread may ask. */
     public long idleMillis() {
         return idleMillis;

@@ -8,8 +8,6 @@ import io.tidewater.spi.sql.RowSpool;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.function.Consumer;
 
 /** Collects messages for a client and sends them in large pieces. A client that reads slowly blocks the caller. */
@@ -18,11 +16,6 @@ public final class MessageWriter {
 
     private final OutputStream out;
     private ByteBuf buffer = newBuffer();
-
-    /** The messages after each gap, which cannot be sent until that is filled. */
-    private final Deque<ByteBuf> afterGaps = new ArrayDeque<>();
-
-    private long heldBytes;
     private volatile long writingSinceMillis;
     private volatile boolean writing;
 
@@ -76,29 +69,6 @@ public final class MessageWriter {
         send('C', body -> writeString(body, tag));
     }
 
-    /** Keeps the place of a CommandComplete. */
-    public void leaveGap() {
-        afterGaps.add(Unpooled.buffer(0));
-    }
-
-    /** Fills the first gap. */
-    public void fillGap(String tag) {
-        append(buffer, 'C', body -> writeString(body, tag));
-        heldBytes -= afterGaps.getFirst().readableBytes();
-        buffer.writeBytes(afterGaps.removeFirst());
-    }
-
-    /** Forgets the gaps that are left, and all that follows the first. */
-    public void dropFromGap() {
-        afterGaps.clear();
-        heldBytes = 0;
-    }
-
-    /** Of the messages that follow a gap. */
-    public long heldBytes() {
-        return heldBytes;
-    }
-
     public void warning(PostgresException warning) {
         report('N', "WARNING", warning);
     }
@@ -109,7 +79,6 @@ public final class MessageWriter {
 
     /** The last words on a connection. */
     public void fatal(PostgresException error) {
-        dropFromGap();
         report('E', "FATAL", error);
         flush();
     }
@@ -136,15 +105,6 @@ public final class MessageWriter {
     }
 
     private void append(char type, Consumer<ByteBuf> body) {
-        if (afterGaps.isEmpty()) {
-            append(buffer, type, body);
-        } else {
-            heldBytes += append(afterGaps.getLast(), type, body);
-        }
-    }
-
-    /** Returns the message's size. */
-    private static int append(ByteBuf buffer, char type, Consumer<ByteBuf> body) {
         int start = buffer.writerIndex();
         buffer.writeByte(type).writeInt(0);
         try {
@@ -154,7 +114,6 @@ public final class MessageWriter {
             throw e;
         }
         buffer.setInt(start + 1, buffer.writerIndex() - start - 1);
-        return buffer.writerIndex() - start;
     }
 
     private void report(char type, String severity, PostgresException error) {

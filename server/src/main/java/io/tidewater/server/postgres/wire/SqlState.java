@@ -60,11 +60,6 @@ public enum SqlState {
         return code;
     }
 
-    /** Whether a row's values are the cause. */
-    public boolean isOfData() {
-        return code.startsWith("22") || this == NOT_NULL_VIOLATION;
-    }
-
     public PostgresException error(String message) {
         return new PostgresException(this, message, "", "", 0);
     }

@@ -1,0 +1,79 @@
+package io.tidewater.server.postgres.session;
+
+import io.tidewater.server.postgres.statement.Statement;
+import io.tidewater.server.postgres.wire.MessageWriter;
+import io.tidewater.server.postgres.wire.SqlState;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A driver's DELETE or ERASE, between its Execute and the Sync. It cannot be undone, and a driver counts it as failed if anything else
+ * before that Sync fails. So it runs at the Sync, and is refused if another statement comes first.
+ */
+public final class PendingDelete {
+    private record Waiting(Statement.Change change, Portal portal) {}
+
+    private final PostgresSession session;
+    private final MessageWriter out;
+    private @Nullable Waiting waiting;
+
+    /** The Close messages whose answers must follow that of the DELETE. */
+    private long closeCount;
+
+    PendingDelete(PostgresSession session, MessageWriter out) {
+        this.session = session;
+        this.out = out;
+    }
+
+    /** Returns false if the statement is to run now. In a transaction, that refuses a DELETE. */
+    boolean defer(Portal portal) {
+        if (portal.prepared.statement instanceof Statement.Change change
+                && change.deletes()
+                && !portal.isSimple
+                && session.block() == null
+                && !session.holdsRows()) {
+            waiting = new Waiting(change, portal);
+        }
+        return isWaiting();
+    }
+
+    public boolean isWaiting() {
+        return waiting != null;
+    }
+
+    /** Fails if one waits. */
+    public void requireNone() {
+        if (waiting != null) {
+            throw SqlState.ACTIVE_TRANSACTION.error(
+                    "%s cannot be rolled back, so nothing may follow it in a batch or pipeline; it has not run. Send it by itself, with many values in one condition"
+                            .formatted(waiting.change().keyword().toUpperCase(Locale.ROOT)));
+        }
+    }
+
+    /** Answers a Close message, in its turn. */
+    public void confirmClose() {
+        if (waiting == null) {
+            out.send('3');
+        } else {
+            closeCount++;
+        }
+    }
+
+    /** For the Sync. */
+    public void run() {
+        if (waiting != null) {
+            Portal portal = waiting.portal();
+            out.commandComplete(session.backend().change(waiting.change(), portal.oids, portal.parameters));
+            for (; closeCount > 0; closeCount--) {
+                out.send('3');
+            }
+            waiting = null;
+        }
+    }
+
+    /** After any error, which the client takes for the DELETE's answer. */
+    public void drop() {
+        waiting = null;
+        closeCount = 0;
+    }
+}
