@@ -26,6 +26,7 @@ final class Committer {
     private Version known;
     private long turnEndsMillis;
     private long commitEndsMillis;
+    boolean hasReadPointer;
 
     Committer(Network network, Store store, Bug bug, Version known, Consumer<Version> news) {
         this.network = network;
@@ -38,6 +39,13 @@ final class Committer {
 
     Version known() {
         return known;
+    }
+
+    void learn(Version version) {
+        if (version.incarnation() == incarnation && version.number() >= known.number()) {
+            known = version;
+            hasReadPointer = true;
+        }
     }
 
     void takeTurn(Consumer<Version> then) {
