@@ -2,7 +2,6 @@ package io.tidewater.sim.edits;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -98,12 +97,6 @@ final class Cluster {
     /** Gives a read's cut, and a version that has its edits. */
     void read(BiConsumer<Cut, Version> then) {
         askLeaders(asked -> {
-            Herald.READS.increment();
-            Herald.READS_IN_OUTAGES.add(store.isDown ? 1 : 0);
-            if (Herald.CHOSEN != Herald.LOG) {
-                readOtherwise(asked, then);
-                return;
-            }
             Version own = heard.get(network.random.nextInt(heard.size()));
             // The leader that named the edit has its version, so a read needs neither the store nor the committer.
             Version version = own.editEnd() >= asked.edits()
@@ -116,26 +109,6 @@ final class Cluster {
             Cut cut = bug == Bug.READ_UNANNOUNCED_EDITS ? new Cut(asked.logs(), version.editEnd()) : asked;
             then.accept(bug == Bug.CUT_BELOW_BASIS ? cut : version.withBasis(cut), version);
         });
-    }
-
-    private void readOtherwise(Cut asked, BiConsumer<Cut, Version> then) {
-        Consumer<Version> at =
-                version -> then.accept(version.withBasis(new Cut(asked.logs(), version.editEnd())), version);
-        Committer committer = Herald.CHOSEN == Herald.COMMITTER ? committer() : committers.getLast();
-        Version newest =
-                heard.stream().max(Comparator.comparingInt(Version::number)).orElseThrow();
-        boolean isDue = logs.stream()
-                .flatMap(log -> log.reservations.keySet().stream())
-                .anyMatch(held -> !newest.outcomes().containsKey(held));
-        if (Herald.CHOSEN == Herald.DUE ? isDue : !committer.hasReadPointer) {
-            (store.isDown ? Herald.REFUSED : Herald.READS_OF_THE_STORE).increment();
-            store.read(version -> {
-                committer.learn(version);
-                at.accept(version);
-            });
-        } else {
-            at.accept(Herald.CHOSEN == Herald.DUE ? newest : committer.known());
-        }
     }
 
     private void commit(Edit edit, Consumer<Leader.Answer> reply) {

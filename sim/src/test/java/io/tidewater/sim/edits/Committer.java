@@ -26,7 +26,6 @@ final class Committer {
     private Version known;
     private long turnEndsMillis;
     private long commitEndsMillis;
-    boolean hasReadPointer;
 
     Committer(Network network, Store store, Bug bug, Version known, Consumer<Version> news) {
         this.network = network;
@@ -39,13 +38,6 @@ final class Committer {
 
     Version known() {
         return known;
-    }
-
-    void learn(Version version) {
-        if (version.incarnation() == incarnation && version.number() >= known.number()) {
-            known = version;
-            hasReadPointer = true;
-        }
     }
 
     void takeTurn(Consumer<Version> then) {
