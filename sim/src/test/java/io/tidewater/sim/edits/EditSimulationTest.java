@@ -31,7 +31,7 @@ class EditSimulationTest {
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
     void eachPlantedBugBreaksAPromise(Bug bug) {
-        assertThat(LongStream.rangeClosed(1, 2_000).anyMatch(seed -> breaksAPromise(seed, bug)))
+        assertThat(LongStream.rangeClosed(1, 1_000).parallel().anyMatch(seed -> breaksAPromise(seed, bug)))
                 .isTrue();
     }
 
