@@ -4,23 +4,80 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.cuts.route.TableLookup;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.stage.DerivedStages;
+import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /** Whether the stage {@code resolved} has passed the DELETEs of some tokens. They move no position, so only the resolver can say. */
-record ResolvedDeletes(Cluster cluster, DerivedStages derived, Executor executor) {
-    /** Fails if the resolver does not answer. */
+final class ResolvedDeletes {
+    private static final long PATIENCE_MILLIS = 1_000;
+
+    private final Cluster cluster;
+    private final TableLookup tables;
+    private final DerivedStages derived;
+    private final Executor executor;
+
+    /** By table, the last DELETE that this node has heard to be listed. That stays so when the resolver moves or starts again. */
+    private final Map<Long, Integer> heard = new ConcurrentHashMap<>();
+
+    ResolvedDeletes(Cluster cluster, TableLookup tables, DerivedStages derived, Executor executor) {
+        this.cluster = cluster;
+        this.tables = tables;
+        this.derived = derived;
+        this.executor = executor;
+        cluster.subscribe(state -> heard.keySet().retainAll(state.tables().keySet()));
+    }
+
+    /** Fails if that cannot be proved either way. */
     CompletableFuture<Boolean> areListed(long tableId, List<Token> tokens, Deadline deadline) {
         TableDefinition table = cluster.state().table(tableId).definition();
         int version = table.primaryKey() == null ? 0 : CountedDeletions.lastIn(tokens, table);
-        return version > 0
-                ? derived.hasListedDeletes(tableId, version, deadline)
-                : CompletableFuture.completedFuture(true);
+        return lastListed(tableId, version, deadline).thenApply(listed -> listed >= version);
+    }
+
+    /** The same figures, with the cut of {@code resolved} held before the first DELETE that is not listed. */
+    CompletableFuture<TableProgress> hold(TableProgress progress, Deadline deadline) {
+        TableDefinition known = progress.table().definition();
+        if (known.primaryKey() == null) {
+            return CompletableFuture.completedFuture(progress);
+        }
+        Deadline patience = deadline.atMostMillis(PATIENCE_MILLIS);
+        return tables.withSchema(known.id(), progress.schemaVersion(), patience)
+                .thenCompose(table -> lastListedSchema(table.definition(), patience))
+                .handle((version, failure) -> progress.with(
+                        Stage.RESOLVED,
+                        stage -> failure == null
+                                ? stage.upToSchema(version)
+                                : stage.unproven("its resolver cannot say yet which DELETEs are listed")));
+    }
+
+    private CompletableFuture<Integer> lastListedSchema(TableDefinition table, Deadline deadline) {
+        List<Deletion> deletions = table.deletions();
+        return lastListed(
+                        table.id(),
+                        deletions.isEmpty() ? 0 : deletions.getLast().schemaVersion(),
+                        deadline)
+                .thenApply(listed -> deletions.stream()
+                        .filter(deletion -> deletion.schemaVersion() > listed)
+                        .findFirst()
+                        .map(deletion -> deletion.schemaVersion() - 1)
+                        .orElse(Integer.MAX_VALUE));
+    }
+
+    /** It asks the resolver only if the wanted DELETE is not known to be listed. */
+    private CompletableFuture<Integer> lastListed(long tableId, int wanted, Deadline deadline) {
+        int known = heard.getOrDefault(tableId, 0);
+        return known >= wanted
+                ? CompletableFuture.completedFuture(known)
+                : derived.lastListedDelete(tableId, deadline).thenApply(told -> heard.merge(tableId, told, Math::max));
     }
 
     CompletableFuture<Void> await(long tableId, List<Token> tokens, Deadline deadline) {

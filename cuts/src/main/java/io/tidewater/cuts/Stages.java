@@ -74,7 +74,7 @@ public final class Stages implements Cuts {
         this.catalog = sources.catalog();
         this.floors = new FloorsInForce(cluster, catalog);
         this.starts = new StartRecords(fanout, cluster, sources.hotTier(), catalog);
-        this.resolvedDeletes = new ResolvedDeletes(cluster, sources.derived(), timer);
+        this.resolvedDeletes = new ResolvedDeletes(cluster, tables, sources.derived(), timer);
         this.expiringRows = new ExpiringRows(cluster, catalog, timer);
         this.heldWrites = new HeldWrites(node, cluster);
         this.keyHolds = new KeyHolds(node, cluster);
@@ -236,6 +236,10 @@ public final class Stages implements Cuts {
     }
 
     public CompletableFuture<TableProgress> progress(long tableId, Deadline deadline) {
+        return collect(tableId, deadline).thenCompose(figures -> resolvedDeletes.hold(figures, deadline));
+    }
+
+    private CompletableFuture<TableProgress> collect(long tableId, Deadline deadline) {
         return tables.byId(tableId, deadline)
                 .thenCompose(table ->
                         ProgressCollector.collect(fanout, router, table, memoryOf(table), floors, starts, deadline));
@@ -294,7 +298,7 @@ public final class Stages implements Cuts {
         List<Token.Mark> marks = TokenMarks.in(table, tokens);
         // The figures come first: a row that is lost after the check would seem passed by any later figure.
         long[] committed = catalog.knownBoundary(table.id());
-        return progress(table.id(), deadline)
+        return collect(table.id(), deadline)
                 .thenCompose(progress -> unchecked(progress, committed, marks, deadline)
                         .thenApply(unchecked -> TokenProgress.of(progress, committed, marks, unchecked)))
                 .thenCombine(

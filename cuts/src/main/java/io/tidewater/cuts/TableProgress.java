@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,12 +35,37 @@ public record TableProgress(
      *
      * @param positions {@code Watermarks.UNPROVEN} where there is no figure
      * @param reasons what the stage says holds it up; empty or null if nothing does
+     * @param maxSchemaVersion the stage's cut has no later one
      */
     public record OfStage(
             Stage stage,
             long[] positions,
             int[] lagMillis,
-            @Nullable String[] reasons) {}
+            @Nullable String[] reasons,
+            int maxSchemaVersion) {
+        public OfStage(Stage stage, long[] positions, int[] lagMillis, @Nullable String[] reasons) {
+            this(stage, positions, lagMillis, reasons, Integer.MAX_VALUE);
+        }
+
+        OfStage upToSchema(int version) {
+            return new OfStage(stage, positions, lagMillis, reasons, version);
+        }
+
+        OfStage unproven(String reason) {
+            long[] none = new long[positions.length];
+            Arrays.fill(none, Watermarks.UNPROVEN);
+            @Nullable String[] why = reasons.clone();
+            Arrays.setAll(why, at -> Objects.requireNonNullElse(why[at], "").isEmpty() ? reason : why[at]);
+            return new OfStage(stage, none, lagMillis, why);
+        }
+    }
+
+    TableProgress with(Stage stage, UnaryOperator<OfStage> change) {
+        List<OfStage> changed = stages.stream()
+                .map(each -> each.stage().equals(stage) ? change.apply(each) : each)
+                .toList();
+        return new TableProgress(table, changed, schemaVersion, floors, changeCounts);
+    }
 
     /** Why a view or index fails can quote a row, so only those who may read the table are told. */
     public TableProgress shownTo(Access access) {
@@ -63,7 +89,7 @@ public record TableProgress(
                 reasons[partition] = "it is held up; a key that may read the table is told why";
             }
         }
-        return new OfStage(stage.stage(), stage.positions(), stage.lagMillis(), reasons);
+        return new OfStage(stage.stage(), stage.positions(), stage.lagMillis(), reasons, stage.maxSchemaVersion());
     }
 
     public Watermarks toWatermarks() {
@@ -96,7 +122,11 @@ public record TableProgress(
     private @Nullable Token token(OfStage stage) {
         return Arrays.stream(stage.positions()).anyMatch(position -> position == Watermarks.UNPROVEN)
                 ? null
-                : Token.of(List.of(new Cut(table.definition().id(), stage.positions(), schemaVersion, floors)));
+                : Token.of(List.of(new Cut(
+                        table.definition().id(),
+                        stage.positions(),
+                        Math.min(schemaVersion, stage.maxSchemaVersion()),
+                        floors)));
     }
 
     /** Those without a figure come first, and then the worst. */

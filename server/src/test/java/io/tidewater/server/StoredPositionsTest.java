@@ -328,28 +328,62 @@ class StoredPositionsTest {
         assertThat(rows(query("FROM @"))).isEqualTo("[[2]]");
     }
 
-    /** A stage should have reached its own watermark. But that token takes the latest schema version, and with it the DELETE. */
     @Test
-    void expectedFailureOfResolvedToReachItsOwnWatermarkWhileADeleteIsBeingListed() {
+    void resolvedStaysBeforeADeleteUntilThatIsListed() {
         run("CREATE TABLE @ (id INTEGER PRIMARY KEY) WITH (partitions = 1)");
         client.whenReached("resolved", List.of(change(2, "INSERT INTO @ VALUES (1), (2)")))
                 .join();
+        stopListing();
+        Token deleted = change(1, "DELETE FROM @ WHERE id = 1");
+
+        Token held = resolvedWatermark();
+        assertThat(progressOfResolved(0, held)).isEqualTo("waiting [], unproven []");
+        assertThat(progressOfResolved(0, deleted)).isEqualTo("waiting [0], unproven []");
+
+        OVERRIDES.clear();
+        client.whenReached("resolved", List.of(deleted)).join();
+        assertThat(rows(query("SELECT count(*) FROM @").at(held))).isEqualTo("[[2]]");
+        assertThat(rows(query("SELECT count(*) FROM @").at(resolvedWatermark())))
+                .isEqualTo("[[1]]");
+    }
+
+    /** A new generation, as after an ERASE, gives the table a new resolver without lists. */
+    @Test
+    void aNewResolverDoesNotTakeBackADelete() {
+        run("CREATE TABLE @ (id INTEGER PRIMARY KEY) WITH (partitions = 1)", "INSERT INTO @ VALUES (1), (2), (3)");
+        Token deleted = change(1, "DELETE FROM @ WHERE id = 1");
+        InProcessCluster.eventually(() -> progressOfResolved(0, deleted).startsWith("waiting []"));
+        stopListing();
+        TableDefinition before = definition();
+        controller
+                .alterTable(before.backTo(before, List.of()), Deadline.afterMillis(60_000))
+                .join();
+        assertThat(definition().erasures().generation())
+                .isGreaterThan(before.erasures().generation());
+
+        assertThat(progressOfResolved(0, deleted)).isEqualTo("waiting [], unproven []");
+        assertThat(progressOfResolved(1, deleted)).isEqualTo("waiting [0], unproven [0]");
+    }
+
+    private static void stopListing() {
         OVERRIDES.put("positionsOf", (_, _) -> {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "Not now");
         });
-        change(1, "DELETE FROM @ WHERE id = 1");
+    }
 
-        String watermark = cluster.send(cluster.request(0, "/v1/tables/" + table + "/watermarks"))
+    private Token resolvedWatermark() {
+        return Token.parse(cluster.send(cluster.request(0, "/v1/tables/" + table + "/watermarks"))
                 .ok()
                 .findValue("resolved")
                 .get("token")
-                .asText();
+                .asText());
+    }
 
-        assertThat(cluster.post(0, "/v1/progress", Map.of("tokens", List.of(watermark)))
-                        .ok()
-                        .findValue("resolved")
-                        .get("waiting"))
-                .hasToString("[0]");
+    private static String progressOfResolved(int node, Token token) {
+        var stage = cluster.post(node, "/v1/progress", Map.of("tokens", List.of(token.toString())))
+                .ok()
+                .findValue("resolved");
+        return "waiting %s, unproven %s".formatted(stage.get("waiting"), stage.get("unproven"));
     }
 
     /** Runs it once, when the next ERASE has found its rows and is not yet in force. */

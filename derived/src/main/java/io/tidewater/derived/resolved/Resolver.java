@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -106,6 +107,11 @@ final class Resolver implements AutoCloseable {
     private final long stepMillis;
     private final Queue<Waiting> waiting = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isAsked = new AtomicBoolean(true);
+    private final AtomicInteger listedDelete = new AtomicInteger();
+
+    /** The last DELETE that an earlier resolver may have listed. Until the first fresh cut, that can be any. */
+    private volatile int inheritedDelete = Integer.MAX_VALUE;
+
     private volatile @Nullable Loaded loaded;
     private volatile boolean hasLostPieces;
     private volatile boolean isClosed;
@@ -199,7 +205,15 @@ final class Resolver implements AutoCloseable {
         int count = known == null
                 ? 0
                 : known.chain.watermark().map(ResolvedBoundary::deletions).orElse(0);
-        return table().deletions().stream()
+        int listed = listedDelete.accumulateAndGet(lastDeleteOf(table(), count), Math::max);
+        if (listed < inheritedDelete) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "The resolver has not caught up with earlier DELETEs");
+        }
+        return listed;
+    }
+
+    private static int lastDeleteOf(TableDefinition table, int count) {
+        return table.deletions().stream()
                 .limit(count)
                 .mapToInt(Deletion::schemaVersion)
                 .max()
@@ -381,6 +395,9 @@ final class Resolver implements AutoCloseable {
         if (table.schema().version() < fresh.schemaVersion()) {
             throw new TidewaterException(
                     ErrorCode.UNAVAILABLE, "This node has not yet heard of the table's last change");
+        }
+        if (inheritedDelete == Integer.MAX_VALUE) {
+            inheritedDelete = lastDeleteOf(table, table.deletions().size());
         }
         ResolvedBoundary to = ResolvedBoundary.of(table, fresh.join(from.cut()).withFloors(fresh.floors()));
         if (from.covers(to)) {

@@ -22,7 +22,7 @@ final class ResolverProtocol {
 
     static final Method<Doubt, Empty> DOUBT = Method.of(642, "doubt lists", Method.Lane.BULK, Doubt.class, Empty.class);
 
-    /** The schema version of the last DELETE whose rows are listed, or 0. */
+    /** See {@link DerivedStages#lastListedDelete}. */
     @Since(6)
     static final Method<StageId, Integer> LISTED_DELETE = Method.of(
                     643, "last listed DELETE", Method.Lane.CONTROL, StageId.class, Integer.class)

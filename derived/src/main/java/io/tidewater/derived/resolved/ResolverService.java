@@ -110,16 +110,17 @@ public final class ResolverService implements DerivedStages, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Boolean> hasListedDeletes(long tableId, int schemaVersion, Deadline deadline) {
+    public CompletableFuture<Integer> lastListedDelete(long tableId, Deadline deadline) {
         TablePlacement table = parts.cluster().state().table(tableId);
         Peers peers = parts.node().peers();
         StageId id = idOf(table.definition());
         // Before level 6 a resolver tells only whether it has listed all DELETEs, later ones too.
         return parts.cluster().featureLevel() >= 6
                 ? peers.call(table.committer(), ResolverProtocol.LISTED_DELETE, id, deadline.remainingMillis())
-                        .thenApply(listed -> listed >= schemaVersion)
                 : peers.call(table.committer(), ResolverProtocol.PROGRESS, id, deadline.remainingMillis())
-                        .thenApply(told -> told.positions().length > 0);
+                        .thenApply(told -> told.positions().length > 0
+                                ? table.definition().schema().version()
+                                : 0);
     }
 
     @Override

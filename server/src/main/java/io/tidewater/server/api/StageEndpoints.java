@@ -102,13 +102,15 @@ public final class StageEndpoints {
                 .map(Cut::schemaVersion)
                 .max(Integer::compare)
                 .filter(erasures::anyThrough)
-                .map(version -> new TokenProgress.OfStage(
-                        erasures.scrubbed() >= Math.min(version, erasures.latest()) && !isOldCopy(table)
-                                ? List.of()
-                                : IntStream.range(0, table.partitionCount())
-                                        .boxed()
-                                        .toList(),
-                        List.of()));
+                .map(version -> {
+                    List<Integer> all =
+                            IntStream.range(0, table.partitionCount()).boxed().toList();
+                    if (erasures.hasUnscrubbedThrough(version) || isOldCopy(table)) {
+                        return new TokenProgress.OfStage(all, List.of());
+                    }
+                    List<Integer> unproven = erasures.isScrubbedThrough(version) ? List.of() : all;
+                    return new TokenProgress.OfStage(unproven, unproven);
+                });
     }
 
     private boolean isOldCopy(TableDefinition table) {

@@ -24,9 +24,12 @@ public interface DerivedStages {
     @Nullable
     Progress progress(long tableId, long stageId);
 
-    /** Whether the table's resolver says that it has listed the rows of every DELETE up to this schema version. It fails if that does not answer. */
-    default CompletableFuture<Boolean> hasListedDeletes(long tableId, int schemaVersion, Deadline deadline) {
-        return CompletableFuture.completedFuture(true);
+    /**
+     * The schema version of the last DELETE whose rows the table's resolver has listed, or 0. It never falls. So it fails if the resolver
+     * does not answer, or has yet to list a DELETE that an earlier resolver may have listed.
+     */
+    default CompletableFuture<Integer> lastListedDelete(long tableId, Deadline deadline) {
+        return CompletableFuture.completedFuture(Integer.MAX_VALUE);
     }
 
     /** Hears a table's ID when one of its views or indexes has advanced. It must not block. */

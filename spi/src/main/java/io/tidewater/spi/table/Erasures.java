@@ -90,6 +90,20 @@ public record Erasures(
         return pending.isEmpty() ? removed : pending.getLast().schemaVersion();
     }
 
+    /** Whether every ERASE up to this schema version is known to be scrubbed. */
+    public boolean isScrubbedThrough(int version) {
+        return version <= scrubbed || (removed <= scrubbed && !hasUnscrubbedThrough(version));
+    }
+
+    /**
+     * Whether an ERASE up to this schema version is known not to be scrubbed. Not every removed one is remembered, so while those
+     * are being scrubbed, neither this nor {@link #isScrubbedThrough} may hold.
+     */
+    public boolean hasUnscrubbedThrough(int version) {
+        return Stream.concat(allFootprints().map(Erasure.Footprint::schemaVersion), Stream.of(removed))
+                .anyMatch(erasure -> scrubbed < erasure && erasure <= version);
+    }
+
     /** What the conditions of the pending ones take. */
     public long pendingBytes() {
         return pending.stream().mapToLong(Erasure::conditionBytes).sum();
