@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A read ends with its caller, however its text begins. */
 class AbandonedReadsTest {
-    private static final String ENDLESS = "SELECT count(*) FROM range(1000000000000000) WHERE range % 7 = 8";
+    private static final String ENDLESS = "SELECT count(*) FROM range(1000000000000000) WHERE hash(range) = 7";
 
     @Test
     void aReadOverHttpEndsWhenItsClientLeaves(@TempDir Path directory) throws IOException {

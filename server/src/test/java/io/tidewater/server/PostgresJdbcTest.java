@@ -31,7 +31,7 @@ import org.postgresql.copy.CopyManager;
 
 /** Types, statements, copies, errors and metadata. */
 class PostgresJdbcTest extends PostgresFixture {
-    private static final String ENDLESS = "SELECT count(*) FROM range(1000000000000000) WHERE range % 7 = 8";
+    private static final String ENDLESS = "SELECT count(*) FROM range(1000000000000000) WHERE hash(range) = 7";
 
     @ParameterizedTest
     @ValueSource(strings = {"binaryTransfer=false", "prepareThreshold=-1", "preferQueryMode=simple"})
@@ -165,7 +165,7 @@ class PostgresJdbcTest extends PostgresFixture {
     void aCancelRequestStopsTheStatementAndSparesTheConnection(String sql) throws SQLException {
         CompletableFuture<String> state =
                 CompletableFuture.supplyAsync(() -> stateOf(() -> run(sql)), task -> new Thread(task).start());
-        awaitRunning("%range \\% 7%", 1);
+        awaitRunning("%hash(range)%", 1);
         connection.unwrap(PGConnection.class).cancelQuery();
         assertThat(state.join()).isEqualTo("57014");
         assertThat(run("SELECT 1")).containsExactly("1");

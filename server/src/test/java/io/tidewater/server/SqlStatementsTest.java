@@ -30,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Each kind of statement, as a user of a whole cluster sees it. */
 class SqlStatementsTest {
-    private static final String ENDLESS = "SELECT count(*) FROM range(1000000000000000) WHERE range % 7 = 8";
+    private static final String ENDLESS = "SELECT count(*) FROM range(1000000000000000) WHERE hash(range) = 7";
 
     private static InProcessCluster cluster;
     private static TidewaterClient client;

@@ -203,9 +203,9 @@ final class LateConversions {
         if (!isString || Constants.asFilterValue(literal.text(), column).isPresent()) {
             return true;
         }
-        // DuckDB works out a LIMIT as it binds.
+        // DuckDB works out a table function's arguments as it binds.
         Expr tried = Expr.Cast.of(Operator.IS_NULL.of(Expr.Cast.of(literal, column.toString())), "INTEGER");
-        return binder.columnsAlone(new Query(List.of(), SELECT_ONE, List.of(), new Query.Limit(tried, null, false)))
-                .isPresent();
+        Relation rows = new Relation.TableFunction(Expr.Call.of("range", tried), false, Relation.Alias.of(""));
+        return binder.columnsAlone(Query.of(SELECT_ONE.withFrom(rows))).isPresent();
     }
 }
