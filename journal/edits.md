@@ -1,0 +1,101 @@
+# An edit commits in the catalog, and its producer's log announces it
+
+**Problem.** DELETE, UPDATE, REPLACE WHERE, a large INSERT, CREATE TABLE AS and COPY FROM are to be one mechanism: an *edit*, which removes some rows of a table and adds
+others, at once and durably. Its rows are written as files, so they pass through no log, and one PUT of the table's pointer adds them. Three things were open:
+
+- How does a read learn of an edit? A [DELETE](delete.md) makes a schema version. That is a second commit point, and it takes 11 s while a node is down.
+- How does a status call, which fences in a log, fence a commit in the catalog?
+- When may a failed edit's files be deleted?
+
+Corrections had their worst bugs where they met other features, so this was simulated before anything was built. **No production code exists yet.** The model is the package `sim.edits`.
+
+## The protocol
+
+Edits' rows lie in one more partition, which has no log. Its positions are a counter in the catalog: each edit takes one for each row, and one for itself.
+
+| Step | Where | What happens |
+|---|---|---|
+| 1. Reserve | The producer's log | A record holds the sequence for this statement's checksum. A retry joins it. The producer's batches wait meanwhile |
+| 2. Take a turn | The committer's memory | The edit gets the newest version, and so its first position. Turns only spare wasted work, and need no lease |
+| 3. Read | All leaders | Its *basis* is their replicated positions and the catalog's last edit. The leaders hurry their seals while it computes |
+| 4. Write | The store | Files are named after the reservation |
+| 5. Commit | The pointer | The reservation must be durable, open and without an outcome. The basis must be durable and have the last edit. No ERASE or floor may have come since. The seals can share this PUT |
+| 6. Settle | The producer's log | A record uses the sequence, and names the edit's end. Then the edit is acknowledged |
+
+**Reads.** Each leader gives the highest edit that its log has settled, beside its position. The cut takes the highest, and is raised to that edit's basis. The basis is durable, so
+nobody is asked twice. A read thus makes no new call, and a table without edits pays one zero in each answer. The leader settles from a version that it holds, so a reader that lacks the version can get it there in a store outage.
+
+**Status calls.** One that finds a reservation appends a *close*, which is sealed like any record. The order in the catalog then decides: the edit came before the close, or never will. The leader settles from the first version that shows either,
+however old that is, and the call goes on as for a batch. A leader also closes a reservation whose coordinator seems to be gone, and may be wrong about that.
+
+**Garbage.** A file goes once some version has its reservation durable and no longer open, and does not name the file. No clock is involved.
+
+**Restores.** A restored log starts by announcing the catalog's last edit. The loss of all disks loses no edit, and open reservations come back with the producers' state.
+
+## Who tells a read
+
+Three other ways were built into the model, in `8e145037`. Each ran seeds 1 to 1,000, which have edits under way nearly all the time, and a new committer about every 8 s.
+
+| Way | Seeds in which a read went back | Reads that needed the store while it was up | Reads refused while it was down |
+|---|---|---|---|
+| **The producer's log, after the commit** | 0 | 0 | 0 of 36,306 |
+| The committer, from memory | 782 | 2.4% | 6.7% |
+| The committer, with a perfect lease; a new one reads the pointer first | 156 | 2.1% | 7.1% |
+| The reservation says that an edit is due, and reads then ask the store | 0 | 68% | 87% |
+
+The log's zeros for the store follow from its design, and the model takes it for granted that the announcing leader's version can be had. The first column is what was tested.
+
+The third row was a surprise. A lease is not enough, because a deposed committer's PUT can land after its successor has read the pointer. The successor would have to *write* the pointer before it answers,
+and every read of the table would wait for that, through a whole outage.
+
+These were only reasoned about:
+
+| Way | Why not |
+|---|---|
+| A schema version for each edit, or announcing in the definition as floors do | It waits for every node or its lease, and the definition grows |
+| A real log for the edits' partition, with its record as the commit point | Failover, waits and tokens would come free. But files hold positions, and a position holds its epoch, so each change of leader would fail a long edit, and an edit would end at 2^32 rows. The catalog could no longer refuse an edit either |
+| The edit as one record of the producer's own partition | Sequences would come free. But edits then have no common order, so a cut could have an UPDATE without the one that it read |
+| The basis must be durable before the edit reads | The first draft. It puts a whole commit before each edit, and the condition at step 5 gives the same |
+
+**The price.** Between steps 5 and 6, an edit that is not yet acknowledged is in the store but in no read. So the Iceberg catalog and the `durable` watermark must stop at the announced edit, and a `stale_ok` read must not take a later one from the catalog.
+A status call for an edit that is in doubt needs the store. Each edit adds two small records to a log.
+
+## What the simulation shows
+
+A run has four producers and a table that is plain, has a version column, or has a key and one partition. For 20 s, messages and requests to the store are lost, repeated or seconds late. Committers are deposed without hearing of it, one leader's seals stall,
+the store goes down, rows are erased, all disks are lost, and backups are restored, while the old cluster runs on. An INSERT goes as a batch or as an edit on each attempt.
+Every read is compared with the statements run one after another on a plain list.
+
+Seeds 1 to 30,000 committed 346,210 edits, and broke no promise. Each of 18 planted bugs is found:
+
+| Rule that was taken out | Seeds of 1,000 that fail | How it shows |
+|---|---|---|
+| A status call first ends the reservation | 234 | `not_written`, and then the edit commits |
+| A batch waits for a reservation | 213 | An INSERT is there twice |
+| A close counts only once it is durable | 574 | Both of those |
+| A commit needs an open reservation | 981 | Both, and files are missing |
+| A reservation takes one commit | 54 | Two attempts both commit |
+| The basis has the last edit | 151 | An UPDATE is lost |
+| The basis is durable | 16 | An UPDATE outlives the row that it read |
+| No ERASE or floor came between | 19 | An erased row comes back |
+| An old incarnation stops committing | 91 | A lost reservation commits |
+| Acknowledge only after settling | 21 | A read lacks an acknowledged edit |
+| Reads take no edit from their own catalog | 6 | A later read on another node lacks it |
+| A cut is raised to its edits' basis | 92 | A row shows in both forms |
+| A restore announces the last edit | 280 | Durable edits vanish from reads |
+| Files go only once their reservation is durable | 958 | Committed files are missing |
+| A replaced row is not marked | 324 | The mark hides the new row too |
+| An UPDATE or REPLACE whose row would lose fails | 236 | It reports a row that nobody sees |
+| Without a version, an edit's row ranks just after its basis | 346 | It hides later writes |
+| An ERASE's boundary covers edits' rows | 394 | Erased rows stay |
+
+"The basis is durable" was first missed in 300 seeds, and found in only 26 of 8,000, because all seals were equally quick. Stalling one leader's seals made it five times as common.
+
+## What it leaves out
+
+- The logs are taken as perfect, since their own simulation covers them. ERASEs and floors reach all nodes at once.
+- Views, indexes, mirrors, merges, ALTER, swaps, CREATE TABLE AS, and an ERASE of another table that an edit reads.
+- Statements of more than one key or row, and the folding of marked positions.
+- Edits without a producer. They should hold a reservation without a name, so that they leave nothing in the producers' state.
+- Positions after a backup is restored. The edits' counter must leap there, and the history's fork must record its end. The model only forgets earlier tokens.
+- Long edits. One holds its turn while it writes, so an import must be many short ones.
