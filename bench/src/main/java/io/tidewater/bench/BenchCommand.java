@@ -42,7 +42,7 @@ public abstract class BenchCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "WORKLOAD",
             description =
-                    "halyard, halyard-burst, large, small, bulk, quiet, dashboard, corrections, corrections-backfill, or a workload file.")
+                    "halyard, halyard-burst, large, small, bulk, quiet, dashboard, corrections, corrections-backfill, gateways, wide, texts, panels, or a workload file.")
     private String workloadName;
 
     @Option(names = "--seconds", paramLabel = "S", description = "How long to measure. Default: the workload's.")

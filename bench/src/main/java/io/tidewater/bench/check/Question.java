@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
 /**
  * One read of a workload, from both sides: its SQL, and what each written row adds to its answers.
  *
- * <p>A read is about a <em>subject</em>: a key, a group, a word or the whole table. Only a sample of subjects is ever
+ * <p>A read is about a <em>subject</em>: a key, a group, a word, the whole table, or a {@link Panel} with its key or group. Only a sample of subjects is ever
  * asked about, so that expected answers take little memory. An answer falls into <em>buckets</em> of time or of key.
  */
 public final class Question {
@@ -28,6 +28,7 @@ public final class Question {
     private static final int MAX_KEY_STRIDE = 512;
     private static final int LEAST_SAMPLED_KEYS = 64;
     private static final int SAMPLED_GROUPS = 16;
+    private static final int SCAN_BUCKETS = 4;
     /** Mixes a row's exact time into its bucket's sum. */
     private static final int TIME_MODULUS = 997;
 
@@ -46,9 +47,9 @@ public final class Question {
         this.read = read;
         this.shard = shard;
         unit = switch (read.kind()) {
-            case KEY, LOOKUP, RECENT -> SECOND_MICROS;
+            case KEY, LOOKUP, RECENT, PANELS -> SECOND_MICROS;
             case VIEW, SEARCH -> MINUTE_MICROS;
-            case TOTALS -> 1;
+            case TOTALS, SCAN -> 1;
         };
         windowMicros = read.windowSeconds() * SECOND_MICROS;
         keyMask = Integer.highestOneBit(Math.clamp(table.key().count() / LEAST_SAMPLED_KEYS, 1, MAX_KEY_STRIDE)) - 1;
@@ -63,16 +64,32 @@ public final class Question {
 
     /** A subject for a read that does not follow a write. */
     public long anySubject(RandomGenerator random) {
-        if (read.kind().isByKey()) {
-            return random.longs(0, table.key().count())
-                    .filter(this::isSampled)
-                    .findFirst()
-                    .orElseThrow();
-        }
-        return read.kind() == Kind.RECENT
-                ? 0
-                : firstSampledGroup
-                        + (long) groupStride * random.nextInt(table.group().count() / groupStride);
+        return switch (read.kind()) {
+            case KEY, LOOKUP -> anyKey(random);
+            case RECENT, SCAN -> 0;
+            case VIEW, SEARCH, TOTALS -> anyGroup(random);
+            case PANELS -> {
+                int panel = random.nextInt(Panel.ALL.size());
+                yield subjectOf(panel, Panel.ALL.get(panel).isByKey() ? anyKey(random) : anyGroup(random));
+            }
+        };
+    }
+
+    private long anyKey(RandomGenerator random) {
+        long first = (long) shard.index() * table.key().count();
+        return random.longs(first, first + table.key().count())
+                .filter(this::isSampled)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private long anyGroup(RandomGenerator random) {
+        return firstSampledGroup
+                + (long) groupStride * random.nextInt(table.group().count() / groupStride);
+    }
+
+    static long subjectOf(int panel, long keyOrGroup) {
+        return keyOrGroup * Panel.ALL.size() + panel;
     }
 
     Tally tally() {
@@ -80,7 +97,9 @@ public final class Question {
     }
 
     long firstBucket(long nowMicros) {
-        return windowMicros == 0 ? 0 : (nowMicros - windowMicros) / unit;
+        long sinceMicros = windowMicros == 0 ? 0 : nowMicros - windowMicros;
+        // A panel's first step must be whole.
+        return (read.kind() == Kind.PANELS ? sinceMicros - sinceMicros % MINUTE_MICROS : sinceMicros) / unit;
     }
 
     Query query(long subject, long firstBucket) {
@@ -114,6 +133,14 @@ public final class Question {
                         since);
             case TOTALS ->
                 Query.of("SELECT \"%s\", %s WHERE \"%s\" = $1 GROUP BY 1".formatted(key, totalsFrom, group), subject);
+            case PANELS ->
+                Query.of(
+                        Panel.ALL.get((int) (subject % Panel.ALL.size())).sql(table),
+                        subject / Panel.ALL.size(),
+                        since);
+            case SCAN ->
+                Query.of("SELECT \"%s\" %% %s, %s WHERE true%s GROUP BY 1"
+                        .formatted(group, SCAN_BUCKETS, totalsFrom, ours));
         };
     }
 
@@ -159,18 +186,39 @@ public final class Question {
                 }
             }
             case VIEW, TOTALS -> {
-                if ((rows.group(row) - firstSampledGroup) % groupStride == 0) {
+                if (isSampledGroup(rows.group(row))) {
                     long bucket = read.kind() == Kind.VIEW ? time / MINUTE_MICROS : rows.key(row);
                     cells.add(rows.group(row), bucket, rows.measure(row), sign);
                 }
             }
             case RECENT -> cells.add(0, time / SECOND_MICROS, rows.measure(row), sign);
+            case SCAN -> cells.add(0, rows.group(row) % SCAN_BUCKETS, rows.measure(row), sign);
+            case PANELS -> collectForPanels(rows, row, cells, sign);
             case SEARCH -> {
                 for (int word : rows.sampledWords(row)) {
                     cells.add(word, time / MINUTE_MICROS, rows.measure(row), sign);
                 }
             }
         }
+    }
+
+    private void collectForPanels(Rows rows, int row, Cells cells, int sign) {
+        boolean hasKey = isSampled(rows.key(row));
+        boolean hasGroup = isSampledGroup(rows.group(row));
+        for (int index = 0; (hasKey || hasGroup) && index < Panel.ALL.size(); index++) {
+            Panel panel = Panel.ALL.get(index);
+            if ((panel.isByKey() ? hasKey : hasGroup) && panel.filter().passes().test(rows.measure(row))) {
+                cells.add(
+                        subjectOf(index, panel.isByKey() ? rows.key(row) : rows.group(row)),
+                        panel.startOfStep(rows.timeMicros(row) / SECOND_MICROS),
+                        rows.measure(row),
+                        sign);
+            }
+        }
+    }
+
+    private boolean isSampledGroup(int group) {
+        return (group - firstSampledGroup) % groupStride == 0;
     }
 
     /** The same keys in every run, since a few hot keys would otherwise make runs differ by their seed. */

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The values of one table's rows, drawn before the run. They do not change afterwards. */
 public final class Pool {
     private static final int MAX_ROWS = 1 << 22;
+    private static final int MAX_VALUES = 1 << 26;
     private static final int MAX_ROWS_WITH_TEXT = 1 << 16;
     private static final int MAX_BATCH_ROWS = 1 << 19;
     private static final int SECONDS_OF_ROWS = 20;
@@ -114,7 +115,10 @@ public final class Pool {
                     MAX_BATCH_ROWS));
         }
         boolean hasText = table.columns().stream().anyMatch(column -> column.type() == ColumnType.Kind.TEXT);
-        double wanted = Math.min(table.rowsPerSecond() * SECONDS_OF_ROWS, hasText ? MAX_ROWS_WITH_TEXT : MAX_ROWS);
+        int most = Math.min(
+                hasText ? MAX_ROWS_WITH_TEXT : MAX_ROWS,
+                MAX_VALUES / table.columns().size());
+        double wanted = Math.min(table.rowsPerSecond() * SECONDS_OF_ROWS, most);
         return Integer.highestOneBit((int) Math.max(Math.max(wanted, 1_024), 4 * largestBatch));
     }
 

@@ -5,6 +5,8 @@ import static io.tidewater.bench.workload.Rules.require;
 import io.tidewater.core.schema.ColumnType;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A column of values, and how they are drawn.
@@ -13,6 +15,7 @@ import java.util.Set;
  * @param step for {@code counter}, the bound of each rise
  * @param decimals digits kept after the point
  * @param nulls the share of nulls
+ * @param copies if set, it stands for so many columns, whose names end in {@code _1}, {@code _2} and so on
  */
 public record ColumnSpec(
         String name,
@@ -25,7 +28,8 @@ public record ColumnSpec(
         double usual,
         int step,
         int decimals,
-        double nulls) {
+        double nulls,
+        int copies) {
     private static final Set<ColumnType.Kind> NUMBERS =
             EnumSet.of(ColumnType.Kind.INTEGER, ColumnType.Kind.BIGINT, ColumnType.Kind.REAL, ColumnType.Kind.DOUBLE);
 
@@ -52,8 +56,28 @@ public record ColumnSpec(
         require(values != Values.WORDS || (min >= 1 && max <= 1_000), "a text has 1 to 1,000 words");
         require(values != Values.CODE || max >= 1, "a code needs a max");
         require(values != Values.COUNTER || (max >= 1 && step >= 1), "a counter needs a max and a step");
+        require(copies >= 0 && copies <= 1_000, "copies go up to 1,000");
         Rules.requireShare("nulls", nulls);
         Rules.requireShare("usual", usual);
+    }
+
+    Stream<ColumnSpec> spelledOut() {
+        return copies == 0
+                ? Stream.of(this)
+                : IntStream.rangeClosed(1, copies)
+                        .mapToObj(copy -> new ColumnSpec(
+                                name + "_" + copy,
+                                type,
+                                values,
+                                mean,
+                                deviation,
+                                min,
+                                max,
+                                usual,
+                                step,
+                                decimals,
+                                nulls,
+                                0));
     }
 
     public boolean holdsWholeNumbers() {

@@ -24,7 +24,11 @@ public record ReadSpec(String name, Kind kind, double perSecond, int windowSecon
         /** Totals for each minute of the rows that have one word of a batch, with that batch's token. */
         SEARCH,
         /** Totals for each key of one group, at the durable watermark. */
-        TOTALS;
+        TOTALS,
+        /** One of many different statements, each with totals over time for one key or group, from the table itself. */
+        PANELS,
+        /** Totals over all rows. */
+        SCAN;
 
         public boolean isByKey() {
             return this == KEY || this == LOOKUP;
@@ -40,8 +44,10 @@ public record ReadSpec(String name, Kind kind, double perSecond, int windowSecon
         Rules.requireName(name);
         require(kind != null && perSecond > 0, "a read needs a kind and per_second");
         require(windowSeconds >= 0 && p99Ms >= 0, "times cannot be negative");
-        require(windowSeconds > 0 || (!kind.isByKey() && kind != Kind.RECENT), "this read needs window_seconds");
-        require(windowSeconds == 0 || kind != Kind.TOTALS, "totals have no window");
+        require(
+                windowSeconds > 0 || (!kind.isByKey() && kind != Kind.RECENT && kind != Kind.PANELS),
+                "this read needs window_seconds");
+        require(windowSeconds == 0 || (kind != Kind.TOTALS && kind != Kind.SCAN), "totals and scans have no window");
     }
 
     ReadSpec resized(WorkloadResize resize) {

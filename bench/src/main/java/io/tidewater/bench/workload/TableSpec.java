@@ -68,6 +68,7 @@ public record TableSpec(
         require(
                 partitions > 0 && key != null && group != null && columns != null && streams != null,
                 "a table needs partitions, key, group, columns and streams");
+        columns = columns.stream().flatMap(ColumnSpec::spelledOut).toList();
         require(
                 columns.stream().anyMatch(column -> column.name().equals(measure) && column.holdsWholeNumbers()),
                 "measure must name an INTEGER or BIGINT column");

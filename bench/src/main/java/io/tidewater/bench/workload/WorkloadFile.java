@@ -29,7 +29,11 @@ public final class WorkloadFile {
             "quiet",
             "dashboard",
             "corrections",
-            "corrections-backfill");
+            "corrections-backfill",
+            "gateways",
+            "wide",
+            "texts",
+            "panels");
 
     private static final ObjectMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

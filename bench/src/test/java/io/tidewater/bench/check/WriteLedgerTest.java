@@ -11,11 +11,13 @@ import io.tidewater.bench.workload.Shard;
 import io.tidewater.bench.workload.StreamSpec;
 import io.tidewater.bench.workload.TableSpec;
 import io.tidewater.bench.workload.WorkloadFile;
+import io.tidewater.client.Query;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Floors;
 import io.tidewater.core.Level;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.core.protocol.WriteAck;
 import java.io.IOException;
@@ -24,9 +26,12 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,7 +83,9 @@ class WriteLedgerTest {
             String about = switch (kind) {
                 case KEY, LOOKUP -> "meter_id = " + subject;
                 case VIEW, TOTALS -> "feeder_id = " + subject;
-                case RECENT -> "true";
+                case RECENT, SCAN -> "true";
+                // The first panel with a subject has no filter.
+                case PANELS -> (subject % 2 == 0 ? "meter_id = " : "feeder_id = ") + subject / Panel.ALL.size();
                 case SEARCH -> "matches(note, '%s')".formatted(Vocabulary.word((int) subject));
             };
             table.execute(
@@ -92,6 +99,31 @@ class WriteLedgerTest {
             reading.judge(table.answer(reading.query()), tokenOf(cut));
             assertThat(verdict.wrongAnswers()).as("a missing row").isEqualTo(2);
         }
+    }
+
+    @Test
+    void everyPanelIsAnotherStatementAndIsJudgedExactly() throws Exception {
+        open(METERS);
+        write(200);
+        table.readAt(positions);
+        Question question = questionOf(Kind.PANELS);
+        Set<String> statements = new HashSet<>();
+        long key = busiest(Kind.KEY, "meter_id");
+        long group = busiest(Kind.VIEW, "feeder_id");
+        for (int panel = 0; panel < Panel.ALL.size(); panel++) {
+            long subject = Question.subjectOf(panel, Panel.ALL.get(panel).isByKey() ? key : group);
+            try (Reading reading = ledger.startReading(question, subject, null, nowMicros)) {
+                List<ColumnBatch> answer = table.answer(reading.query());
+                reading.judge(answer, tokenOf(positions));
+                statements.add(reading.query().sql());
+                assertThat(answer.getFirst().rowCount())
+                        .as("%s", reading.query())
+                        .isPositive();
+            }
+        }
+
+        assertThat(complaints).isEmpty();
+        assertThat(statements).hasSize(90);
     }
 
     @Test
@@ -193,13 +225,24 @@ class WriteLedgerTest {
     private void open(int tableIndex) throws SQLException, IOException {
         Path everyKind = Files.writeString(directory.resolve("workload.json"), """
                 {"extends": "halyard-burst", "tables": [{"name": "meter_readings", "reads":
-                  [{"name": "lookup", "kind": "lookup", "per_second": 1, "window_seconds": 300}]}]}
+                  [{"name": "lookup", "kind": "lookup", "per_second": 1, "window_seconds": 300},
+                   {"name": "panels", "kind": "panels", "per_second": 1, "window_seconds": 300},
+                   {"name": "scan", "kind": "scan", "per_second": 1}]}]}
                 """);
         spec = WorkloadFile.read(everyKind.toString()).scaled(0.002).tables().get(tableIndex);
         table = new ReferenceTable(spec);
         pool = new Pool(spec, random);
         ledger = new WriteLedger(TABLE_ID, spec, SHARD, verdict);
         positions = new long[spec.partitions()];
+    }
+
+    /** Among the subjects that such reads ask about. */
+    private long busiest(Kind kind, String column) {
+        List<Long> sampled = Stream.generate(() -> questionOf(kind).anySubject(random))
+                .limit(200)
+                .toList();
+        Query mode = Query.of("SELECT mode(%1$s) FROM stored WHERE %1$s IN %2$s".formatted(column, sampled));
+        return table.answer(mode).getFirst().column(0).longAt(0);
     }
 
     private Question questionOf(Kind kind) {

@@ -15,13 +15,29 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkloadFileTest {
     @ParameterizedTest
-    @CsvSource({"halyard, 1500000, 10020", "halyard-burst, 4000000, 10060", "large, 1500000, 96", "small, 1500000, 1000"
+    @CsvSource({
+        "halyard, 1500000, 10020",
+        "halyard-burst, 4000000, 10060",
+        "large, 1500000, 96",
+        "small, 1500000, 1000",
+        "gateways, 90000, 3000",
+        "wide, 200000, 20",
+        "texts, 4000, 200",
+        "panels, 120500, 524"
     })
     void theBuiltInWorkloadsHaveTheirSizes(String name, double rowsPerSecond, int producers) {
         Workload workload = WorkloadFile.read(name);
 
         assertThat(workload.rowsPerSecond()).isCloseTo(rowsPerSecond, withinPercentage(0.2));
         assertThat(workload.producers()).isEqualTo(producers);
+    }
+
+    @Test
+    void copiesOfAColumnAreSpelledOutOnce() {
+        TableSpec wide = WorkloadFile.read("wide").scaled(0.5).tables().getFirst();
+
+        // The key, the time and the group make 100.
+        assertThat(wide.columns()).hasSize(97).extracting(ColumnSpec::name).contains("harmonic_1", "harmonic_50");
     }
 
     @Test
