@@ -42,7 +42,7 @@ public final class Row {
             case INTEGER -> vector.intAt(row);
             case BIGINT -> vector.longAt(row);
             case DECIMAL -> vector.decimalAt(row).longValueExact();
-            default ->
+            case BOOLEAN, REAL, DOUBLE, DATE, TIMESTAMP, TIMESTAMPTZ, TEXT, BLOB, UUID ->
                 throw new IllegalStateException("Column %s is a %s, not a whole number"
                         .formatted(columns.get(column).name(), vector.type()));
         };

@@ -211,7 +211,7 @@ final class CsvRecords implements RecordReader {
         if (schema != null
                 && schema.columns().stream()
                         .anyMatch(column ->
-                                !column.nullable() && (bare || column.type().widthBytes() > 0))) {
+                                !column.nullable() && (bare || !column.type().hasVariableLength()))) {
             return false;
         }
         if (names.size() == 1 || !bare) {

@@ -44,7 +44,7 @@ record LaterColumn(String name, List<Fit> fits) {
                     case TIMESTAMP, TIMESTAMPTZ ->
                         Stream.of(ColumnType.DATE, ColumnType.TIMESTAMP, ColumnType.TIMESTAMPTZ)
                                 .anyMatch(this::allows);
-                    default -> false;
+                    case BOOLEAN, DATE, UUID -> false;
                 };
     }
 

@@ -27,7 +27,7 @@ final class ParquetChunks {
     ParquetChunks(EmbeddedDatabase.Cursor cursor, List<ColumnType> declared) {
         this.cursor = cursor;
         variableColumns = IntStream.range(0, declared.size())
-                .filter(index -> declared.get(index).widthBytes() == 0)
+                .filter(index -> declared.get(index).hasVariableLength())
                 .toArray();
     }
 

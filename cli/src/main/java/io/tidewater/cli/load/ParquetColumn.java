@@ -39,7 +39,7 @@ final class ParquetColumn {
                     case DECIMAL -> target.kind() == ColumnType.Kind.DECIMAL || target.fitsIn(ColumnType.BIGINT);
                     case TIMESTAMP, TIMESTAMPTZ ->
                         target.equals(ColumnType.TIMESTAMP) || target.equals(ColumnType.TIMESTAMPTZ);
-                    default -> type.equals(target);
+                    case BOOLEAN, DATE, TEXT, BLOB, UUID -> type.equals(target);
                 };
     }
 
@@ -91,7 +91,7 @@ final class ParquetColumn {
             case DECIMAL -> type.scale() == 0 ? RecordReader.Form.WHOLE : RecordReader.Form.DECIMAL;
             case REAL -> RecordReader.Form.REAL;
             case DOUBLE -> RecordReader.Form.DOUBLE;
-            default -> RecordReader.Form.LITERAL;
+            case BOOLEAN, DATE, TIMESTAMP, TIMESTAMPTZ, UUID -> RecordReader.Form.LITERAL;
         };
     }
 

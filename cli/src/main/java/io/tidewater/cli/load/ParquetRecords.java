@@ -113,7 +113,7 @@ final class ParquetRecords implements RecordReader {
     /** A skipped column is read if it can be, as far as its length counts toward where the file is cut. */
     private String selectSkipped(int index) {
         ParquetColumn column = columns.get(index);
-        if ((!isAllText && column.type.widthBytes() > 0) || faultOf(index).isPresent()) {
+        if ((!isAllText && !column.type.hasVariableLength()) || faultOf(index).isPresent()) {
             return "NULL::TEXT";
         }
         spelled.set(index, isAllText);

@@ -114,7 +114,7 @@ final class TypeTrial {
         return form.isLiteral()
                 ? options.meansNull(field, form)
                 : form != RecordReader.Form.BYTES
-                        && (options.nullTexts().contains(field) || (type.widthBytes() > 0 && isNullWord(field)));
+                        && (options.nullTexts().contains(field) || (!type.hasVariableLength() && isNullWord(field)));
     }
 
     static boolean isNullWord(String field) {
@@ -393,7 +393,7 @@ final class TypeTrial {
             case TIMESTAMP ->
                 !WHOLE.matcher(field).matches() && !ZONED.matcher(standard).matches();
             case TIMESTAMPTZ -> ZONED.matcher(standard).matches();
-            default -> true;
+            case INTEGER, REAL, DECIMAL, TEXT, BLOB, UUID -> true;
         };
     }
 }

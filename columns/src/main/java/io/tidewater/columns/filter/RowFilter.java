@@ -507,7 +507,7 @@ public final class RowFilter {
     private <E extends Exception> long[] textBytesBefore(Columns<E> source, int count) throws E {
         long[] before = new long[0];
         for (Column column : count == 1 ? List.<Column>of() : columns) {
-            if (column.type().widthBytes() == 0) {
+            if (column.type().hasVariableLength()) {
                 before = before.length == 0 ? new long[count + 1] : before;
                 long[] spans = source.load(column).words;
                 long sum = 0;

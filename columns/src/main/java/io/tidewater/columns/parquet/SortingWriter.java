@@ -154,7 +154,7 @@ final class SortingWriter implements AutoCloseable {
         int[] longBytes = null;
         long totalBytes = 0;
         for (Column column : plan.columns().all()) {
-            if (column.type().widthBytes() > 0) {
+            if (!column.type().hasVariableLength()) {
                 continue;
             }
             ColumnValues values = emptyColumn(column);

@@ -58,7 +58,7 @@ public final class ColumnValues {
     }
 
     public static boolean isBinary(ColumnType type) {
-        return type.widthBytes() == 0 || type.widthBytes() == 16;
+        return type.hasVariableLength() || type.widthBytes() == 16;
     }
 
     /** Whether values are whole numbers that fit a word: integers, dates, times and decimals of up to 18 digits. */
@@ -345,7 +345,7 @@ public final class ColumnValues {
                 words[row] = switch (type.kind()) {
                     case DOUBLE -> Double.doubleToRawLongBits(Float.intBitsToFloat((int) word));
                     case REAL -> Float.floatToRawIntBits((float) Double.longBitsToDouble(word));
-                    default ->
+                    case BOOLEAN, INTEGER, BIGINT, DECIMAL, DATE, TIMESTAMP, TIMESTAMPTZ, TEXT, BLOB, UUID ->
                         isBinary(type)
                                 ? store(word >> 63, word)
                                 : (long) Bytes.BIG_LONG.get(heap.array, offsetOf(word) + 8);
@@ -363,7 +363,7 @@ public final class ColumnValues {
                         case INTEGER -> word == (int) word;
                         case REAL ->
                             Double.compare((float) Double.longBitsToDouble(word), Double.longBitsToDouble(word)) == 0;
-                        default ->
+                        case BOOLEAN, BIGINT, DOUBLE, DECIMAL, DATE, TIMESTAMP, TIMESTAMPTZ, TEXT, BLOB, UUID ->
                             (isBinary(stored)
                                                     ? new BigInteger(heap.array, offsetOf(word), 16)
                                                     : BigInteger.valueOf(word))

@@ -110,7 +110,7 @@ public final class BatchCheck {
     }
 
     static long endOffset(ColumnVector vector) {
-        if (vector.type().widthBytes() > 0) {
+        if (!vector.type().hasVariableLength()) {
             return vector.valuesOffset()
                     + (long) vector.rowCount() * vector.type().widthBytes();
         }
@@ -160,7 +160,7 @@ public final class BatchCheck {
                 }
                 verifyLengths(vector, column);
             }
-            default -> {}
+            case INTEGER, BIGINT, REAL, DOUBLE, BLOB, UUID -> {}
         }
     }
 

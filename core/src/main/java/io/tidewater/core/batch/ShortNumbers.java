@@ -27,7 +27,7 @@ final class ShortNumbers {
         int maxLength = switch (kind) {
             case INTEGER, BIGINT, DECIMAL -> LONG_DIGITS;
             case REAL, DOUBLE -> DOUBLE_DIGITS;
-            default -> 0;
+            case BOOLEAN, DATE, TIMESTAMP, TIMESTAMPTZ, TEXT, BLOB, UUID -> 0;
         };
         int sign = start < end && text[start] == '-' ? -1 : 1;
         int first = sign < 0 ? start + 1 : start;
@@ -50,7 +50,8 @@ final class ShortNumbers {
             // Both sides are exact, so the division gives the nearest double (Clinger's fast path).
             case REAL, DOUBLE -> addFloating(column, sign * ((double) digits / (double) POWERS_OF_TEN[scale]));
             case DECIMAL -> addDecimal(column, sign * digits, scale);
-            default -> scale == 0 && addWhole(column, sign * digits);
+            case BOOLEAN, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ, TEXT, BLOB, UUID ->
+                scale == 0 && addWhole(column, sign * digits);
         };
     }
 

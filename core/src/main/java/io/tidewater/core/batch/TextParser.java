@@ -61,7 +61,7 @@ public final class TextParser {
             case BLOB -> "; write it in base64";
             case TEXT -> "; it has half of a surrogate pair";
             case DECIMAL -> "; digits are never rounded away";
-            default -> "";
+            case BOOLEAN, INTEGER, BIGINT, REAL, DOUBLE, UUID -> "";
         };
     }
 

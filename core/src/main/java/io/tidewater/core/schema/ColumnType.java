@@ -16,7 +16,7 @@ public record ColumnType(Kind kind, int precision, int scale) {
     public static final ColumnType BLOB = of(Kind.BLOB);
     public static final ColumnType UUID = of(Kind.UUID);
 
-    /** The ordinal is the type's code in stored batches, so new kinds go last. */
+    /** The ordinal is the type's code in stored batches, so new kinds go last. Switches over it have no default, so that the compiler finds them all. */
     public enum Kind {
         BOOLEAN,
         INTEGER,
@@ -62,13 +62,18 @@ public record ColumnType(Kind kind, int precision, int scale) {
         };
     }
 
+    /** Whether a batch holds its values as offsets and bytes. That says how they lie, and not what they mean. */
+    public boolean hasVariableLength() {
+        return widthBytes() == 0;
+    }
+
     /** Whether values of this type are also values of the other, by Iceberg's rules for widening. */
     public boolean fitsIn(ColumnType wider) {
         return switch (kind) {
             case INTEGER -> wider.kind == Kind.INTEGER || wider.kind == Kind.BIGINT;
             case REAL -> wider.kind == Kind.REAL || wider.kind == Kind.DOUBLE;
             case DECIMAL -> wider.kind == Kind.DECIMAL && wider.scale == scale && wider.precision >= precision;
-            default -> wider.kind == kind;
+            case BOOLEAN, BIGINT, DOUBLE, DATE, TIMESTAMP, TIMESTAMPTZ, TEXT, BLOB, UUID -> wider.kind == kind;
         };
     }
 

@@ -55,7 +55,7 @@ public final class FilePruner {
                         addText(filter);
                     }
                 }
-                default -> {}
+                case BOOLEAN, REAL, DOUBLE, DECIMAL, BLOB, UUID -> {}
             }
         }
     }

@@ -83,7 +83,7 @@ public record Part(@Nullable Long lower, @Nullable Long upper, int modulus, int 
             case DATE -> "make_date(" + value + ")";
             case TIMESTAMP -> "make_timestamp(" + value + ")";
             case TIMESTAMPTZ -> "make_timestamptz(" + value + ")";
-            default -> Long.toString(value);
+            case BOOLEAN, INTEGER, BIGINT, REAL, DOUBLE, DECIMAL, TEXT, BLOB, UUID -> Long.toString(value);
         };
     }
 }

@@ -118,7 +118,7 @@ final class JsonParameters {
             Object parsed = Objects.requireNonNull(row.build().column(0).valueAt(0));
             return switch (stored.kind()) {
                 case TEXT, INTEGER, BIGINT, DECIMAL -> new Cast(parsed, sql);
-                default -> parsed;
+                case BOOLEAN, REAL, DOUBLE, DATE, TIMESTAMP, TIMESTAMPTZ, BLOB, UUID -> parsed;
             };
         }
 

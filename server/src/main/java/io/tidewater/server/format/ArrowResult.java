@@ -91,7 +91,7 @@ final class ArrowResult {
                 case BaseVariableWidthVector variable ->
                     variable.setSafe(
                             row,
-                            column.type().widthBytes() == 0
+                            column.type().hasVariableLength()
                                     ? column.sliceAt(row).toArray(ValueLayout.JAVA_BYTE)
                                     : TextValues.format(column, row).getBytes(UTF_8));
                 default -> throw new IllegalStateException("No column becomes " + vector.getField());

@@ -191,7 +191,7 @@ final class ArrowRows {
             case TIMESTAMP, TIMESTAMPTZ ->
                 vector.getField().getType() instanceof ArrowType.Timestamp time
                         && time.getUnit() == TimeUnit.MICROSECOND;
-            default -> false;
+            case BOOLEAN, DECIMAL, TEXT, BLOB, UUID -> false;
         };
     }
 
@@ -219,7 +219,8 @@ final class ArrowRows {
             when variable.getValueLength(row) > ColumnBatch.MAX_WRITE_BYTES ->
                 throw new TidewaterException(ErrorCode.TOO_LARGE, "A value is larger than one write may be");
             case VariableWidthFieldVector variable
-            when column.column().type().widthBytes() == 0 -> column.addBytes(MemorySegment.ofArray(variable.get(row)));
+            when column.column().type().hasVariableLength() ->
+                column.addBytes(MemorySegment.ofArray(variable.get(row)));
             case VariableWidthFieldVector variable -> {
                 char[] text = new String(variable.get(row), UTF_8).toCharArray();
                 TextParser.parseInto(column, text, 0, text.length);

@@ -98,7 +98,7 @@ final class CsvRows extends AbstractBaseCsvCallbackHandler<Boolean> {
         }
         ColumnBuilder column = columns.get(index);
         rows.beginValue(column);
-        if (length == 0 && !(quoted && column.column().type().widthBytes() == 0)) {
+        if (length == 0 && !(quoted && column.column().type().hasVariableLength())) {
             column.addNull();
         } else {
             rows.addText(column, text, offset, length);

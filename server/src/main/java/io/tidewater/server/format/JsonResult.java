@@ -99,7 +99,7 @@ public final class JsonResult {
                 case DOUBLE -> json.writeNumber(vector.doubleAt(row));
                 case DECIMAL -> json.writeNumber(TextValues.format(vector, row));
                 case TEXT -> json.writeString(vector.textAt(row));
-                default -> json.writeString(TextValues.format(vector, row));
+                case DATE, TIMESTAMP, TIMESTAMPTZ, BLOB, UUID -> json.writeString(TextValues.format(vector, row));
             }
         }
     }

@@ -112,7 +112,7 @@ final class JsonRows {
                 || switch (kind) {
                     case BOOLEAN -> value.isBoolean();
                     case INTEGER, BIGINT, REAL, DOUBLE, DECIMAL -> value.isNumeric();
-                    default -> false;
+                    case DATE, TIMESTAMP, TIMESTAMPTZ, TEXT, BLOB, UUID -> false;
                 };
     }
 }

@@ -36,7 +36,7 @@ public final class HotRowChunker {
     }
 
     private static boolean isText(Column column) {
-        return column.type().widthBytes() == 0;
+        return column.type().hasVariableLength();
     }
 
     private static int cellBytes(Column column) {
@@ -71,7 +71,7 @@ public final class HotRowChunker {
                 ColumnBatch batch = current.batch();
                 for (int index = 0, count = textFields.isEmpty() ? 0 : batch.columnCount(); index < count; index++) {
                     int fieldId = batch.fieldId(index);
-                    if (textFields.get(fieldId) && batch.column(index).type().widthBytes() == 0) {
+                    if (textFields.get(fieldId) && batch.column(index).type().hasVariableLength()) {
                         texts.add(batch.column(index));
                     }
                 }

@@ -111,7 +111,8 @@ public record Frame(List<ColumnValues> columns, int[] rows, int count) implement
                 case REAL ->
                     Float.compare(Float.intBitsToFloat((int) left) + 0f, Float.intBitsToFloat((int) right) + 0f);
                 case DOUBLE -> Double.compare(Double.longBitsToDouble(left) + 0d, Double.longBitsToDouble(right) + 0d);
-                default -> Long.compare(left, right);
+                case BOOLEAN, INTEGER, BIGINT, DECIMAL, DATE, TIMESTAMP, TIMESTAMPTZ, TEXT, BLOB, UUID ->
+                    Long.compare(left, right);
             };
         }
         int bySign = values.type.kind() == ColumnType.Kind.DECIMAL

@@ -110,7 +110,8 @@ final class AggregateRules {
             case BOOLEAN, INTEGER, BIGINT -> Partials.WIDE_INTEGER;
             case DECIMAL -> ColumnType.decimal(38, carrier.scale());
             case REAL, DOUBLE -> ColumnType.DOUBLE;
-            default -> throw new NotPushable("a %s cannot be summed".formatted(type.sqlType()));
+            case DATE, TIMESTAMP, TIMESTAMPTZ, TEXT, BLOB, UUID ->
+                throw new NotPushable("a %s cannot be summed".formatted(type.sqlType()));
         };
         return partials.addState(call, total, state -> Call.of("sum", state));
     }

@@ -16,7 +16,7 @@ public record ColumnOrigin(String source, Column column) {
         return switch (column.type().kind()) {
             case INTEGER, BIGINT -> theirs == ColumnType.Kind.INTEGER || theirs == ColumnType.Kind.BIGINT;
             case DATE, TIMESTAMP, TIMESTAMPTZ, TEXT, UUID -> column.type().kind() == theirs;
-            default -> false;
+            case BOOLEAN, REAL, DOUBLE, DECIMAL, BLOB -> false;
         };
     }
 }

@@ -61,7 +61,7 @@ public enum ConditionForm {
             // Against any other type, it is the column that would be converted.
             case TEXT, BLOB, UUID ->
                 constants.stream().allMatch(constant -> isTextFor(column, constant)) ? TEXT : OTHER;
-            default -> {
+            case BOOLEAN, INTEGER, BIGINT, REAL, DOUBLE, DECIMAL, DATE, TIMESTAMP, TIMESTAMPTZ -> {
                 if (!constants.stream().allMatch(ConditionForm::isConstant)) {
                     yield OTHER;
                 }

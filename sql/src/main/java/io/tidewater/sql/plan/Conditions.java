@@ -108,7 +108,7 @@ public final class Conditions {
                     .filter(column -> switch (column.type().kind()) {
                         case INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> true;
                         case TEXT, UUID -> kind == Kind.ONE_OF;
-                        default -> false;
+                        case BOOLEAN, REAL, DOUBLE, DECIMAL, BLOB -> false;
                     })
                     .ifPresent(column -> found.add(new Condition(column, kind, List.copyOf(values))));
         }

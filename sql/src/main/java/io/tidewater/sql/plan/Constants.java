@@ -67,7 +67,7 @@ public final class Constants {
                 case INTEGER, BIGINT -> whole(value).map(Object.class::cast);
                 case DATE -> instant(value).map(time -> Math.floorDiv(micros(time), MICROS_PER_DAY));
                 case TIMESTAMP, TIMESTAMPTZ -> instant(value).map(Constants::micros);
-                default -> Optional.empty();
+                case BOOLEAN, REAL, DOUBLE, DECIMAL, BLOB -> Optional.empty();
             };
         } catch (ArithmeticException _) {
             return Optional.empty();
@@ -91,7 +91,7 @@ public final class Constants {
                         value instanceof Integer || value instanceof Long ? whole(value) : Optional.empty();
                     case TEXT ->
                         Optional.of(value).filter(_ -> value instanceof String && sqlType.matches("(?i)text|varchar"));
-                    default -> Optional.empty();
+                    case BOOLEAN, REAL, DOUBLE, DECIMAL, BLOB, UUID -> Optional.empty();
                 })
                 .map(Object.class::cast);
     }

@@ -116,8 +116,8 @@ final class StepPlanner {
         }
         // Repeats of long text could make a batch too large for a message.
         NotPushable.unless(values.stream()
-                .allMatch(
-                        value -> value.type().widthBytes() > 0 || values.indexOf(value) == values.lastIndexOf(value)));
+                .allMatch(value ->
+                        !value.type().hasVariableLength() || values.indexOf(value) == values.lastIndexOf(value)));
         steps.add(new Step.Project(values));
         return IntStream.range(0, items.size())
                 .mapToObj(index -> Step.columnAt(

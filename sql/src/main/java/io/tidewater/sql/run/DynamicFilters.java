@@ -130,7 +130,7 @@ final class DynamicFilters {
         return switch (values.type().kind()) {
             case INTEGER, DATE -> (long) values.intAt(row);
             case BIGINT, TIMESTAMP, TIMESTAMPTZ -> values.longAt(row);
-            default -> String.valueOf(values.valueAt(row));
+            case BOOLEAN, REAL, DOUBLE, DECIMAL, TEXT, BLOB, UUID -> String.valueOf(values.valueAt(row));
         };
     }
 

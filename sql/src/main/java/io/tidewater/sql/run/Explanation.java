@@ -205,7 +205,7 @@ final class Explanation {
             case DATE -> LocalDate.ofEpochDay((Long) value).toString();
             case TIMESTAMP, TIMESTAMPTZ ->
                 Instant.EPOCH.plus((Long) value, ChronoUnit.MICROS).toString();
-            default -> value.toString();
+            case BOOLEAN, INTEGER, BIGINT, REAL, DOUBLE, DECIMAL, TEXT, BLOB, UUID -> value.toString();
         };
     }
 }

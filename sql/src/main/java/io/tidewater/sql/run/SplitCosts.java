@@ -193,7 +193,7 @@ final class SplitCosts implements AlternativePlans.Costs {
     private long rowBytes(Read.Scan scan) {
         return ROW_BYTES
                 + reads.apply(scan).columns().stream()
-                        .mapToLong(column -> column.type().widthBytes() == 0
+                        .mapToLong(column -> column.type().hasVariableLength()
                                 ? ROW_BYTES
                                 : column.type().widthBytes())
                         .sum();

@@ -147,7 +147,7 @@ public final class PlainValues {
                 case UUID -> column.add(UUID.fromString((String) found));
                 case INTEGER, BIGINT -> column.add(found);
                 case DATE -> column.addInt(Math.toIntExact((Long) found));
-                default -> column.addLong((Long) found);
+                case BOOLEAN, REAL, DOUBLE, DECIMAL, TIMESTAMP, TIMESTAMPTZ, TEXT, BLOB -> column.addLong((Long) found);
             }
         });
         return parsed.isPresent();
@@ -158,7 +158,8 @@ public final class PlainValues {
         double limit = value instanceof Float ? 1e6 : 1e14;
         return switch (type.kind()) {
             case REAL, DOUBLE -> true;
-            default -> Math.abs(value.doubleValue()) < limit;
+            case BOOLEAN, INTEGER, BIGINT, DECIMAL, DATE, TIMESTAMP, TIMESTAMPTZ, TEXT, BLOB, UUID ->
+                Math.abs(value.doubleValue()) < limit;
         };
     }
 }

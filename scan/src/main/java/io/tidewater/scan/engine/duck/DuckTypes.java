@@ -118,6 +118,6 @@ final class DuckTypes {
         if (type.kind() == ColumnType.Kind.DECIMAL && type.precision() <= 9) {
             return type.precision() <= 4 ? 2 : 4;
         }
-        return type.widthBytes() == 0 ? 16 : type.widthBytes();
+        return type.hasVariableLength() ? 16 : type.widthBytes();
     }
 }

@@ -93,7 +93,7 @@ final class VectorReader {
 
     private int endOfBatch(long[] data, long[] validity, int from, int rows) {
         int[] variable = IntStream.range(0, data.length)
-                .filter(column -> columns.get(column).carrier().widthBytes() == 0)
+                .filter(column -> columns.get(column).carrier().hasVariableLength())
                 .toArray();
         if (variable.length == 0) {
             return Math.min(rows, from + Math.ceilDiv(SPLIT_BYTES, fixedRowBytes));

@@ -29,7 +29,7 @@ final class VectorWriter {
     void copy(ColumnVector source, int from, int count) {
         ColumnType type = source.type();
         int widthBytes = DuckTypes.vectorWidthBytes(type);
-        if (type.widthBytes() == 0) {
+        if (type.hasVariableLength()) {
             copyStrings(source, from, count);
         } else if (widthBytes == type.widthBytes()) {
             long offset = source.valuesOffset() + (long) widthBytes * from;

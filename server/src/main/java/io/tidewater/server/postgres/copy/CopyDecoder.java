@@ -220,7 +220,7 @@ final class CopyDecoder extends CopyRows {
                     rows.addText(column, text, 0, text.length);
                 }
                 case TIMESTAMP, TIMESTAMPTZ -> addTime(column, count);
-                default -> rows.addText(column, characters, 0, count);
+                case INTEGER, BIGINT, REAL, DOUBLE, DECIMAL, DATE, TEXT -> rows.addText(column, characters, 0, count);
             }
         } catch (IllegalArgumentException e) {
             throw rows.invalidValue(column, String.valueOf(e.getMessage()));
