@@ -3,7 +3,6 @@ package io.tidewater.derived;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
-import io.tidewater.derived.build.DeadRowCheck;
 import io.tidewater.derived.build.Derivation;
 import io.tidewater.derived.build.Handoff;
 import io.tidewater.derived.build.PieceMaintenance;
@@ -58,7 +57,6 @@ public final class StageService implements DerivedStages, AutoCloseable {
     private final StageDependencies parts;
     private final Function<TableDefinition, List<PieceKind.Binding>> bindings;
     private final Function<TableDefinition, StageId> otherFolder;
-    private final DeadRowCheck deadRows;
     private final StageThreads workers;
     private final PieceMaintenance.Shared shared;
     private final PieceReader reader;
@@ -85,9 +83,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
     public StageService(
             StageDependencies parts,
             Function<TableDefinition, List<PieceKind.Binding>> bindings,
-            Function<TableDefinition, StageId> otherFolder,
-            DeadRowCheck deadRows) {
-        this.deadRows = deadRows;
+            Function<TableDefinition, StageId> otherFolder) {
         this.otherFolder = otherFolder;
         this.parts = parts;
         this.bindings = bindings;
@@ -230,7 +226,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
                     trimming.wake();
                     listeners.forEach(listener -> listener.accept(table.id()));
                 };
-                stage = new Derivation(table.id(), binding, reached, shared, workers, deadRows, announce, () -> {
+                stage = new Derivation(table.id(), binding, reached, shared, workers, announce, () -> {
                     keepUnsavedRows(table.id());
                     copying.wake();
                 });

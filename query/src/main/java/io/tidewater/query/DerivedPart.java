@@ -8,7 +8,6 @@ import io.tidewater.derived.read.RawRows;
 import io.tidewater.derived.resolved.ListedDeletes;
 import io.tidewater.derived.resolved.ListedReads;
 import io.tidewater.derived.resolved.ResolverService;
-import io.tidewater.derived.resolved.SavedDeadRows;
 import io.tidewater.derived.search.IndexKind;
 import io.tidewater.derived.search.IndexReads;
 import io.tidewater.derived.view.ViewKind;
@@ -52,8 +51,7 @@ final class DerivedPart implements AutoCloseable {
                                         .map(view -> ViewKind.bind(table, view, parts.engine(), layouts, memory)),
                                 table.indexes().stream().map(index -> IndexKind.bind(index, parts.engine(), memory)))
                         .toList(),
-                ResolverService::idOf,
-                SavedDeadRows::mayLeaveOut);
+                ResolverService::idOf);
         this.resolvers = new ResolverService(parts, cuts, stages);
         this.views = new ViewReads(stages.reader(), stages.route(), raw);
         this.deadLists = new ListedReads(parts, views);

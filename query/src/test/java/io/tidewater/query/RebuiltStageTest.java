@@ -9,7 +9,6 @@ import io.tidewater.derived.StageService;
 import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.piece.PieceKind;
 import io.tidewater.derived.resolved.ResolverService;
-import io.tidewater.derived.resolved.SavedDeadRows;
 import io.tidewater.derived.view.ViewKind;
 import io.tidewater.derived.view.ViewLayouts;
 import io.tidewater.peers.testing.LoopbackNode;
@@ -78,11 +77,8 @@ class RebuiltStageTest {
                 engine,
                 table.scans(engine));
         ViewCompiler compiler = new ViewCompiler(engine);
-        StageService stages = new StageService(
-                parts,
-                definition -> bindings(definition, parts, compiler),
-                ResolverService::idOf,
-                SavedDeadRows::mayLeaveOut);
+        StageService stages =
+                new StageService(parts, definition -> bindings(definition, parts, compiler), ResolverService::idOf);
         LoopbackNode.introduce(List.of(node));
         stages.start();
         table.setMember("n1", Member.State.UP);

@@ -73,24 +73,6 @@ class StageWatermarksTest {
         assertThat(cluster.watermarks(fragile.id())[0]).isEqualTo(Position.of(2, 0));
     }
 
-    /** A known issue: it should say what its predecessor did. A leader gives no figure that is below its start record. */
-    @Test
-    void expectedFailureOfAFailedViewsWatermarkUnderALaterLeader() {
-        ViewDefinition fragile = Readings.view(105, "SELECT sum(CAST(note AS INTEGER)) AS total FROM readings");
-        cluster.table.define(Readings.table(2, 0, List.of(fragile), List.of()));
-        write(10);
-        cluster.awaitCaughtUp(fragile.id());
-        cluster.table.write(
-                0, new BatchBuilder(List.of(Readings.NOTE)).addRow("many").build());
-        await("it fails", () -> cluster.progress(0, fragile.id()).reason().contains("partition 0"));
-        assertThat(cluster.watermarks(fragile.id())[0]).isEqualTo(Position.of(1, 10));
-
-        cluster.table.move(0, "n2");
-
-        await("it fails again", () -> cluster.progress(0, fragile.id()).reason().contains("partition 0"));
-        assertThat(cluster.watermarks(fragile.id())[0]).isLessThan(Position.of(1, 10));
-    }
-
     private void createIndex() {
         cluster.table.define(Readings.table(2, 0, List.of(), List.of(Readings.INDEX)));
     }

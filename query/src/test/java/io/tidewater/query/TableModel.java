@@ -1,5 +1,6 @@
 package io.tidewater.query;
 
+import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -19,6 +20,7 @@ import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.testing.ReadOnlyCluster;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Cluster;
@@ -59,6 +61,9 @@ final class TableModel {
     private final List<HotBatch> rows = new ArrayList<>();
     private final List<Assignment> assignments = new ArrayList<>();
     private final Map<String, Member> members = new HashMap<>();
+    /** A scan may leave out the rows that fail its filters, or may not. */
+    volatile boolean appliesFilters;
+
     private final ReadOnlyCluster controller = new ReadOnlyCluster(() -> this.state);
     private final List<LongConsumer> progressListeners = new CopyOnWriteArrayList<>();
     private final List<LongConsumer> versionListeners = new CopyOnWriteArrayList<>();
@@ -288,8 +293,22 @@ final class TableModel {
                 : request.fragment();
         EngineStatement statement = fragment.statement();
         return new Scanned(engine.run(
-                new EngineStatement(statement.sql(), statement.parameters(), Map.of(fragment.inputName(), input)),
+                new EngineStatement(
+                        statement.sql(),
+                        statement.parameters(),
+                        Map.of(fragment.inputName(), filtered(input, request))),
                 deadline));
+    }
+
+    private Input filtered(Input.TableRows input, ScanRequest request) {
+        if (!appliesFilters) {
+            return input;
+        }
+        List<ColumnBatch> kept = new ArrayList<>();
+        RowFilter filter = new RowFilter(request.columns(), request.filters(), request.columns(), kept::add);
+        filter.addAll(input.hot(), () -> {});
+        filter.flush();
+        return new Input.Batches(Results.columnsOf(request.columns()), kept);
     }
 
     private record Scanned(BatchStream stream) implements Scans.Result {

@@ -92,6 +92,29 @@ class DeadRowFaultsTest {
     }
 
     @Test
+    void aViewPassesALiveRowOnWhichItFailsAndIsRightOnceThatIsReplaced() throws Exception {
+        client.query(
+                "CREATE TABLE mended (id BIGINT, day DATE, wh INTEGER, PRIMARY KEY (id, day)) WITH (partitions = 1, time = day)");
+        client.query(
+                "CREATE MATERIALIZED VIEW mended_days AS SELECT day, sum(wh * 3600)::BIGINT AS joules FROM mended GROUP BY 1");
+        client.query(
+                "INSERT INTO mended SELECT range, DATE '2026-01-01' + (range % 2)::INTEGER, if(range = 7, 2147483647, 1) FROM range(100)");
+        await("view:mended_days", "mended");
+        String ofDay = "SELECT joules FROM mended_days WHERE day = DATE '2026-01-0%s'";
+        assertThat(valueOf(ofDay.formatted(1))).isEqualTo(50 * 3600L);
+        assertThatThrownBy(() -> valueOf(ofDay.formatted(2))).hasMessageContaining("Overflow");
+
+        client.query("INSERT INTO mended VALUES (7, DATE '2026-01-02', 2)");
+
+        assertThat(valueOf(ofDay.formatted(1))).isEqualTo(50 * 3600L);
+        assertThat(valueOf(ofDay.formatted(2))).isEqualTo(51 * 3600L);
+        await("durable", "mended");
+        awaitSavedLists();
+        assertThat(valueOf(ofDay.formatted(1))).isEqualTo(50 * 3600L);
+        assertThat(valueOf(ofDay.formatted(2))).isEqualTo(51 * 3600L);
+    }
+
+    @Test
     void aViewPassesManyDeadRowsInOneGo() throws Exception {
         client.query("CREATE TABLE spoiled (wh INTEGER) WITH (partitions = 1)");
         client.query("INSERT INTO spoiled SELECT [2147483647 - range, 2, 1][range % 3 + 1] FROM range(1500)");

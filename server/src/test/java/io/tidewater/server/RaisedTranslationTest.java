@@ -11,7 +11,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What PostgreSQL's dialect means before and after the cluster is raised to level 6. */
+/** What PostgreSQL's dialect means before and after the cluster is raised. */
 class RaisedTranslationTest {
     private static final String QUOTIENT =
             SqlDialect.POSTGRES.mark("SELECT max((to_months(n) / n)::text) AS share FROM terms");
@@ -24,6 +24,10 @@ class RaisedTranslationTest {
         cluster.sql(0, "CREATE TABLE terms (n INTEGER) WITH (partitions = 1)");
         cluster.sql(0, "INSERT INTO terms VALUES (49)");
         cluster.sql(0, "CREATE MATERIALIZED VIEW earlier AS " + QUOTIENT);
+        cluster.sql(0, "CREATE TABLE gone (n INTEGER) WITH (partitions = 1)");
+        cluster.sql(0, "INSERT INTO gone VALUES (49)");
+        cluster.sql(0, "CREATE MATERIALIZED VIEW of_gone AS " + QUOTIENT.replace("terms", "gone"));
+        cluster.sql(0, "DROP TABLE gone CASCADE");
         for (int run = 0; run < 3; run++) {
             assertThat(cluster.sql(0, QUOTIENT).toString()).contains("30 days");
         }
@@ -43,9 +47,17 @@ class RaisedTranslationTest {
         assertThat(cluster.sql(0, "FROM later").toString()).contains("1 mon");
     }
 
-    /** Its SELECT now gives one month. */
     @Test
-    void expectedFailureAnEarlierViewKeepsDuckDbsQuotient() {
-        assertThat(cluster.sql(0, "FROM earlier").toString()).contains("30 days");
+    void anEarlierViewIsMadeAgainByTheRaise() {
+        for (int node = 0; node < InProcessCluster.NODES; node++) {
+            assertThat(cluster.sql(node, "FROM earlier").toString()).contains("1 mon");
+        }
+    }
+
+    @Test
+    void soIsTheViewOfATableThatWasDroppedMeanwhile() {
+        cluster.sql(0, "UNDROP TABLE gone");
+
+        assertThat(cluster.sql(1, "FROM of_gone").toString()).contains("1 mon");
     }
 }

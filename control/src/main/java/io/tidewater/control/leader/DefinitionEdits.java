@@ -12,6 +12,7 @@ import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.PlainView;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.table.ViewDefinition;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -93,9 +94,20 @@ final class DefinitionEdits {
             }
             case Command.DropTable(long tableId, long _) -> draft.tables().remove(tableId);
             case Command.SetCredential credential -> draft.setCredentials(credential.applyTo(draft.credentials()));
-            case Command.RaiseLevel(int level) ->
+            case Command.RaiseLevel(int level) -> {
                 draft.setMetadata(draft.metadata().raisedTo(level));
+                changedByRaise(level, draft).forEach(table -> apply(new Command.AlterTable(table), draft, planner));
+            }
         }
+    }
+
+    /** The next revisions of the tables that a raise to this level changes, dropped ones included. */
+    static List<TableDefinition> changedByRaise(int level, StateDraft draft) {
+        return draft.tables().values().stream()
+                .map(StateDraft.Table::definition)
+                .filter(table -> table.raisedTo(level).revision() != table.revision())
+                .map(table -> table.raisedTo(level))
+                .toList();
     }
 
     /** Makes the draft's tables, credentials, history and feature level those of the record. */
@@ -144,6 +156,13 @@ final class DefinitionEdits {
                             ErrorCode.UNAVAILABLE,
                             "An outage of the object store has interrupted the change of %s; try again"
                                     .formatted(table.name()))
+                    .withRetryAfterMillis(0);
+        }
+        if (draft.metadata().featureLevel() >= ViewDefinition.LEVEL
+                && table.views().stream()
+                        .filter(view -> current.definition().views().stream().noneMatch(old -> old.id() == view.id()))
+                        .anyMatch(view -> view.featureLevel() != null && !view.isCurrent())) {
+            return Problem.of(ErrorCode.UNAVAILABLE, "The cluster's feature level was raised meanwhile; try again")
                     .withRetryAfterMillis(0);
         }
         if (current.size() != table.partitionCount()) {

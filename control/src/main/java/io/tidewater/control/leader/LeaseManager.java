@@ -82,7 +82,9 @@ final class LeaseManager {
             case Command.AlterTable(TableDefinition table) -> isUnsettled(table, draft);
             case Command.MoveViews(TableDefinition from, TableDefinition to) ->
                 isUnsettled(from, draft) || isUnsettled(to, draft);
-            case Command.DropTable _, Command.SetCredential _, Command.RaiseLevel _ -> false;
+            case Command.RaiseLevel(int level) ->
+                DefinitionEdits.changedByRaise(level, draft).stream().anyMatch(table -> isUnsettled(table, draft));
+            case Command.DropTable _, Command.SetCredential _ -> false;
         };
     }
 

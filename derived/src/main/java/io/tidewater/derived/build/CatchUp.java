@@ -1,5 +1,6 @@
 package io.tidewater.derived.build;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
@@ -7,7 +8,6 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceKind;
-import io.tidewater.scan.RowMask;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Task;
@@ -17,7 +17,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fills the gaps that the {@link LiveBuilder} leaves, from the hot tier where it can and else from files. New rows do not
  * add to its work, so it ends however slow it is. A failing partition is singled out and tried again on its own, so it delays
- * no other.
+ * no other. A view passes the rows on which its SQL fails, with pieces that name them as {@linkplain Piece#uncomputed uncomputed}.
  */
 final class CatchUp implements Task.Step {
 
@@ -34,6 +33,9 @@ final class CatchUp implements Task.Step {
 
     /** Nothing tells how large a piece some rows will make, so steps start small and grow. */
     private static final int FIRST_STEP_DIVISOR = 8;
+
+    /** Each takes dozens of scans to find. Once a step has so many, its other failing parts stay uncomputed as they are. */
+    private static final int MAX_SINGLED_OUT_ROWS = 8;
 
     /** What a catch-up tells its stage. */
     interface Listener {
@@ -48,30 +50,27 @@ final class CatchUp implements Task.Step {
     private final HistoricalRows history;
     private final PieceKind.Limits limits;
     private final PieceKind kind;
-    private final Supplier<RowMask> dispensable;
     private final Listener listener;
     private final PartitionBackoff failures = new PartitionBackoff();
 
     private long stepRows;
     private CatchUpRanges backlog = CatchUpRanges.EMPTY;
     private long doneRows;
+    private int uncomputedInStep;
+
+    /** If new rows keep failing, they are taken a few times a second and not one step after another. */
+    private Deadline restUntil = Deadline.afterMillis(0);
+
     private volatile String progress = "";
 
     /** Partitions whose new rows are left alone for now, since too many pieces are waiting behind their gaps. */
     private volatile Set<Integer> parked = Set.of();
 
-    CatchUp(
-            DerivationState state,
-            PieceMaker maker,
-            HistoricalRows history,
-            PieceKind kind,
-            Supplier<RowMask> dispensable,
-            Listener listener) {
+    CatchUp(DerivationState state, PieceMaker maker, HistoricalRows history, PieceKind kind, Listener listener) {
         this.state = state;
         this.maker = maker;
         this.history = history;
         this.kind = kind;
-        this.dispensable = dispensable;
         this.limits = kind.limits();
         this.stepRows = Math.max(1, limits.backfillStepRows() / FIRST_STEP_DIVISOR);
         this.listener = listener;
@@ -97,6 +96,9 @@ final class CatchUp implements Task.Step {
             doneRows = 0;
             progress = "";
             return failures.reason().isEmpty() ? Task.SLEEP : POLL_MILLIS;
+        }
+        if (!restUntil.hasPassed()) {
+            return restUntil.remainingMillis();
         }
         List<UnsavedChain.Link> links = state.links();
         long readyBytes = UnsavedChain.sizeBytes(
@@ -135,7 +137,11 @@ final class CatchUp implements Task.Step {
         }
         noteProgress(backlog.rowCount());
         if (!backlog.ranges().isEmpty()) {
-            build(backlog.only(state.byGroup(backlog.ranges()).getFirst()).nextStep(stepRows), null);
+            uncomputedInStep = 0;
+            build(backlog.only(state.byGroup(backlog.ranges()).getFirst()).nextStep(stepRows));
+            if (uncomputedInStep > 0 && backlog.ranges().isEmpty()) {
+                restUntil = Deadline.afterMillis(POLL_MILLIS);
+            }
         }
     }
 
@@ -157,16 +163,13 @@ final class CatchUp implements Task.Step {
         return gaps.onlyPartitions(partition -> !planned.contains(partition));
     }
 
-    /** @param dead the rows that it may leave out, once a step has failed */
-    private void build(PositionRanges step, @Nullable RowMask dead) throws IOException {
+    private void build(PositionRanges step) throws IOException {
         if (!failures.isDue(step.partition(0), Threads.nowMillis())) {
             return;
         }
         long rows = backlog.only(step).rowCount();
         try {
-            Piece piece = dead == null || dead.listed().isEmpty()
-                    ? history.build(step, null)
-                    : history.buildWithoutFailing(step, dead);
+            Piece piece = history.build(step);
             long fittingRows = (long) ((double) rows * limits.fullBytes() / piece.sizeBytes());
             if (2 * rows >= stepRows) {
                 stepRows = Math.clamp(Math.min(4 * stepRows, fittingRows), 1, limits.backfillStepRows());
@@ -177,14 +180,17 @@ final class CatchUp implements Task.Step {
                 stepRows = Math.max(1, rows / 4);
             } else if (e.code().isTransient() || e.code() == ErrorCode.CUT_EXPIRED) {
                 throw e;
-            } else if (dead == null && QueryErrors.isDueToSql(e) && mayLeaveOutRows()) {
-                build(step, dispensable.get());
+            } else if (QueryErrors.isDueToSql(e)
+                    && kind.passesFailingRows()
+                    && (rows <= 1 || uncomputedInStep >= MAX_SINGLED_OUT_ROWS)) {
+                uncomputedInStep++;
+                finish(step, maker.uncomputed(step, false));
             } else if (step.size() > 1) {
                 int middle = step.partition(step.size() / 2);
-                build(step.onlyPartitions(partition -> partition < middle), dead);
-                build(step.onlyPartitions(partition -> partition >= middle), dead);
+                build(step.onlyPartitions(partition -> partition < middle));
+                build(step.onlyPartitions(partition -> partition >= middle));
             } else {
-                narrowOrSetAside(step, dead, e);
+                narrowOrSetAside(step, e);
             }
         }
     }
@@ -202,28 +208,27 @@ final class CatchUp implements Task.Step {
      * A leader has no watermark before its start record, so a row after that must not hold back those before it. Nor may dead
      * rows stop a view by failing only together with others, as in a sum.
      */
-    private void narrowOrSetAside(PositionRanges failed, @Nullable RowMask dead, TidewaterException cause)
-            throws IOException {
+    private void narrowOrSetAside(PositionRanges failed, TidewaterException cause) throws IOException {
         int partition = failed.partition(0);
         CatchUpRanges rows = backlog.only(failed);
         long start = Position.of(Position.epoch(failed.through(0)), 0);
         if (failed.after(0) < start && start < failed.through(0)) {
-            build(PositionRanges.of(partition, failed.after(0), start), dead);
-            build(PositionRanges.of(partition, start, failed.through(0)), dead);
-        } else if (!QueryErrors.isDueToSql(cause) || dead == null || rows.rowCount() <= 1) {
+            build(PositionRanges.of(partition, failed.after(0), start));
+            build(PositionRanges.of(partition, start, failed.through(0)));
+        } else if (!QueryErrors.isDueToSql(cause) || !mayPassInParts() || rows.rowCount() <= 1) {
             setAside(partition, failed.after(0), cause);
         } else {
             PositionRanges first = rows.nextStep(rows.rowCount() / 2);
-            build(first, dead);
-            build(failed.minus(first), dead);
+            build(first);
+            build(failed.minus(first));
         }
     }
 
-    /** Pieces that name their rows, as an index's do, also serve cuts at which a dead row lives. */
-    private boolean mayLeaveOutRows() {
+    /** A view that stops at failing rows gains from smaller pieces only if some of those may be dead. */
+    private boolean mayPassInParts() {
         TableDefinition table = maker.table();
-        return (table.primaryKey() != null || !table.deletions().isEmpty())
-                && !kind.pieceColumns(table).contains(Column.POSITION);
+        return kind.passesFailingRows()
+                || (!table.isAppendOnly() && !kind.pieceColumns(table).contains(Column.POSITION));
     }
 
     private void setAside(int partition, long after, TidewaterException cause) {

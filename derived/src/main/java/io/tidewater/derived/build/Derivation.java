@@ -101,7 +101,6 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
             long[] reachedBefore,
             PieceMaintenance.Shared shared,
             StageThreads workers,
-            DeadRowCheck deadRows,
             Runnable onAdvance,
             Runnable onSaved) {
         this.id = new StageId(tableId, binding.storageId());
@@ -122,7 +121,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         this.manifests = new ManifestStore(id, reachedBefore.length, parts, workers, this::committedHere);
         PieceMaker maker = new PieceMaker(tableId, kind, parts, shared.slabs());
         HistoricalRows history = new HistoricalRows(kind, maker, parts);
-        this.catchUp = new CatchUp(state, maker, history, kind, () -> deadRows.mayLeaveOut(shared, id), this);
+        this.catchUp = new CatchUp(state, maker, history, kind, this);
         LiveBuilder live = new LiveBuilder(marks, state, maker, catchUp, piece -> append(piece, false), this::noteGaps);
         this.maintenance = new PieceMaintenance(id, kind, shared, state, maker, history, this::commit);
         PieceCollector collector = new PieceCollector(

@@ -10,24 +10,18 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceKind;
-import io.tidewater.scan.RowList;
-import io.tidewater.scan.RowMask;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.engine.BatchStream;
-import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the rows of partitions that this node leads from whichever tier has them. Files hold every node's rows, so the nodes
@@ -88,37 +82,13 @@ final class HistoricalRows {
         return rows.build();
     }
 
-    /** @param mask null for all the rows */
-    Piece build(PositionRanges ranges, @Nullable RowMask mask) throws IOException {
+    Piece build(PositionRanges ranges) throws IOException {
         TableDefinition table = maker.table();
         Cut cut = cutThrough(ranges, table);
-        ScanRequest request = new ScanRequest(cut, ranges, kind.inputColumns(table), List.of(), null).with(mask);
+        ScanRequest request = new ScanRequest(cut, ranges, kind.inputColumns(table), List.of(), null);
         try (BatchStream rows = parts.scans().scan(request, PieceMaker.workDeadline())) {
             return maker.build(new Input.Stream(rows), ranges, cut.floors().highest(), table);
         }
-    }
-
-    /** Leaves out just those of the dead rows on which the stage fails. Any other may later be subtracted, and so must count. */
-    Piece buildWithoutFailing(PositionRanges ranges, RowMask dead) throws IOException {
-        // If a live row fails too, this says so before the search.
-        build(ranges, dead.inverted()).close();
-        TableDefinition table = maker.table();
-        List<Column> inputs = kind.inputColumns(table);
-        List<Column> columns = new ArrayList<>(inputs);
-        Stream.of(Column.PARTITION, Column.POSITION)
-                .filter(place -> inputs.stream().noneMatch(column -> column.fieldId() == place.fieldId()))
-                .forEach(columns::add);
-        FailingRows failing = new FailingRows(inputs, rows -> maker.failsOn(rows, table));
-        ScanRequest request = new ScanRequest(cutThrough(ranges, table), ranges, columns, List.of(), null).with(dead);
-        // The search is slow, and a scan must not wait for it.
-        try (Engine.Spool spool = parts.engine().materialize(parts.scans().scan(request, PieceMaker.workDeadline()));
-                BatchStream rows = spool.read()) {
-            for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {
-                failing.search(batch);
-            }
-        }
-        RowList left = RowList.of(failing.found(), Long.MIN_VALUE, Long.MAX_VALUE);
-        return build(ranges, RowMask.only(table.timeFieldId(), List.of(left)).inverted());
     }
 
     /** What the catalog may have removed. A cut that lacks these cannot be read in full. */

@@ -238,6 +238,12 @@ public final class PieceMaintenance {
             replace(expired, null, floorMicros);
             return 0;
         }
+        for (Manifest.Entry entry : mine) {
+            if (hidesExpiredRows(entry, expiry, floorMicros)) {
+                mergeSaved(List.of(entry), floorMicros);
+                return 0;
+            }
+        }
         keptApart.retainAll(mine.stream().map(Manifest.Entry::key).toList());
         List<Manifest.Entry> inputs = policy.toMergeSaved(
                 mine.stream().filter(piece -> !keptApart.contains(piece.key())).toList());
@@ -253,6 +259,22 @@ public final class PieceMaintenance {
             keptApart.add(inputs.getFirst().key());
         }
         return 0;
+    }
+
+    /** A piece with uncomputed ranges has no bounds in the manifest. It must go on naming them, but not keep its own rows for ever. */
+    private boolean hidesExpiredRows(Manifest.Entry entry, PieceExpiry expiry, long floorMicros) {
+        if (expiry.equals(PieceExpiry.NONE) || entry.bounds().high(expiry.fieldId()) != Long.MAX_VALUE) {
+            return false;
+        }
+        try (Piece piece = saved.open(entry, PieceMaker.workDeadline())) {
+            return piece.floorMicros() < floorMicros && expiry.removesAll(piece.bounds());
+        } catch (TidewaterException e) {
+            if (e.code() != ErrorCode.NOT_FOUND) {
+                throw e;
+            }
+            // The merge reports it as lost.
+            return true;
+        }
     }
 
     private void mergeSaved(List<Manifest.Entry> inputs, long floorMicros) throws IOException {

@@ -4,7 +4,6 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.piece.HotStep;
@@ -14,12 +13,9 @@ import io.tidewater.derived.piece.PieceKind;
 import io.tidewater.derived.piece.PieceWriter;
 import io.tidewater.derived.piece.SlabAllocator;
 import io.tidewater.scan.engine.Input;
-import io.tidewater.scan.engine.QueryErrors;
-import io.tidewater.scan.engine.Results;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +26,9 @@ public final class PieceMaker {
 
     /** How much larger than in the log a step's rows may be once they are decoded. */
     private static final int MAX_GROWTH = 4;
+
+    /** Every read carries them. A merge that would have more is left uncomputed as a whole. */
+    private static final int MAX_UNCOMPUTED_RANGES = 1_024;
 
     private final long tableId;
     private final PieceKind kind;
@@ -91,22 +90,11 @@ public final class PieceMaker {
         }
     }
 
-    /** Whether the stage's SQL fails on these rows, which have its input columns. */
-    boolean failsOn(ColumnBatch rows, TableDefinition table) {
-        try (PieceWriter out = writer(table, false)) {
-            kind.build(
-                    new Input.Batches(Results.columnsOf(kind.inputColumns(table)), List.of(rows)),
-                    table,
-                    out,
-                    workDeadline());
-            return false;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        } catch (TidewaterException e) {
-            if (QueryErrors.isDueToSql(e)) {
-                return true;
-            }
-            throw e;
+    /** A piece that leaves all these ranges to its readers. */
+    Piece uncomputed(PositionRanges ranges, boolean isForStore) throws IOException {
+        TableDefinition table = table();
+        try (PieceWriter out = writer(table, isForStore)) {
+            return out.finish(ranges, ranges, Floors.NO_TIME, table.schema().lastFieldId());
         }
     }
 
@@ -114,11 +102,16 @@ public final class PieceMaker {
     Piece merge(List<Piece> pieces, long floorMicros, boolean isForStore) throws IOException {
         TableDefinition table = table();
         PositionRanges ranges = PositionRanges.EMPTY;
+        PositionRanges uncomputed = PositionRanges.EMPTY;
         long highestFloor = floorMicros;
         for (Piece piece : pieces) {
             ranges = ranges.plus(piece.ranges());
+            uncomputed = uncomputed.plus(piece.uncomputed());
             highestFloor = Math.max(highestFloor, piece.floorMicros());
             PieceKind.requireKnownField(piece.lastFieldId(), table);
+        }
+        if (uncomputed.size() > ranges.size() + MAX_UNCOMPUTED_RANGES) {
+            return uncomputed(ranges, isForStore);
         }
         List<Piece> withRows =
                 pieces.stream().filter(piece -> piece.rowCount() > 0).toList();
@@ -129,7 +122,8 @@ public final class PieceMaker {
                 // The new piece's checksums would vouch for any damage that came while they were read.
                 withRows.forEach(piece -> piece.checkAgainAfter(0));
             }
-            Piece piece = out.finish(ranges, highestFloor, table.schema().lastFieldId());
+            Piece piece =
+                    out.finish(ranges, uncomputed, highestFloor, table.schema().lastFieldId());
             mergedBytes.add(piece.sizeBytes());
             return piece;
         }

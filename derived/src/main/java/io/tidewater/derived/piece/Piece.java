@@ -1,6 +1,7 @@
 package io.tidewater.derived.piece;
 
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.Since;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.objects.CheckedFile;
@@ -11,6 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -33,6 +35,7 @@ public final class Piece implements AutoCloseable {
     /**
      * @param floorMicros rows below this retention floor may be missing
      * @param lastFieldId of the table when the piece was made: a column up to it that the blocks lack had been dropped
+     * @param uncomputed see {@link Piece#uncomputed}; null if there are none
      */
     record Footer(
             PositionRanges ranges,
@@ -40,7 +43,8 @@ public final class Piece implements AutoCloseable {
             int lastFieldId,
             RowBounds bounds,
             List<Block> blocks,
-            Map<String, Section> sections) {}
+            Map<String, Section> sections,
+            @Since(7) @Nullable PositionRanges uncomputed) {}
 
     /** Where a piece's blocks are. */
     interface Body {
@@ -98,6 +102,16 @@ public final class Piece implements AutoCloseable {
 
     public PositionRanges ranges() {
         return footer.ranges();
+    }
+
+    /** The parts of its ranges on which the view failed. It has nothing of their rows, so a reader computes them from the table. */
+    public PositionRanges uncomputed() {
+        return Objects.requireNonNullElse(footer.uncomputed(), PositionRanges.EMPTY);
+    }
+
+    /** By these, a read may skip all of its ranges. {@link #bounds} say nothing of the uncomputed ones. */
+    public RowBounds boundsOfRanges() {
+        return footer.uncomputed() == null ? bounds() : RowBounds.UNKNOWN;
     }
 
     public long floorMicros() {

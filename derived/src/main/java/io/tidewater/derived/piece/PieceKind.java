@@ -76,6 +76,11 @@ public interface PieceKind {
     /** Writes what {@link #build} would make of all the pieces' rows. It may leave out those that have expired. */
     void merge(List<Piece> pieces, PieceExpiry expiry, PieceWriter out, Deadline deadline) throws IOException;
 
+    /** Whether its pieces may name ranges on which it fails as {@linkplain Piece#uncomputed uncomputed}. Otherwise it stops at them. */
+    default boolean passesFailingRows() {
+        return false;
+    }
+
     /** Does what the first read of a saved piece would otherwise have to wait for. */
     default void prepare(Piece piece) {}
 

@@ -150,12 +150,19 @@ public final class PieceWriter implements AutoCloseable {
 
     /** See {@link Piece.Footer}. The caller owns the piece. */
     public Piece finish(PositionRanges ranges, long floorMicros, int lastFieldId) throws IOException {
+        return finish(ranges, PositionRanges.EMPTY, floorMicros, lastFieldId);
+    }
+
+    /** The same for a piece that lacks the rows of {@linkplain Piece#uncomputed some of its ranges}. */
+    public Piece finish(PositionRanges ranges, PositionRanges uncomputed, long floorMicros, int lastFieldId)
+            throws IOException {
         endBlock();
         RowBounds bounds = blocks.stream()
                 .map(Piece.Block::bounds)
                 .reduce(RowBounds::union)
                 .orElse(RowBounds.UNKNOWN);
-        Piece.Footer footer = new Piece.Footer(ranges, floorMicros, lastFieldId, bounds, blocks, sections);
+        Piece.Footer footer = new Piece.Footer(
+                ranges, floorMicros, lastFieldId, bounds, blocks, sections, uncomputed.isEmpty() ? null : uncomputed);
         Piece piece = slabs == null || output != null ? finishFile(footer) : finishInMemory(footer, slabs);
         if (attachment != null) {
             piece.attachUnwritten(attachment);

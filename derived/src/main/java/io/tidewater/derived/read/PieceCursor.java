@@ -139,6 +139,7 @@ final class PieceCursor implements AutoCloseable {
             stage.reloadSoon();
         }
         for (TailCover.Part part : cover.parts) {
+            uncovered = uncovered.plus(part.piece().uncomputed());
             if (part.piece().rowCount() > 0
                     && copier.rangeFilter.mayMatch(part.piece().bounds())) {
                 unsaved.add(part);
@@ -147,7 +148,7 @@ final class PieceCursor implements AutoCloseable {
         HotTail hot = HotTail.of(cover.left(), stage, plan.selection(), parts, deadline);
         hotBlocks.addAll(hot.blocks());
         hotLastFieldId = hot.lastFieldId();
-        uncovered = cover.left().minus(hot.ranges());
+        uncovered = uncovered.plus(cover.left().minus(hot.ranges()));
         return new ReadProtocol.Opened(isPlanOld ? manifest.version() : 0, null, snapshot.handoffs());
     }
 
@@ -228,7 +229,7 @@ final class PieceCursor implements AutoCloseable {
     private ReadProtocol.Progress progress() {
         PositionRanges left = uncovered;
         for (TailCover.Part part : unsaved) {
-            left = left.plus(part.ranges());
+            left = left.plus(part.ranges().minus(part.piece().uncomputed()));
         }
         int nextBlock = scan != null ? scan.nextBlock() : savedDone == 0 ? share.firstBlock() : 0;
         return new ReadProtocol.Progress(left, savedDone, nextBlock);
@@ -244,6 +245,8 @@ final class PieceCursor implements AutoCloseable {
             isInsideUnsaved = !hotBlocks.isEmpty();
         } else if (scan != null) {
             if (!readBlock(scan)) {
+                // Not before its end, since another node may have to go on in it.
+                uncovered = openSaved == null ? uncovered : uncovered.plus(openSaved.uncomputed());
                 endPiece();
             }
         } else if (!unsaved.isEmpty()) {

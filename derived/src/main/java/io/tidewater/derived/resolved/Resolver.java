@@ -271,7 +271,7 @@ final class Resolver implements AutoCloseable {
         }
     }
 
-    /** Pieces beyond the cut count too: a view leaves out a row on which it fails once that is dead, though it lives at the cut. */
+    /** Pieces beyond the cut count too: before level 7, a view's pieces left out a dead row on which it failed, though it lives at the cut. */
     private static boolean hasPartials(List<ResolvedPiece> chain, ResolverProtocol.Question question) {
         return chain.stream()
                 .allMatch(piece -> piece.hasPartialsOf(question.viewId())

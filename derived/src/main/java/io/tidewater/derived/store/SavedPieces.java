@@ -81,7 +81,7 @@ public final class SavedPieces implements AutoCloseable {
         } finally {
             Files.deleteIfExists(file);
         }
-        return new Manifest.Entry(key, piece.sizeBytes(), nodeId, piece.bounds());
+        return new Manifest.Entry(key, piece.sizeBytes(), nodeId, piece.boundsOfRanges());
     }
 
     /** The caller closes the piece. It fails with NOT_FOUND if the object is gone, or a fresh copy of it proved damaged. */

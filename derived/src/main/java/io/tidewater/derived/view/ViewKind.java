@@ -264,6 +264,11 @@ public final class ViewKind implements PieceKind {
     }
 
     @Override
+    public boolean passesFailingRows() {
+        return view.isCurrent();
+    }
+
+    @Override
     public PieceFinder finder(PieceSelection selection) {
         Rollup totals = selection.totals();
         return totals == null ? PieceFinder.ALL : new PartialTotals(totals, layout().shown());

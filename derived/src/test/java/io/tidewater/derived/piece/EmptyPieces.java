@@ -10,7 +10,7 @@ public final class EmptyPieces {
     private EmptyPieces() {}
 
     public static Piece of(PositionRanges ranges) {
-        Piece.Footer footer = new Piece.Footer(ranges, Floors.NO_TIME, 0, RowBounds.UNKNOWN, List.of(), Map.of());
+        Piece.Footer footer = new Piece.Footer(ranges, Floors.NO_TIME, 0, RowBounds.UNKNOWN, List.of(), Map.of(), null);
         return Piece.inMemory(footer, List.of(), () -> {});
     }
 }

@@ -128,6 +128,20 @@ public record TableDefinition(
         return withSameColumns(leastVersion, deletions);
     }
 
+    /**
+     * The table once the cluster has this feature level: the next revision if it has views from before {@link ViewDefinition#LEVEL},
+     * and otherwise this. If one of them is built again, a new schema version ends the table's mirrors.
+     */
+    public TableDefinition raisedTo(int featureLevel) {
+        if (featureLevel < ViewDefinition.LEVEL || views.stream().allMatch(ViewDefinition::isCurrent)) {
+            return this;
+        }
+        boolean rebuilds = views.stream().anyMatch(view -> view.madeCurrent().layoutChanges() != view.layoutChanges());
+        return (rebuilds ? skipping(0).toBuilder() : next())
+                .views(views.stream().map(ViewDefinition::madeCurrent).toList())
+                .build();
+    }
+
     /** The next revision. The deletion's version must be the next. */
     public TableDefinition withDeletion(Deletion deletion) {
         return withSameColumns(

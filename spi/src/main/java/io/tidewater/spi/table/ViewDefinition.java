@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param id positive, drawn at random, and never used again
  * @param sql its SELECT
  * @param schemaVersion the table's schema that the SELECT's names refer to
- * @param layoutChanges how often its {@link #expiryBucket} has changed or rows were erased. Each time, its pieces get a new name in the store
- * @param featureLevel the cluster's when the view was made, or null below 6. Its pieces must agree, so it is always translated for that level
+ * @param layoutChanges how often its {@link #expiryBucket} has changed, rows were erased or a raise made it again. Each time, its pieces get a new name in the store
+ * @param featureLevel the cluster's when the view was last made, or null below 6. Its pieces must agree, so it is always translated for that level
  */
 public record ViewDefinition(
         long id,
@@ -22,6 +22,9 @@ public record ViewDefinition(
         int schemaVersion,
         int layoutChanges,
         @Since(6) @Nullable Integer featureLevel) {
+    /** The pieces of a view from before this feature level may be wrong, or may lack a row without saying so. */
+    public static final int LEVEL = 7;
+
     private static final int MIN_BUCKETS_RETAINED = 16;
 
     public ViewDefinition(long id, String name, String sql, int schemaVersion) {
@@ -52,6 +55,17 @@ public record ViewDefinition(
     /** The same view, with none of its stored rows. */
     ViewDefinition rebuilt() {
         return new ViewDefinition(id, name, sql, schemaVersion, layoutChanges + 1, featureLevel);
+    }
+
+    /** Whether it is of {@link #LEVEL} or later. */
+    public boolean isCurrent() {
+        return featureLevel != null && featureLevel >= LEVEL;
+    }
+
+    /** The view at {@link #LEVEL}. It keeps its stored rows only if they cannot be wrong. */
+    ViewDefinition madeCurrent() {
+        int changes = layoutChanges + (SimpleRollups.includes(sql) ? 0 : 1);
+        return isCurrent() ? this : new ViewDefinition(id, name, sql, schemaVersion, changes, LEVEL);
     }
 
     public String stageName() {

@@ -1,6 +1,8 @@
 package io.tidewater.sql.plan;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.cache.Memo;
@@ -57,13 +59,19 @@ public final class ViewCompiler {
             try {
                 return split(table, view, deadline);
             } catch (NotPushable e) {
-                throw table.views().contains(view)
-                        ? SqlErrors.invalid(
-                                "The materialized view %s must be dropped and made again: %s",
-                                view.name(), String.valueOf(e.getMessage()))
-                        : refusal(String.valueOf(e.getMessage()));
+                String reason = String.valueOf(e.getMessage());
+                throw table.views().contains(view) ? outdated(view, reason) : refusal(reason);
+            } catch (TidewaterException e) {
+                throw e.code() == ErrorCode.INVALID_SQL && table.views().contains(view)
+                        ? outdated(view, e.problem().message())
+                        : e;
             }
         });
+    }
+
+    /** For a view that an earlier release or feature level took, and this one does not. */
+    private static RuntimeException outdated(ViewDefinition view, String reason) {
+        return SqlErrors.invalid("The materialized view %s must be dropped and made again: %s", view.name(), reason);
     }
 
     private ViewPlan split(TableDefinition table, ViewDefinition view, Deadline deadline) {

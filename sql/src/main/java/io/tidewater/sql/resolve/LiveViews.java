@@ -31,9 +31,10 @@ public final class LiveViews implements Views {
     @Override
     public BatchStream partials(Views.Read read, Deadline deadline) {
         List<Column> columns = read.plan().tableColumns();
-        // Pieces may lack a row that a later DELETE took, if the view fails on it.
+        // Pieces from before level 7 may lack a row that a later DELETE took, if the view fails on it.
         TableDefinition table = scans.startOf(read.cut()).table();
         boolean mayLackRows = read.only() == null
+                && !read.view().isCurrent()
                 && table.deletionsAt(read.cut()).size() < table.deletions().size();
         if (!mayLackRows && scans.isAsStored(read.cut(), read.only(), columns, read.rowFilters())) {
             return stored.partials(read, deadline);
