@@ -47,6 +47,9 @@ final class S3Calls implements AutoCloseable {
             "ServiceUnavailable", Kind.THROTTLED,
             "InternalError", Kind.BROKEN,
             "OperationAborted", Kind.BROKEN);
+    /** The SDK knows the status 429 and the other codes for throttling, some of which come with the status 400. */
+    private static final String KMS_THROTTLING = "KMS.ThrottlingException";
+
     private static final Set<String> CONDITION_UNMET =
             Set.of("PreconditionFailed", "ConditionalRequestConflict", "NoSuchKey");
 
@@ -265,7 +268,7 @@ final class S3Calls implements AutoCloseable {
 
     private static Kind kindOf(AwsServiceException error) {
         int status = error.statusCode();
-        if (status == 503 || status == 429) {
+        if (status == 503 || error.isThrottlingException() || KMS_THROTTLING.equals(codeOf(error))) {
             return Kind.THROTTLED;
         }
         boolean lasting = status >= 300 && status < 500 && !PASSING_CLIENT_ERRORS.contains(codeOf(error));

@@ -162,6 +162,21 @@ class StoreClientTest {
                 .hasMessageContaining("SignatureDoesNotMatch");
     }
 
+    @ParameterizedTest
+    @CsvSource({"ThrottlingException", "Throttling", "KMS.ThrottlingException", "RequestLimitExceeded", "SlowDown"})
+    void throttlingIsKnownByItsCodeWhateverItsStatus(String code) throws IOException {
+        AtomicInteger gets = new AtomicInteger();
+        ObjectStore throttling = connectToMock(request -> {
+            boolean isFirst = request.getRequestURI().getPath().endsWith("/a") && gets.getAndIncrement() == 0;
+            reply(
+                    request,
+                    isFirst ? 400 : 404,
+                    "<Error><Code>%s</Code></Error>".formatted(isFirst ? code : "NoSuchKey"));
+        });
+
+        assertThat(throttling.get("a", later())).isEmpty();
+    }
+
     @Test
     void keysThatTheStoreRefusesAreReturnedAndPassingErrorsAreRetried() throws IOException {
         AtomicInteger requests = new AtomicInteger();
