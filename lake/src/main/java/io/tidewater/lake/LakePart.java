@@ -247,14 +247,19 @@ public final class LakePart implements AutoCloseable {
             if (!obstacle.isEmpty()) {
                 throw PublishCalls.notPublished(ErrorCode.UNAVAILABLE, current.root(), obstacle);
             }
-            if (PublishCalls.needsDeletes(current.root().table())) {
+            if (PublishCalls.needsDeletes(current.known(), deadline)) {
                 String key = publishing.lease(current.root());
                 // The committer's lease lasts only as long as its own setting says.
-                leaseStore.lease(tableId, PublishedKeys.versionOf(key), Deadline.afterMillis(METADATA_MILLIS));
+                leaseStore.lease(
+                        tableId,
+                        PublishedKeys.versionOf(key),
+                        ClusterClock.firstMajority(node.peers(), cluster),
+                        Deadline.afterMillis(METADATA_MILLIS));
                 byte[] json = versions.store().read(key, Deadline.afterMillis(METADATA_MILLIS));
                 return new Metadata(store.locationOf(key), new String(json, StandardCharsets.UTF_8));
             }
-            leaseStore.lease(tableId, current.root().version(), deadline);
+            leaseStore.lease(
+                    tableId, current.root().version(), ClusterClock.firstMajority(node.peers(), cluster), deadline);
             String key = ObjectKeys.metadata(tableId, current.root().snapshot().commit());
             return new Metadata(store.locationOf(key), MetadataJson.renderLeased(current.root(), store::locationOf));
         }

@@ -8,10 +8,12 @@ import io.tidewater.lake.catalog.VersionTracker;
 import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.upkeep.MergeWorker;
 import io.tidewater.spi.lake.Scrubbing;
+import io.tidewater.spi.objects.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The {@link Scrubbing} that the rest of the node sees. */
 record LakeScrubbing(Path nodeDirectory, NodeCatalog versions, TableRoles roles, MergeWorker merges)
@@ -45,8 +47,12 @@ record LakeScrubbing(Path nodeDirectory, NodeCatalog versions, TableRoles roles,
             throw new TidewaterException(
                     ErrorCode.NOT_FOUND, "The token is of no table that this cluster has, or has purged");
         }
-        return versions.store().objects().list(ObjectKeys.table(tableId), "", deadline).stream()
-                .allMatch(object -> object.key().equals(ObjectKeys.pointer(tableId)));
+        // A page may end anywhere, and the pointer stays.
+        String pointer = ObjectKeys.pointer(tableId);
+        ObjectStore store = versions.store().objects();
+        return Stream.of("", pointer)
+                .flatMap(after -> store.list(ObjectKeys.table(tableId), after, deadline).stream())
+                .allMatch(object -> object.key().equals(pointer));
     }
 
     @Override

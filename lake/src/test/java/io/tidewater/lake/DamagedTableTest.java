@@ -73,7 +73,7 @@ class DamagedTableTest {
         store.put(ObjectKeys.loans(Tables.ID), new byte[20], deadline());
         ReaderLeaseStore leaseStore = new ReaderLeaseStore(store, 3_600_000);
 
-        leaseStore.lease(Tables.ID, 7, deadline());
+        leaseStore.lease(Tables.ID, 7, List.of(), deadline());
 
         assertThat(leaseStore.leases(Tables.ID, deadline()).all())
                 .map(lease -> List.of(lease.first(), lease.last()))

@@ -3,32 +3,45 @@ package io.tidewater.lake;
 import static io.tidewater.lake.testing.LakeCluster.await;
 import static io.tidewater.lake.testing.LakeCluster.deadline;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.Floors;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.lake.commit.TableImages;
 import io.tidewater.lake.format.MetadataJson;
 import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.ReaderLeases;
+import io.tidewater.lake.testing.FakeFiles;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.OutsideReader;
+import io.tidewater.lake.testing.Row;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.ParquetFiles;
+import io.tidewater.spi.lake.PositionDeletes;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.table.TableDefinition;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.apache.iceberg.IncrementalScan;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -63,6 +76,94 @@ class OutsideReadersTest {
             assertThat(cluster.outside.rows(leased.newScan().useRef(MetadataJson.STABLE_TAG)))
                     .hasSize(3);
         }
+    }
+
+    @Test
+    void anIncrementalReadFailsSinceItCannotGetAllRows() {
+        try (LakeCluster cluster = new LakeCluster(directory, 1, Tables.readings(1), "compaction.enabled", "false")) {
+            cluster.writeDurably(0, 1);
+            long consumed = cluster.outside.current().currentSnapshot().snapshotId();
+            cluster.writeDurably(0, 2);
+            Table leased = cluster.outside.open(cluster.node(0).lake().lease(Tables.ID, deadline()));
+
+            for (Table table : List.of(leased, cluster.outside.current())) {
+                assertThat(cluster.outside.rows(table.newScan())).hasSize(2);
+                assertHasNoHistory(table);
+                assertThatThrownBy(() -> table.newIncrementalAppendScan()
+                                .fromSnapshotExclusive(consumed)
+                                .planFiles())
+                        .hasMessageContaining("is not a parent ancestor");
+            }
+        }
+    }
+
+    private static void assertHasNoHistory(Table table) {
+        for (IncrementalScan<?, ?, ?> scan :
+                List.of(table.newIncrementalAppendScan(), table.newIncrementalChangelogScan())) {
+            assertThatThrownBy(() -> scan.planFiles().forEach(_ -> {}))
+                    .hasMessageMatching(
+                            ".*(incremental-reads-are-not-supported|Delete files are currently not supported).*");
+        }
+        // Spark's streams begin at one of these two.
+        assertThatThrownBy(() -> SnapshotUtil.oldestAncestor(table).dataManifests(table.io()))
+                .hasMessageContaining("incremental-reads-are-not-supported");
+        assertThatThrownBy(() -> SnapshotUtil.oldestAncestorAfter(table, 1))
+                .hasMessageContaining("Cannot find snapshot older than");
+    }
+
+    @Test
+    void rowsThatRetentionHidesGetPositionDeletesUntilTheirFileIsRewritten() throws Exception {
+        try (LakeCluster cluster = new LakeCluster(directory, 1, Tables.readings(1, TimeUnit.DAYS.toMillis(10)))) {
+            LakePart lake = cluster.node(0).lake();
+            FakeFiles files = cluster.node(0).files();
+            try (var _ = lake.startPublishing(hidingFirstRows(files))) {
+                files.mergesFail = true;
+                long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+                cluster.writeDurably(0, nowMicros - 30 * Tables.DAY, nowMicros);
+                await(
+                        "the floor is in force",
+                        () -> cluster.state().table(Tables.ID).definition().floorCount() > 0);
+
+                Table published = cluster.outside.open(lake.lease(Tables.ID, deadline()));
+                assertThat(published.newScan().planFiles())
+                        .singleElement()
+                        .satisfies(task -> assertThat(task.deletes()).hasSize(1));
+                assertHasNoHistory(published);
+
+                files.mergesFail = false;
+                await(
+                        "the file is rewritten",
+                        () -> cluster.currentFiles().stream()
+                                        .mapToLong(DataFile::rowCount)
+                                        .sum()
+                                == 1);
+                assertThat(lake.lease(Tables.ID, deadline()).location()).doesNotContain("/published/");
+            }
+        }
+    }
+
+    private static PositionDeletes hidingFirstRows(FakeFiles files) {
+        return new PositionDeletes() {
+            @Override
+            public Hidden at(TableDefinition table, Cut cut, Deadline deadline) {
+                return new Hidden() {
+                    @Override
+                    public UUID fingerprintOf(DataFile file) {
+                        return cut.floors().equals(Floors.NONE) ? null : new UUID(0, 1);
+                    }
+
+                    @Override
+                    public BitSet rowsOf(DataFile file, Deadline deadline) {
+                        return BitSet.valueOf(new long[] {1});
+                    }
+                };
+            }
+
+            @Override
+            public ParquetFiles.Written write(TableDefinition table, String location, BitSet rows) {
+                return files.write(List.of(new Row(0, 1, 1, 1)), null);
+            }
+        };
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.tidewater.lake.format.MetadataJson;
 import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
+import io.tidewater.lake.testing.OutsideReader;
 import io.tidewater.lake.testing.Row;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.peers.testing.LoopbackNode;
@@ -90,7 +91,7 @@ class TableMaintenanceTest {
         awaitFiles(1);
         cluster.awaitNoGarbage();
         cluster.assertAllDurable();
-        assertThat(cluster.outside.current().snapshots()).hasSize(1);
+        assertThat(OutsideReader.readable(cluster.outside.current())).hasSize(1);
     }
 
     @Test
@@ -252,7 +253,7 @@ class TableMaintenanceTest {
         awaitFiles(1);
         await("the small files after the first are deleted", () -> dataKeys().size() == 2);
         var table = cluster.outside.current();
-        assertThat(table.snapshots()).hasSize(3);
+        assertThat(OutsideReader.readable(table)).hasSize(3);
         assertThat(cluster.outside.rows(table.newScan().useRef(MetadataJson.STABLE_TAG)))
                 .hasSize(2);
         assertThat(cluster.outside.rows(table.newScan())).hasSize(20);

@@ -22,6 +22,10 @@ import java.util.Objects;
 public final class SavedVersion {
     static final String FOLDER = "catalog";
     private static final String NUMBERS = "seen";
+
+    /** A file that names no incarnation is known to be of the present one only if there has been no other. */
+    private static final long FIRST_INCARNATION = 1;
+
     private static final long INTERVAL_MILLIS = 10_000;
     private static final long SPARE_INTERVAL_MILLIS = 60_000;
 
@@ -121,7 +125,7 @@ public final class SavedVersion {
     /** Gives the catalog the saved version, if there is one. Another incarnation's may have rows that a restore has lost. */
     void loadInto(NodeCatalog catalog, long maxBytes) {
         file.read(maxBytes)
-                .filter(content -> content.incarnation() == incarnation || content.incarnation() == 0)
+                .filter(content -> Math.max(content.incarnation(), FIRST_INCARNATION) == incarnation)
                 .ifPresent(content -> catalog.adopt(content.root(), content.manifests()));
     }
 

@@ -61,6 +61,7 @@ public final class CommitPlan {
     private TableDefinition table;
     private Root.@Nullable Proposal proposal;
 
+    private TableUpdate.@Nullable RotateSnapshots rotation;
     private long condemnedBelow;
     private boolean addsRows;
     private boolean endsSnapshots;
@@ -97,7 +98,10 @@ public final class CommitPlan {
             case TableUpdate.Relist(String manifest) -> layout.rewrite(manifest);
             case TableUpdate.Fold fold -> fold(fold);
             case TableUpdate.Condemn(long belowVersion) -> condemn(belowVersion);
-            case TableUpdate.RotateSnapshots() -> true;
+            case TableUpdate.RotateSnapshots rotate -> {
+                rotation = rotate;
+                yield true;
+            }
             case TableUpdate.EndSnapshots() -> {
                 endsSnapshots = true;
                 yield true;
@@ -296,7 +300,8 @@ public final class CommitPlan {
             objects.put(key, bytes);
             stateFiles.add(new Root.StateFile(key, bytes.length));
         }
-        IcebergSnapshot snapshot = snapshot(commit, wallClockMillis, manifests);
+        IcebergSnapshot snapshot =
+                snapshot(commit, rotation == null ? wallClockMillis : rotation.notPassedMillis(), manifests);
         Root root = new Root(
                 table,
                 snapshot,
@@ -309,7 +314,10 @@ public final class CommitPlan {
                 proposal,
                 condemnedBelow,
                 VersionRetention.keep(
-                        endsSnapshots ? List.of() : base.kept(), snapshot, settings.snapshotRetentionMillis()),
+                        endsSnapshots ? List.of() : base.kept(),
+                        snapshot,
+                        rotation,
+                        settings.snapshotRetentionMillis()),
                 VersionRetention.landmarks(endsSnapshots ? List.of() : base.landmarks(), commit));
         objects.put(ObjectKeys.root(table.id(), commit), root.toBytes());
         objects.put(ObjectKeys.manifestList(table.id(), commit), ManifestList.encode(root, locate));

@@ -8,7 +8,9 @@ import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.ReaderLeases;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.task.Threads;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,16 +32,22 @@ public final class ReaderLeaseStore {
     /**
      * The caller has the version pinned until this returns. A collector asks for pins first, and then for reader
      * leases.
+     *
+     * @param otherClocks the lease is dated by each of these and by this machine's clock, so it runs if any of them is right
      */
-    public void lease(long tableId, long version, Deadline deadline) {
+    public void lease(long tableId, long version, List<Long> otherClocks, Deadline deadline) {
         String key = ObjectKeys.loans(tableId);
-        long nowMillis = System.currentTimeMillis();
+        List<Long> clocks = Stream.concat(Stream.of(System.currentTimeMillis()), otherClocks.stream())
+                .toList();
         while (true) {
             Optional<ObjectStore.Versioned> found = store.get(key, deadline);
             ReaderLeases before = parseIfIntact(key, found);
             // A damaged list may have held any version, so the one that replaces it holds them all.
-            ReaderLeases base = before != null ? before : ReaderLeases.NONE.with(0, nowMillis, retentionMillis);
-            ReaderLeases after = base.with(version, nowMillis, retentionMillis);
+            ReaderLeases after = before != null ? before : ReaderLeases.NONE;
+            for (long millis : clocks) {
+                after = before != null ? after : after.with(0, millis, retentionMillis);
+                after = after.with(version, millis, retentionMillis);
+            }
             String etag = found.map(ObjectStore.Versioned::etag).orElse(null);
             if (after.equals(before)
                     || store.putIf(key, after.toBytes(), etag, deadline.atMostMillis(PUT_PATIENCE_MILLIS))

@@ -65,7 +65,7 @@ public final class TableImages {
         if (pointer.dropped()) {
             throw store.missing(ObjectKeys.pointer(tableId));
         }
-        leaseStore.lease(tableId, pointer.commit().version(), soon());
+        leaseStore.lease(tableId, pointer.commit().version(), List.of(), soon());
         return new Image(tableId, pointer);
     }
 

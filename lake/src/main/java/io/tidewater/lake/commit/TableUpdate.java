@@ -82,8 +82,13 @@ public sealed interface TableUpdate {
     /** Closes the table to objects whose basis is below this version, so that those it lacks can be deleted. */
     record Condemn(long belowVersion) implements TableUpdate {}
 
-    /** Brings the long-lived snapshots up to date on a table that has no other commits. */
-    record RotateSnapshots() implements TableUpdate {}
+    /**
+     * Brings the long-lived snapshots up to date, by the clocks of a majority.
+     *
+     * @param reachedMillis a time that they have reached, by which snapshots end
+     * @param notPassedMillis one that they have not passed, which a new snapshot gets
+     */
+    record RotateSnapshots(long reachedMillis, long notPassedMillis) implements TableUpdate {}
 
     /** Gives up the long-lived snapshots, which may have erased rows, and the landmarks, whose definitions may have old conditions. The new version becomes the only one. */
     record EndSnapshots() implements TableUpdate {}

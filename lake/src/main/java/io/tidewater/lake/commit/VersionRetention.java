@@ -6,6 +6,7 @@ import io.tidewater.lake.format.Root;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which earlier versions a table keeps: long-lived snapshots for outside readers, and <em>landmarks</em>, whose
@@ -17,21 +18,30 @@ public final class VersionRetention {
 
     private VersionRetention() {}
 
-    /** Whether a commit now would change the long-lived snapshots. */
-    public static boolean isRotationDue(Root root, long nowMillis, long retentionMillis) {
+    /** Whether this rotation would change the long-lived snapshots. */
+    public static boolean isDue(TableUpdate.RotateSnapshots rotation, Root root, long retentionMillis) {
         List<IcebergSnapshot> kept = root.kept();
-        return isStale(kept.getLast(), root.snapshot(), nowMillis, retentionMillis)
-                || hasExpired(kept, nowMillis, retentionMillis);
+        return isStale(kept.getLast(), root.snapshot(), rotation.notPassedMillis(), retentionMillis)
+                || hasExpired(kept, rotation.reachedMillis(), retentionMillis);
     }
 
-    /** A long-lived snapshot stays for the retention time after the next one was made. */
-    static List<IcebergSnapshot> keep(List<IcebergSnapshot> before, IcebergSnapshot current, long retentionMillis) {
-        long nowMillis = current.timestampMillis();
+    /**
+     * A long-lived snapshot stays for the retention time after the next one was made. Only a rotation goes by the time, since any other
+     * commit has that of one clock.
+     */
+    static List<IcebergSnapshot> keep(
+            List<IcebergSnapshot> before,
+            IcebergSnapshot current,
+            TableUpdate.@Nullable RotateSnapshots rotation,
+            long retentionMillis) {
         List<IcebergSnapshot> kept = new ArrayList<>(before);
-        if (kept.isEmpty() || isStale(kept.getLast(), current, nowMillis, retentionMillis)) {
+        if (kept.isEmpty()
+                || (kept.getLast().totalRows() == 0 && current.totalRows() > 0)
+                || (rotation != null
+                        && isStale(kept.getLast(), current, rotation.notPassedMillis(), retentionMillis))) {
             kept.add(current);
         }
-        while (hasExpired(kept, nowMillis, retentionMillis)) {
+        while (rotation != null && hasExpired(kept, rotation.reachedMillis(), retentionMillis)) {
             kept.removeFirst();
         }
         return kept;
@@ -49,7 +59,7 @@ public final class VersionRetention {
     }
 
     /**
-     * Whether the first has been followed by another for the retention time. Each has the time of its committer's clock, which
+     * Whether the first has been followed by another for the retention time. Some have the time of one clock, which
      * may have been wrong, so a later one with an earlier time does not count unless the first one's lies in the future.
      */
     private static boolean hasExpired(List<IcebergSnapshot> kept, long nowMillis, long retentionMillis) {
@@ -64,9 +74,7 @@ public final class VersionRetention {
     /** A clock that has jumped, either way, moves the tag too, or it would stand still until the clock had caught up. */
     private static boolean isStale(
             IcebergSnapshot kept, IcebergSnapshot current, long nowMillis, long retentionMillis) {
-        boolean gainsFirstRows = kept.totalRows() == 0 && current.totalRows() > 0;
         return current.filesVersion() > kept.version()
-                && (gainsFirstRows
-                        || Math.abs(nowMillis - kept.timestampMillis()) >= retentionMillis / SNAPSHOTS_PER_RETENTION);
+                && Math.abs(nowMillis - kept.timestampMillis()) >= retentionMillis / SNAPSHOTS_PER_RETENTION;
     }
 }

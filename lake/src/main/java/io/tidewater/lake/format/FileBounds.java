@@ -46,15 +46,14 @@ public final class FileBounds {
 
     /**
      * Which bounds are kept in memory. Earlier releases listed all. Of the others, those stay that make a file or its manifest outdated:
-     * a UUID's, and a decimal's that polars misreads.
+     * a UUID's, and a decimal's that some readers misread.
      */
     static Predicate<ColumnBounds> keptOf(TableDefinition table) {
         BitSet uuids = fieldsOf(table, ColumnType.Kind.UUID);
         BitSet decimals = fieldsOf(table, ColumnType.Kind.DECIMAL);
         return bounds -> ColumnBounds.isListed(table, bounds.fieldId())
                 || uuids.get(bounds.fieldId())
-                || (decimals.get(bounds.fieldId())
-                        && (bounds.lower() == null || ManifestCodec.isShortNegative(bounds.lower())));
+                || (decimals.get(bounds.fieldId()) && (bounds.lower() == null || ManifestCodec.hasNegative(bounds)));
     }
 
     private static BitSet fieldsOf(TableDefinition table, ColumnType.Kind kind) {

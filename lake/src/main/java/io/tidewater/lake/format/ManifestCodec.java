@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class ManifestCodec {
     /** At Iceberg's default level, 9, compression takes most of the time that a manifest does. */
     private static final Map<String, String> FAST_DEFLATE = Map.of(TableProperties.AVRO_COMPRESSION_LEVEL, "1");
-
-    private static final int DECIMAL_BYTES = 16;
 
     private ManifestCodec() {}
 
@@ -86,25 +83,19 @@ public final class ManifestCodec {
     }
 
     /**
-     * The entry as a manifest must list it, which for most is the same object. Iceberg asks for a decimal's fewest bytes, but polars
-     * 1.44 pads those of a negative one with zeros, and then skips the file.
+     * The entry as a manifest must list it, which for most is the same object. No spelling of a negative decimal suits all readers: polars
+     * 1.44 misreads the fewest bytes, which Iceberg asks for, and ClickHouse misreads any more. So such a column gets no statistics. Its
+     * counts go too, since polars skips a file that has those without bounds.
      */
     public static FileEntry asListed(TableDefinition table, FileEntry entry) {
         DataFile file = entry.file();
-        Predicate<ColumnBounds> isDue = bounds -> (isShortNegative(bounds.lower()) || isShortNegative(bounds.upper()))
-                && kindOf(table, bounds) == ColumnType.Kind.DECIMAL;
-        if (file.bounds().stream().noneMatch(isDue)) {
+        Predicate<ColumnBounds> isMisread =
+                bounds -> hasNegative(bounds) && kindOf(table, bounds) == ColumnType.Kind.DECIMAL;
+        if (file.bounds().stream().noneMatch(isMisread)) {
             return entry;
         }
-        List<ColumnBounds> listed = file.bounds().stream()
-                .map(bounds -> isDue.test(bounds)
-                        ? new ColumnBounds(
-                                bounds.fieldId(),
-                                bounds.nullCount(),
-                                extended(bounds.lower()),
-                                extended(bounds.upper()))
-                        : bounds)
-                .toList();
+        List<ColumnBounds> listed =
+                file.bounds().stream().filter(isMisread.negate()).toList();
         return new FileEntry(
                 new DataFile(file.key(), file.sizeBytes(), file.rowCount(), file.level(), file.writer(), listed),
                 entry.day(),
@@ -112,19 +103,12 @@ public final class ManifestCodec {
                 entry.addedVersion());
     }
 
-    static boolean isShortNegative(byte @Nullable [] decimal) {
-        return decimal != null && decimal.length > 0 && decimal.length < DECIMAL_BYTES && decimal[0] < 0;
+    static boolean hasNegative(ColumnBounds decimals) {
+        return isNegative(decimals.lower()) || isNegative(decimals.upper());
     }
 
-    private static byte @Nullable [] extended(byte @Nullable [] decimal) {
-        if (decimal == null || !isShortNegative(decimal)) {
-            return decimal;
-        }
-        byte[] extended = new byte[DECIMAL_BYTES];
-        Arrays.fill(extended, (byte) -1);
-        return ByteBuffer.wrap(extended)
-                .put(DECIMAL_BYTES - decimal.length, decimal)
-                .array();
+    private static boolean isNegative(byte @Nullable [] decimal) {
+        return decimal != null && decimal.length > 0 && decimal[0] < 0;
     }
 
     private static ColumnType.@Nullable Kind kindOf(TableDefinition table, ColumnBounds bounds) {

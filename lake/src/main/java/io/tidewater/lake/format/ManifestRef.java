@@ -60,6 +60,10 @@ public record ManifestRef(
                 Checksums.crc32c(bytes));
     }
 
+    public boolean mayHaveTimesBefore(long micros) {
+        return !shelf.byDay() || firstDay <= Math.floorDiv(micros - 1, FileBounds.MICROS_PER_DAY);
+    }
+
     public boolean mayHold(FileEntry entry) {
         boolean dayFits = switch (entry.day()) {
             case FileEntry.UNSPLIT -> !shelf.byDay();

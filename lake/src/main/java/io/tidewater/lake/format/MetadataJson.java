@@ -27,6 +27,12 @@ public final class MetadataJson {
 
     private static final int FIRST_PARTITION_FIELD_ID = 1_000;
 
+    /** No such object exists. Its name is what an incremental reader's error quotes. */
+    private static final String NO_HISTORY = "metadata/no-history-is-kept-so-incremental-reads-are-not-supported.avro";
+
+    /** Above every version, so that no reader has ever consumed a snapshot with an ancestor's ID. */
+    private static final long ANCESTOR_ID_STEP = 1L << 48;
+
     private MetadataJson() {}
 
     /** For the store, from where a reader can take it unseen. No reader can open it if the files may have dead or erased rows. */
@@ -54,7 +60,7 @@ public final class MetadataJson {
         long rows = deletes.stream().mapToLong(Publication.DeleteFile::rowCount).sum();
         long bytes =
                 deletes.stream().mapToLong(Publication.DeleteFile::sizeBytes).sum();
-        json.withObject("/snapshots/0")
+        json.withObject("/snapshots/" + (json.get("snapshots").size() - 1))
                 .put("manifest-list", locate.apply(listKey))
                 .withObject("/summary")
                 .put("operation", "overwrite")
@@ -131,30 +137,51 @@ public final class MetadataJson {
         refs.putObject("main").put("snapshot-id", root.version()).put("type", "branch");
         refs.putObject(STABLE_TAG).put("snapshot-id", stable.version()).put("type", "tag");
         ArrayNode snapshots = json.putArray("snapshots");
-        Stream.concat(root.kept().stream(), Stream.of(root.snapshot()))
+        List<IcebergSnapshot> listed = Stream.concat(root.kept().stream(), Stream.of(root.snapshot()))
                 .distinct()
-                .forEach(snapshot -> snapshots
-                        .addObject()
-                        .put("snapshot-id", snapshot.version())
-                        .put("sequence-number", snapshot.version())
-                        .put("timestamp-ms", snapshot.timestampMillis())
-                        .put("schema-id", IcebergTable.schemaId(snapshot.schemaVersion()))
-                        .put(
-                                "manifest-list",
-                                locate.apply(
-                                        ObjectKeys.manifestList(root.table().id(), snapshot.commit())))
-                        .putObject("summary")
-                        .put("operation", snapshot.operation())
-                        .put("total-data-files", Long.toString(snapshot.totalFiles()))
-                        .put("total-records", Long.toString(snapshot.totalRows()))
-                        .put("total-files-size", Long.toString(snapshot.totalBytes()))
-                        .put("total-delete-files", "0")
-                        .put("total-position-deletes", "0")
-                        .put("total-equality-deletes", "0"));
+                .toList();
+        String noHistory = locate.apply(ObjectKeys.table(root.table().id()) + NO_HISTORY);
+        listed.forEach(snapshot -> addUnreadableParent(snapshots, snapshot, noHistory));
+        listed.forEach(snapshot -> snapshots
+                .addObject()
+                .put("snapshot-id", snapshot.version())
+                .put("parent-snapshot-id", snapshot.version() + ANCESTOR_ID_STEP)
+                .put("sequence-number", snapshot.version())
+                .put("timestamp-ms", snapshot.timestampMillis())
+                .put("schema-id", IcebergTable.schemaId(snapshot.schemaVersion()))
+                .put(
+                        "manifest-list",
+                        locate.apply(ObjectKeys.manifestList(root.table().id(), snapshot.commit())))
+                .putObject("summary")
+                .put("operation", snapshot.operation())
+                .put("total-data-files", Long.toString(snapshot.totalFiles()))
+                .put("total-records", Long.toString(snapshot.totalRows()))
+                .put("total-files-size", Long.toString(snapshot.totalBytes()))
+                .put("total-delete-files", "0")
+                .put("total-position-deletes", "0")
+                .put("total-equality-deletes", "0"));
         // The log may have no gaps, or time travel would give a stale answer, so it holds the current snapshot alone.
         json.putArray("snapshot-log")
                 .addObject()
                 .put("snapshot-id", root.version())
                 .put("timestamp-ms", root.snapshot().timestampMillis());
+    }
+
+    /**
+     * Stands for the commits before a snapshot. Iceberg's incremental scans stop silently at a parent that is not listed, and pass over any
+     * operation but an append, so only an append that cannot be read makes them fail. Its own parent is missing, as after an expiry, so
+     * no search by time takes it for the table's first.
+     */
+    private static void addUnreadableParent(ArrayNode snapshots, IcebergSnapshot child, String manifestList) {
+        snapshots
+                .addObject()
+                .put("snapshot-id", child.version() + ANCESTOR_ID_STEP)
+                .put("parent-snapshot-id", child.version() + 2 * ANCESTOR_ID_STEP)
+                .put("sequence-number", child.version() - 1)
+                .put("timestamp-ms", child.timestampMillis() - 1)
+                .put("schema-id", IcebergTable.schemaId(child.schemaVersion()))
+                .put("manifest-list", manifestList)
+                .putObject("summary")
+                .put("operation", "append");
     }
 }

@@ -6,8 +6,8 @@ import java.util.List;
 
 /**
  * The versions of one table that the Iceberg catalog has handed to outside readers, such as Spark, and whose objects
- * must not be deleted yet. A reader never says that it has finished, so its lease runs out by the wall clock. A wrong
- * clock can only fail a reader or keep garbage longer. The stored object is named {@code loans}.
+ * must not be deleted yet. A reader never says that it has finished, so its lease runs out by the wall clocks of
+ * a majority of the nodes. The stored object is named {@code loans}.
  *
  * @param all oldest first, some of which may have run out
  */
@@ -81,6 +81,18 @@ public record ReaderLeases(List<Lease> all) {
                     long millis = Math.max(lease.retentionMillis(), retentionMillis);
                     return lease.isWithin(windowMillis(millis) + millis, nowMillis);
                 })
+                .toList();
+    }
+
+    /** Those that have not run out by at least {@code majority} of these clocks. */
+    public List<Lease> running(List<Long> clocks, int majority, long retentionMillis) {
+        List<List<Lease>> byClock =
+                clocks.stream().map(millis -> running(millis, retentionMillis)).toList();
+        return all.stream()
+                .filter(lease -> byClock.stream()
+                                .filter(running -> !running.contains(lease))
+                                .count()
+                        < majority)
                 .toList();
     }
 

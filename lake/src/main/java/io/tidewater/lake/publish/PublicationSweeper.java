@@ -4,6 +4,8 @@ import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.commit.ReaderLeaseStore;
 import io.tidewater.lake.format.Publication;
 import io.tidewater.lake.format.PublishedKeys;
+import io.tidewater.lake.format.ReaderLeases;
+import io.tidewater.lake.upkeep.ClusterClock;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
 import java.util.ArrayDeque;
@@ -67,13 +69,13 @@ final class PublicationSweeper implements Task.Step {
 
     /** The node that handed a publication out may keep it for longer than this one would. */
     private boolean hasNoEarlierReader(Sighting sighting) {
+        if (Threads.nowMillis() - sighting.atMillis() < keepMillis) {
+            return false;
+        }
         long retentionMillis = shared.settings().snapshotRetentionMillis();
-        return Threads.nowMillis() - sighting.atMillis() >= keepMillis
-                && new ReaderLeaseStore(shared.store(), retentionMillis)
-                                .leases(tableId, Publishers.soon())
-                                .running(System.currentTimeMillis(), retentionMillis)
-                                .stream()
-                                .noneMatch(lease -> lease.first() < sighting.version());
+        ReaderLeases leases = new ReaderLeaseStore(shared.store(), retentionMillis).leases(tableId, Publishers.soon());
+        return ClusterClock.running(leases, retentionMillis, shared.node().peers(), shared.cluster()).stream()
+                .noneMatch(lease -> lease.first() < sighting.version());
     }
 
     private void deleteBefore(Sighting old, Set<String> inUse) {

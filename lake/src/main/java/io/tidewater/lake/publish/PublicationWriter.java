@@ -25,6 +25,7 @@ import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.lake.PositionDeletes;
 import io.tidewater.spi.objects.ObjectStore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -78,7 +79,7 @@ final class PublicationWriter {
     }
 
     Publication publish() {
-        if (base != null && base.commit().equals(root.snapshot().commit())) {
+        if (base != null && base.commit().equals(root.snapshot().commit()) && hasCurrentMetadata(base)) {
             return base;
         }
         List<Checked> files = root.manifests().isEmpty() ? List.of() : checkFiles();
@@ -92,6 +93,19 @@ final class PublicationWriter {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "The store did not confirm the publication");
         }
         return next;
+    }
+
+    /** An earlier release may have rendered it otherwise. */
+    private boolean hasCurrentMetadata(Publication publication) {
+        byte[] expected = metadata(publication.avroKeys().getFirst(), publication.files());
+        return store.get(publication.metadataKey(), Publishers.soon())
+                .filter(stored -> Arrays.equals(stored.bytes(), expected))
+                .isPresent();
+    }
+
+    private byte[] metadata(String listKey, List<Checked> files) {
+        return MetadataJson.renderPublished(root, listKey, Publication.deletesOf(files), store::locationOf)
+                .getBytes(UTF_8);
     }
 
     private List<Checked> checkFiles() {
@@ -165,8 +179,7 @@ final class PublicationWriter {
         String listKey = PublishedKeys.fresh(root, number, "list.avro");
         store.put(listKey, ManifestList.encode(root, manifests, store::locationOf), Publishers.soon());
         String metadataKey = PublishedKeys.fresh(root, number, "metadata.json");
-        String json = MetadataJson.renderPublished(root, listKey, Publication.deletesOf(files), store::locationOf);
-        store.put(metadataKey, json.getBytes(UTF_8), Publishers.soon());
+        store.put(metadataKey, metadata(listKey, files), Publishers.soon());
         List<String> avroKeys = Stream.concat(
                         Stream.of(listKey), manifests.stream().map(ManifestRef::key))
                 .toList();

@@ -2,17 +2,24 @@ package io.tidewater.lake.publish;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Floors;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.schema.Column;
 import io.tidewater.core.wire.Method;
+import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.catalog.TableStore;
+import io.tidewater.lake.format.FileBounds;
+import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.Root;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
 /** How any node gets a table's committer to publish it. Calls block. */
@@ -39,8 +46,35 @@ public record PublishCalls(Peers peers, Cluster cluster, NodeCatalog catalog) {
             .withDetours();
 
     /** If not, every version can be handed out as it is. */
-    public static boolean needsDeletes(TableDefinition table) {
+    static boolean mayNeedDeletes(TableDefinition table) {
+        return hasDeadRows(table) || table.floorCount() > 0;
+    }
+
+    private static boolean hasDeadRows(TableDefinition table) {
         return table.primaryKey() != null || !table.deletions().isEmpty();
+    }
+
+    /** If not, this version can be handed out as it is. Retention hides rows before it removes them, but mostly not for long. */
+    public static boolean needsDeletes(KnownVersion version, Deadline deadline) {
+        TableDefinition table = version.root().table();
+        return hasDeadRows(table) || (mayNeedDeletes(table) && mayStoreExpiredRows(version, deadline));
+    }
+
+    private static boolean mayStoreExpiredRows(KnownVersion version, Deadline deadline) {
+        Root root = version.root();
+        long floorMicros =
+                Objects.requireNonNull(root.floorsUnder(root.table())).highest();
+        if (floorMicros == Floors.NO_TIME) {
+            return false;
+        }
+        Column time = root.table().timeColumn().orElseThrow();
+        List<ManifestRef> early = root.manifests().stream()
+                .filter(ref -> ref.mayHaveTimesBefore(floorMicros))
+                .toList();
+        return version.stream(
+                        early, entry -> FileBounds.times(entry.file(), time).lower() < floorMicros, deadline)
+                .findAny()
+                .isPresent();
     }
 
     /** Why no outside reader may have this version, even with position deletes, or empty. */
@@ -64,22 +98,24 @@ public record PublishCalls(Peers peers, Cluster cluster, NodeCatalog catalog) {
 
     /** Returns once a version with every commit made before this call is published. */
     public void await(long tableId, Deadline deadline, BooleanSupplier isAbandoned) {
-        Root root = currentRoot(tableId, deadline);
-        for (String obstacle = obstacleTo(root); !obstacle.isEmpty(); obstacle = obstacleTo(root)) {
+        while (true) {
+            Root root;
+            String obstacle;
+            try (PinnedVersion current = catalog.pinCurrent(tableId, deadline)) {
+                root = current.root();
+                obstacle = obstacleTo(root);
+                if (obstacle.isEmpty() && !needsDeletes(current.known(), deadline)) {
+                    return;
+                }
+            }
+            if (obstacle.isEmpty()) {
+                ask(root, false, deadline, isAbandoned);
+                return;
+            }
             if (deadline.remainingMillis() < 3 * RETRY_MILLIS || isAbandoned.getAsBoolean()) {
                 throw notPublished(ErrorCode.TIMEOUT, root, obstacle);
             }
             Threads.backOff(RETRY_MILLIS);
-            root = currentRoot(tableId, deadline);
-        }
-        if (needsDeletes(root.table())) {
-            ask(root, false, deadline, isAbandoned);
-        }
-    }
-
-    private Root currentRoot(long tableId, Deadline deadline) {
-        try (PinnedVersion current = catalog.pinCurrent(tableId, deadline)) {
-            return current.root();
         }
     }
 

@@ -6,6 +6,7 @@ import io.tidewater.lake.commit.ReaderLeaseStore;
 import io.tidewater.lake.format.Publication;
 import io.tidewater.lake.publish.PublishCalls.Answer;
 import io.tidewater.lake.publish.PublishCalls.Request;
+import io.tidewater.lake.upkeep.ClusterClock;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Task;
 import java.util.List;
@@ -78,7 +79,11 @@ final class Publisher implements AutoCloseable {
                     .toList();
             if (served.stream().anyMatch(waiter -> waiter.getKey().borrows())) {
                 new ReaderLeaseStore(shared.store(), shared.settings().snapshotRetentionMillis())
-                        .lease(tableId, current.version(), Publishers.soon());
+                        .lease(
+                                tableId,
+                                current.version(),
+                                ClusterClock.firstMajority(shared.node().peers(), shared.cluster()),
+                                Publishers.soon());
             }
             served.forEach(waiter -> waiter.getValue().complete(published.metadataKey()));
         }

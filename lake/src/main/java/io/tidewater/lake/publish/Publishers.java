@@ -18,7 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 
-/** Runs a {@link Publisher} for each table that can have dead rows and has this node as its committer. */
+/** Runs a {@link Publisher} for each table that can have dead or expired rows and has this node as its committer. */
 public final class Publishers implements AutoCloseable {
     static final long REQUEST_MILLIS = 30_000;
 
@@ -77,7 +77,7 @@ public final class Publishers implements AutoCloseable {
                 .filter(table ->
                         !closed && table.committer().equals(shared.node().nodeId()))
                 .map(TablePlacement::definition)
-                .filter(PublishCalls::needsDeletes)
+                .filter(PublishCalls::mayNeedDeletes)
                 .map(TableDefinition::id)
                 .collect(Collectors.toSet());
         publishers.forEach((tableId, publisher) -> {

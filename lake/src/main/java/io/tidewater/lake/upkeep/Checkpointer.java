@@ -45,11 +45,14 @@ final class Checkpointer implements AutoCloseable {
             duty.committer().commit(fold(root));
             return 0;
         }
-        if (VersionRetention.isRotationDue(
-                root, System.currentTimeMillis(), duty.settings().snapshotRetentionMillis())) {
-            duty.committer().commit(new TableUpdate.RotateSnapshots());
+        long retentionMillis = duty.settings().snapshotRetentionMillis();
+        long ownMillis = System.currentTimeMillis();
+        if (VersionRetention.isDue(new TableUpdate.RotateSnapshots(ownMillis, ownMillis), root, retentionMillis)) {
+            ClusterClock.rotation(duty.node().peers(), duty.cluster())
+                    .filter(rotation -> VersionRetention.isDue(rotation, root, retentionMillis))
+                    .ifPresent(duty.committer()::commit);
         }
-        return Math.max(1_000, duty.settings().snapshotRetentionMillis() / CHECKS_PER_RETENTION);
+        return Math.max(1_000, retentionMillis / CHECKS_PER_RETENTION);
     }
 
     /** A recovery reads the whole chain, so what follows the checkpoint may be neither long nor large. */

@@ -47,13 +47,17 @@ final class GarbageCollector implements AutoCloseable {
     private long round(KnownVersion current) {
         Garbage.Horizon horizon = garbage.observe(current.root(), Threads.nowMillis());
         Erasures erasures = current.root().table().erasures();
+        long retentionMillis = duty.settings().snapshotRetentionMillis();
         boolean isErasing = erasures.scrubbed() < erasures.removed();
-        if (garbage.deletable(horizon, leased()).size()
+        // This node's clock only says when to ask the others.
+        if (garbage.deletable(horizon, versionsOf(leases.running(System.currentTimeMillis(), retentionMillis)))
+                        .size()
                 >= (duty.committer().isTrickling() && !isErasing ? MIN_TRICKLE_KEYS : 1)) {
             List<Garbage.Versions> inUse = new ArrayList<>(pins.ask(horizon.version(), current.version()));
             // In this order, since a node gives up its pin once it has stored the reader lease.
             leases = leaseStore.leases(duty.tableId(), Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS));
-            inUse.addAll(leased());
+            inUse.addAll(versionsOf(
+                    ClusterClock.running(leases, retentionMillis, duty.node().peers(), duty.cluster())));
             List<String> keys = garbage.deletable(horizon, inUse);
             FailedDeletes undeleted = keys.stream()
                     .gather(Gatherers.windowFixed(KEYS_PER_DELETE))
@@ -75,8 +79,8 @@ final class GarbageCollector implements AutoCloseable {
         return undeleted;
     }
 
-    private List<Garbage.Versions> leased() {
-        return leases.running(System.currentTimeMillis(), duty.settings().snapshotRetentionMillis()).stream()
+    private static List<Garbage.Versions> versionsOf(List<ReaderLeases.Lease> running) {
+        return running.stream()
                 .map(lease -> new Garbage.Versions(lease.first(), lease.last()))
                 .toList();
     }

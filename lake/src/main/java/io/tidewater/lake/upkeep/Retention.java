@@ -61,8 +61,7 @@ record Retention(Root root, Column time, long targetMicros) {
 
     boolean mayConcern(ManifestRef ref) {
         long highest = root.floors().stream().mapToLong(Root.Floor::micros).reduce(targetMicros, Math::max);
-        return highest != Floors.NO_TIME
-                && (!ref.shelf().byDay() || ref.firstDay() <= Math.floorDiv(highest - 1, FileBounds.MICROS_PER_DAY));
+        return highest != Floors.NO_TIME && ref.mayHaveTimesBefore(highest);
     }
 
     Need needOf(FileEntry entry) {

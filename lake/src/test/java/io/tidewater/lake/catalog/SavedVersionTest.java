@@ -60,14 +60,16 @@ class SavedVersionTest {
     }
 
     @Test
-    void aVersionThatAnEarlierReleaseSavedIsTakenUp() {
+    void aVersionThatNamesNoIncarnationIsTakenUpOnlyIfThereHasBeenNoRestore() {
         record ContentOfRelease030(Root root, Map<String, List<FileEntry>> manifests) {}
         new VersionFile<>(directory.resolve("catalog").resolve(Long.toString(Tables.ID)), ContentOfRelease030.class)
                 .write(new ContentOfRelease030(table.root(), Map.of()));
 
         NodeCatalog restarted = table.newCatalog();
         new SavedVersion(directory, Tables.ID, 2).loadInto(restarted, Long.MAX_VALUE);
+        assertThat(restarted.newest(Tables.ID)).isNull();
 
+        new SavedVersion(directory, Tables.ID, 1).loadInto(restarted, Long.MAX_VALUE);
         assertThat(restarted.newest(Tables.ID).version()).isEqualTo(known.version());
     }
 
@@ -92,7 +94,7 @@ class SavedVersionTest {
     void theNumberOfAVersionOutlivesACrashBeforeTheVersionIsSaved() {
         SavedVersion saved = new SavedVersion(directory, Tables.ID, 1);
         for (int commit = 0; commit < 3; commit++) {
-            table.commit(new TableUpdate.RotateSnapshots());
+            table.commit(new TableUpdate.RotateSnapshots(0, 0));
             try (PinnedVersion version = table.pin()) {
                 saved.save(version.known(), false);
             }

@@ -166,12 +166,17 @@ class CommitPlanTest {
             CommitPlan plan = new CommitPlan(root.withManifests(List.of()), _ -> List.of(), Tables.settings());
             plan.offer(Tables.append(root, Tables.file(root.version(), 0, 1, 0, 1)));
             long nowMillis = startMillis + 60_000L * minute;
-            root = plan.prepare(minute, nowMillis + (minute == 70 ? errorMillis : 0), key -> key)
-                    .root();
+            // The committer's own clock says when to ask the others.
+            long ownMillis = nowMillis + (minute == 70 ? errorMillis : 0);
+            if (minute > 0
+                    && VersionRetention.isDue(new TableUpdate.RotateSnapshots(ownMillis, ownMillis), root, 3_600_000)) {
+                plan.offer(new TableUpdate.RotateSnapshots(nowMillis, nowMillis));
+            }
+            root = plan.prepare(minute, ownMillis, key -> key).root();
 
             assertThat(root.version() - root.kept().getLast().version()).isLessThanOrEqualTo(15);
             assertThat(root.kept()).hasSizeLessThanOrEqualTo(7);
-            if (errorMillis < 0 && minute >= 60) {
+            if (minute >= 60) {
                 assertThat(root.version() - root.kept().getFirst().version()).isGreaterThanOrEqualTo(60);
             }
         }
@@ -203,7 +208,10 @@ class CommitPlanTest {
         Map<Long, Long> lastTaggedMinute = new HashMap<>();
         for (long minute = 1; minute < 500; minute++) {
             kept = VersionRetention.keep(
-                    kept, new IcebergSnapshot(new CommitId(minute, 0), minute, 1, "append", minute, 0, 0, 0), 60);
+                    kept,
+                    new IcebergSnapshot(new CommitId(minute, 0), minute, 1, "append", minute, 0, 0, 0),
+                    new TableUpdate.RotateSnapshots(minute, minute),
+                    60);
             lastTaggedMinute.put(kept.getLast().version(), minute);
             long now = minute;
             assertThat(kept.stream().map(IcebergSnapshot::version))

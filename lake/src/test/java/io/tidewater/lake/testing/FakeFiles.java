@@ -172,7 +172,7 @@ public final class FakeFiles implements ParquetFiles, FileCache {
         }
     }
 
-    private Written write(List<Row> rows, @Nullable Integer day) {
+    public Written write(List<Row> rows, @Nullable Integer day) {
         byte[] bytes = Row.toBytes(rows);
         if (diskFull || bytes.length > freeBytes - cachedBytes.get()) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "No space left on device");

@@ -67,6 +67,9 @@ public final class LakeCluster implements AutoCloseable {
     /** For a node and the name of a method of the store, where that call goes. */
     public volatile BiFunction<Integer, String, ObjectStore> route = (_, _) -> store;
 
+    /** For a node's ID and its reading of its clock, what other nodes are told. */
+    public volatile BiFunction<String, Object, Object> clockAnswer = (_, answer) -> answer;
+
     private final Path directory;
     private final Map<String, String> settings;
     private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
@@ -119,7 +122,7 @@ public final class LakeCluster implements AutoCloseable {
         FakeFiles files = new FakeFiles(directory, routed);
         StorePoll.serveUploads(host.context().peers(), routed, cluster);
         LakePart lake = LakePart.start(
-                PatientPlanners.of(host.context()),
+                PatientPlanners.of(host.context(), (node, answer) -> clockAnswer.apply(node, answer)),
                 cluster,
                 routed,
                 files,

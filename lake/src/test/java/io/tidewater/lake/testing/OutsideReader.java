@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.StreamSupport;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadataParser;
@@ -41,6 +43,13 @@ public final class OutsideReader implements FileIO {
         return new BaseTable(
                 new StaticTableOperations(TableMetadataParser.fromJson(leased.location(), leased.json()), this),
                 "readings");
+    }
+
+    /** Without the parents that only stop incremental reads. */
+    public static List<Snapshot> readable(Table table) {
+        return StreamSupport.stream(table.snapshots().spliterator(), false)
+                .filter(snapshot -> table.snapshot(snapshot.parentId()) != null)
+                .toList();
     }
 
     public List<String> locations(TableScan scan) {

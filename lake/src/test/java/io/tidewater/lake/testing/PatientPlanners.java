@@ -6,7 +6,9 @@ import io.tidewater.spi.node.Peers;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 
 /** Has a node wait long for another to prune a manifest, so that who reads it does not depend on the machine's speed. */
 final class PatientPlanners {
@@ -17,7 +19,8 @@ final class PatientPlanners {
 
     private PatientPlanners() {}
 
-    static NodeContext of(NodeContext node) {
+    /** @param clockAnswer see {@link LakeCluster#clockAnswer} */
+    static NodeContext of(NodeContext node, BiFunction<String, Object, Object> clockAnswer) {
         InvocationHandler patient = (_, called, arguments) -> {
             if (called.getName().equals("call")
                     && arguments[1] instanceof Method<?, ?> method
@@ -26,7 +29,13 @@ final class PatientPlanners {
                 arguments[3] = TIMEOUT_MILLIS;
             }
             try {
-                return called.invoke(node.peers(), arguments);
+                Object result = called.invoke(node.peers(), arguments);
+                return called.getName().equals("call")
+                                && arguments[1] instanceof Method<?, ?> method
+                                && method.name().equals("lake.clock")
+                        ? ((CompletableFuture<?>) result)
+                                .thenApply(answer -> clockAnswer.apply((String) arguments[0], answer))
+                        : result;
             } catch (InvocationTargetException e) {
                 throw e.getCause();
             }

@@ -17,11 +17,12 @@ import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.table.TableDefinition;
-import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OutdatedFilesTest {
     @ParameterizedTest
@@ -61,18 +62,22 @@ class OutdatedFilesTest {
         }
     }
 
-    @Test
-    void aManifestWithShortNegativeDecimalsIsWrittenAgainOnce() {
+    /** Releases wrote the fewest bytes, and later 16. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 16})
+    void aManifestWithNegativeDecimalBoundsIsWrittenAgainOnceWithoutThem(int length) {
+        byte[] lower = new byte[length];
+        Arrays.fill(lower, (byte) -1);
         TableDefinition table = Tables.withColumns(
                 Tables.readings(1),
                 List.of(Tables.KEY, Tables.TIME, new Column(5, "price", ColumnType.decimal(9, 2), true)));
-        List<ColumnBounds> bounds = List.of(new ColumnBounds(5, 0, new byte[] {-7}, new byte[] {7}));
+        List<ColumnBounds> bounds = List.of(new ColumnBounds(5, 0, lower, new byte[] {7}));
         try (LoneTable lone = new LoneTable(Tables.readings(1), new FaultyStore())) {
             // The column comes later, so a full manifest keeps its bounds as an earlier release wrote them.
             lone.addHistory(
                     0, 4_096, file -> ObjectKeys.describe(file.key(), file.sizeBytes(), file.rowCount(), bounds));
             lone.commit(new TableUpdate.Define(table));
-            assertThat(storedLowerBounds(lone)).allMatch(bound -> bound.length == 1);
+            assertThat(storedBounds(lone)).allMatch(stored -> stored.getFirst().lower().length == length);
             long before = lone.root().version();
 
             OutdatedFiles outdated = new OutdatedFiles(lone::commit);
@@ -83,9 +88,7 @@ class OutdatedFilesTest {
             }
 
             assertThat(lone.root().version()).isEqualTo(before + 1);
-            assertThat(storedLowerBounds(lone))
-                    .hasSize(4_096)
-                    .allMatch(bound -> bound.length == 16 && new BigInteger(bound).intValueExact() == -7);
+            assertThat(storedBounds(lone)).hasSize(4_096).allMatch(List::isEmpty);
         }
     }
 
@@ -119,7 +122,7 @@ class OutdatedFilesTest {
         }
     }
 
-    private static List<byte[]> storedLowerBounds(LoneTable lone) {
+    private static List<List<ColumnBounds>> storedBounds(LoneTable lone) {
         return lone.root().manifests().stream()
                 .flatMap(ref -> ManifestCodec.decode(
                         lone.root().table(),
@@ -129,7 +132,7 @@ class OutdatedFilesTest {
                                 .orElseThrow()
                                 .bytes())
                         .stream())
-                .map(entry -> entry.file().bounds().getFirst().lower())
+                .map(entry -> entry.file().bounds())
                 .toList();
     }
 
