@@ -178,9 +178,10 @@ def test_polars_finds_negative_decimals(cluster, client, catalog, table, digits)
     for value in values:
         assert polars_scan(cluster, loaded).filter(polars.col("amount") == value).collect().height == 1
         assert loaded.scan(f"amount = {value}").to_arrow().num_rows == 1
-    # ClickHouse misreads the only spelling that polars reads.
-    [file] = loaded.inspect.files()["readable_metrics"].to_pylist()
-    assert (file["amount"]["lower_bound"], file["amount"]["upper_bound"]) == (None, None)
+    assert polars_scan(cluster, loaded).filter(polars.col("amount") < -10).collect().height == 1
+    # ClickHouse misreads any but the fewest bytes.
+    [task] = loaded.scan().plan_files()
+    assert task.file.upper_bounds[loaded.schema().find_field("amount").field_id] == (-150).to_bytes(2, signed=True)
 
 
 def test_polars_finds_a_wide_decimal_far_into_a_table(cluster, client, catalog, table):
@@ -198,13 +199,12 @@ def test_polars_finds_a_wide_decimal_far_into_a_table(cluster, client, catalog, 
 @pytest.mark.parametrize("repeats", [1, 5_000])
 def test_a_wide_decimal_s_bounds_are_exact_since_engines_answer_min_and_max_from_them(client, catalog, table, repeats):
     client.query(f"CREATE TABLE {table} (id BIGINT, huge DECIMAL(38,10)) WITH (partitions = 1)")
-    least = FULL["huge"].copy_negate()
-    values = [Decimal(15 * 10**26), least, None, Decimal(2 * 10**27), Decimal(13 * 10**26)]
+    values = [Decimal(-1), FULL["huge"], None, Decimal(0), Decimal(2 * 10**27), Decimal(5)]
     client.producer(table).write([{"id": 1, "huge": value} for value in values * repeats], "durable")
 
     [file] = catalog.load_table(f"default.{table}").inspect.files()["readable_metrics"].to_pylist()
 
-    assert (file["huge"]["lower_bound"], file["huge"]["upper_bound"]) == (least, 2 * 10**27)
+    assert (file["huge"]["lower_bound"], file["huge"]["upper_bound"]) == (FULL["huge"], 2 * 10**27)
 
 
 @pytest.mark.parametrize(

@@ -53,7 +53,10 @@ public final class FileBounds {
         BitSet decimals = fieldsOf(table, ColumnType.Kind.DECIMAL);
         return bounds -> ColumnBounds.isListed(table, bounds.fieldId())
                 || uuids.get(bounds.fieldId())
-                || (decimals.get(bounds.fieldId()) && (bounds.lower() == null || ManifestCodec.hasNegative(bounds)));
+                || (decimals.get(bounds.fieldId())
+                        && (bounds.lower() == null
+                                || ManifestCodec.isPaddedNegative(bounds.lower())
+                                || ManifestCodec.isPaddedNegative(bounds.upper())));
     }
 
     private static BitSet fieldsOf(TableDefinition table, ColumnType.Kind kind) {

@@ -5,6 +5,7 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
@@ -35,6 +36,8 @@ final class IcebergTable {
 
     private static final String RENAMED_PREFIX = "_tidewater";
 
+    private static final int UNUSED_SCHEMA_ID = Integer.MAX_VALUE;
+
     private IcebergTable() {}
 
     /** Iceberg counts schemas from 0. */
@@ -50,6 +53,18 @@ final class IcebergTable {
                         : Types.NestedField.required(column.fieldId(), name(column, columns), type(column.type())))
                 .toList();
         return new Schema(schemaId(schemaVersion), fields);
+    }
+
+    /**
+     * A schema that no snapshot or file has, in which the table's decimals are bytes. polars 1.44 misreads a decimal's bound if it is
+     * negative or missing, and then skips the file, but it uses no bounds of a field that has had another type.
+     */
+    static Optional<Schema> againstDecimalPruning(TableDefinition table) {
+        List<Types.NestedField> decimals = schema(table, table.schema().version()).columns().stream()
+                .filter(field -> field.type() instanceof Types.DecimalType)
+                .map(field -> Types.NestedField.optional(field.fieldId(), field.name(), Types.BinaryType.get()))
+                .toList();
+        return decimals.isEmpty() ? Optional.empty() : Optional.of(new Schema(UNUSED_SCHEMA_ID, decimals));
     }
 
     static PartitionSpec spec(TableDefinition table, boolean byDay) {

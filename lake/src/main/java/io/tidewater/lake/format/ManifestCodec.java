@@ -8,6 +8,7 @@ import io.tidewater.spi.table.TableDefinition;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -83,19 +84,25 @@ public final class ManifestCodec {
     }
 
     /**
-     * The entry as a manifest must list it, which for most is the same object. No spelling of a negative decimal suits all readers: polars
-     * 1.44 misreads the fewest bytes, which Iceberg asks for, and ClickHouse misreads any more. So such a column gets no statistics. Its
-     * counts go too, since polars skips a file that has those without bounds.
+     * The entry as a manifest must list it, which for most is the same object. Iceberg asks for a decimal's fewest bytes, and ClickHouse
+     * misreads a negative one that has more, as release 0.5.0 wrote them.
      */
     public static FileEntry asListed(TableDefinition table, FileEntry entry) {
         DataFile file = entry.file();
-        Predicate<ColumnBounds> isMisread =
-                bounds -> hasNegative(bounds) && kindOf(table, bounds) == ColumnType.Kind.DECIMAL;
-        if (file.bounds().stream().noneMatch(isMisread)) {
+        Predicate<ColumnBounds> isDue = bounds -> (isPaddedNegative(bounds.lower()) || isPaddedNegative(bounds.upper()))
+                && kindOf(table, bounds) == ColumnType.Kind.DECIMAL;
+        if (file.bounds().stream().noneMatch(isDue)) {
             return entry;
         }
-        List<ColumnBounds> listed =
-                file.bounds().stream().filter(isMisread.negate()).toList();
+        List<ColumnBounds> listed = file.bounds().stream()
+                .map(bounds -> isDue.test(bounds)
+                        ? new ColumnBounds(
+                                bounds.fieldId(),
+                                bounds.nullCount(),
+                                shortest(bounds.lower()),
+                                shortest(bounds.upper()))
+                        : bounds)
+                .toList();
         return new FileEntry(
                 new DataFile(file.key(), file.sizeBytes(), file.rowCount(), file.level(), file.writer(), listed),
                 entry.day(),
@@ -103,12 +110,12 @@ public final class ManifestCodec {
                 entry.addedVersion());
     }
 
-    static boolean hasNegative(ColumnBounds decimals) {
-        return isNegative(decimals.lower()) || isNegative(decimals.upper());
+    static boolean isPaddedNegative(byte @Nullable [] decimal) {
+        return decimal != null && decimal.length > 1 && decimal[0] == -1 && decimal[1] < 0;
     }
 
-    private static boolean isNegative(byte @Nullable [] decimal) {
-        return decimal != null && decimal.length > 0 && decimal[0] < 0;
+    private static byte @Nullable [] shortest(byte @Nullable [] decimal) {
+        return decimal == null ? null : new BigInteger(decimal).toByteArray();
     }
 
     private static ColumnType.@Nullable Kind kindOf(TableDefinition table, ColumnBounds bounds) {

@@ -100,6 +100,8 @@ public final class MetadataJson {
         json.put("last-column-id", Math.max(table.schema().lastFieldId(), Column.POSITION.fieldId()))
                 .put("current-schema-id", IcebergTable.schemaId(table.schema().version()));
         ArrayNode schemas = json.putArray("schemas");
+        IcebergTable.againstDecimalPruning(table)
+                .ifPresent(schema -> schemas.addRawValue(new RawValue(SchemaParser.toJson(schema))));
         listedVersions(table, kept)
                 .forEach(version ->
                         schemas.addRawValue(new RawValue(SchemaParser.toJson(IcebergTable.schema(table, version)))));

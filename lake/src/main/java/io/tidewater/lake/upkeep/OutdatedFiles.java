@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  *       match. Only those releases listed UUID columns in a manifest's statistics.
  *   <li>Releases before 0.4.0 left dots in a file's column names, which pyiceberg takes for a path.
  *   <li>Releases before 0.5.0 listed decimals of over 18 digits without bounds, and polars skips such a file under a filter.
- *   <li>Releases up to 0.5.0 listed negative decimal bounds, which polars or ClickHouse misreads. Only their manifests need writing again.
+ *   <li>Release 0.5.0 padded negative decimal bounds, which ClickHouse misreads. Only their manifests need writing again.
  * </ul>
  */
 public final class OutdatedFiles {

@@ -22,7 +22,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class OutdatedFilesTest {
     @ParameterizedTest
@@ -62,11 +61,9 @@ class OutdatedFilesTest {
         }
     }
 
-    /** Releases wrote the fewest bytes, and later 16. */
-    @ParameterizedTest
-    @ValueSource(ints = {1, 16})
-    void aManifestWithNegativeDecimalBoundsIsWrittenAgainOnceWithoutThem(int length) {
-        byte[] lower = new byte[length];
+    @Test
+    void aManifestWithPaddedNegativeDecimalsIsWrittenAgainOnce() {
+        byte[] lower = new byte[16];
         Arrays.fill(lower, (byte) -1);
         TableDefinition table = Tables.withColumns(
                 Tables.readings(1),
@@ -77,7 +74,7 @@ class OutdatedFilesTest {
             lone.addHistory(
                     0, 4_096, file -> ObjectKeys.describe(file.key(), file.sizeBytes(), file.rowCount(), bounds));
             lone.commit(new TableUpdate.Define(table));
-            assertThat(storedBounds(lone)).allMatch(stored -> stored.getFirst().lower().length == length);
+            assertThat(storedBounds(lone)).allMatch(stored -> stored.getFirst().lower().length == 16);
             long before = lone.root().version();
 
             OutdatedFiles outdated = new OutdatedFiles(lone::commit);
@@ -88,12 +85,14 @@ class OutdatedFilesTest {
             }
 
             assertThat(lone.root().version()).isEqualTo(before + 1);
-            assertThat(storedBounds(lone)).hasSize(4_096).allMatch(List::isEmpty);
+            assertThat(storedBounds(lone))
+                    .hasSize(4_096)
+                    .allMatch(stored -> Arrays.equals(stored.getFirst().lower(), new byte[] {-1}));
         }
     }
 
     @Test
-    void boundsThatPolarsMisreadsAreSeenInColumnsThatOnlyEarlierReleasesListed() {
+    void boundsThatReadersMisreadAreSeenInColumnsThatOnlyEarlierReleasesListed() {
         TableDefinition table = Tables.withColumns(
                 Tables.readings(1),
                 List.of(
@@ -104,7 +103,7 @@ class OutdatedFilesTest {
                         new Column(52, "price", ColumnType.decimal(9, 2), true)));
         List<ColumnBounds> bounds = List.of(
                 new ColumnBounds(50, 0, null, null),
-                new ColumnBounds(51, 0, new byte[] {-7}, new byte[] {7}),
+                new ColumnBounds(51, 0, new byte[] {-1, -7}, new byte[] {7}),
                 new ColumnBounds(52, 0, new byte[] {7}, new byte[] {7}));
         try (LoneTable lone = new LoneTable(Tables.readings(1), new FaultyStore())) {
             lone.addHistory(0, 1, file -> ObjectKeys.describe(file.key(), file.sizeBytes(), file.rowCount(), bounds));
