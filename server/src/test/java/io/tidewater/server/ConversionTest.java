@@ -20,6 +20,8 @@ import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
@@ -76,6 +78,9 @@ class ConversionTest {
     /** What was read at that cut before the raise. */
     private static final Map<Old, String> SHOWN = new HashMap<>();
 
+    /** The table for which no positions can be stored. */
+    private static volatile long heldTableId;
+
     private static Path folder;
     private static InProcessCluster cluster;
     private static TidewaterClient client;
@@ -99,7 +104,7 @@ class ConversionTest {
                     @Override
                     public Catalog catalogForQueries(Catalog real) {
                         catalog = real;
-                        return real;
+                        return failingWhileHeld(real);
                     }
 
                     @Override
@@ -183,6 +188,54 @@ class ConversionTest {
         client.whenReached("erased", List.of(erased)).join();
 
         assertThat(new MarkerSearch("zqnamed").filesIn(folder)).isEmpty();
+    }
+
+    @Test
+    void erasedWaitsForTheConversionOfADeleteThatHasItsValue() {
+        client.query("CREATE TABLE late (name TEXT) WITH (partitions = 1)");
+        Token written = Token.parse(cluster.sql(0, "INSERT INTO late VALUES ('zqlate')")
+                .get("token")
+                .asText());
+        client.whenReached("durable", List.of(written)).join();
+        Token.Mark end = written.marks().getFirst();
+        TableDefinition table =
+                controller.refresh(soon()).join().table(end.tableId()).definition();
+        heldTableId = table.id();
+        Deletion old = new Deletion(
+                2,
+                List.of(end.position()),
+                "TRY(CAST((CAST(\"f3\" AS TEXT) = 'zqlate') AS BOOLEAN))",
+                List.of(3),
+                Long.MAX_VALUE);
+        controller.alterTable(table.withDeletion(old), soon()).join();
+        Token erased = Token.parse(cluster.sql(0, "ERASE FROM late WHERE name = 'zqlate'")
+                .get("token")
+                .asText());
+
+        InProcessCluster.eventually(() -> cluster.post(
+                        0,
+                        "/v1/wait",
+                        Map.of("tokens", List.of(erased.toString()), "stage", "erased", "timeout_ms", 500))
+                .text()
+                .contains("old conditions to be converted"));
+        heldTableId = 0;
+
+        client.whenReached("erased", List.of(erased)).join();
+        assertThat(new MarkerSearch("zqlate").filesIn(folder)).isEmpty();
+    }
+
+    private static Catalog failingWhileHeld(Catalog real) {
+        return (Catalog) Proxy.newProxyInstance(
+                Catalog.class.getClassLoader(), new Class<?>[] {Catalog.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("storePositions") && arguments[0].equals(heldTableId)) {
+                        throw new TidewaterException(ErrorCode.UNAVAILABLE, "Held by the test");
+                    }
+                    try {
+                        return method.invoke(real, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                });
     }
 
     /** A scan and a lookup, which could disagree about a wrong text. */

@@ -117,7 +117,8 @@ final class Eraser implements AutoCloseable {
             return "";
         }
         if (erasures.inRewrite().isEmpty()) {
-            if (converter.nextErasure(table).isPresent()) {
+            // A DELETE's may name the erased values, and only what has left the definition by now is scrubbed.
+            if (converter.hasWork(table)) {
                 return "old conditions to be converted";
             }
             draining = draining > erasures.removed() ? draining : erasures.latest();

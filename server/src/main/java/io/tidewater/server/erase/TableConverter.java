@@ -50,8 +50,12 @@ final class TableConverter implements AutoCloseable {
         task.wake();
     }
 
-    /** It may block on the store. */
-    Optional<Erasure> nextErasure(TableDefinition table) {
+    /** Whether a statement's condition has yet to be converted. It may block on the store. */
+    boolean hasWork(TableDefinition table) {
+        return nextDeletion(table).isPresent() || nextErasure(table).isPresent();
+    }
+
+    private Optional<Erasure> nextErasure(TableDefinition table) {
         return table.erasures().pending().stream()
                 .filter(erasure -> converts(parts, table)
                         && awaitsRewrite(erasure, table)
