@@ -12,6 +12,7 @@ from conftest import ROOT, Cluster, free_ports
 from pyiceberg.catalog import load_catalog
 from pyiceberg.exceptions import ForbiddenError
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 
 from tidewater import Client, TidewaterError
 
@@ -97,6 +98,34 @@ def test_the_console_recovers_from_a_badly_pasted_key_and_signs_out(secure):
         browser.find_element(By.ID, "sign-out").click()
         wait_for_text(browser, "sign-in", "needs an API key")
         assert browser.execute_script("return sessionStorage.length") == 0
+
+
+def test_undo_brings_back_nothing_after_a_sign_out(secure):
+    key = (secure.directory / "conf/admin.key").read_text().strip()
+    values = 'return ["key", "sql", "token"].map((id) => document.getElementById(id).value)'
+    with open_console(secure.urls[0]) as browser:
+        blank = browser.execute_script(values)
+        wait_for_text(browser, "sign-in", "needs an API key")
+        browser.find_element(By.ID, "key").send_keys(key, Keys.ENTER)
+        wait_for_text(browser, "sign-out", "Sign out")
+        for field in ("sql", "token"):
+            browser.find_element(By.ID, field).send_keys("a secret")
+        browser.find_element(By.ID, "sign-out").click()
+
+        for keys in [(Keys.CONTROL, "z")] * 4 + [(Keys.CONTROL, Keys.SHIFT, "z")] * 4:
+            for field in ("key", "sql", "token"):
+                browser.find_element(By.ID, field).send_keys(*keys)
+                assert browser.execute_script(values) == blank
+
+
+def test_other_users_can_enter_no_folder_with_rows(secure, tmp_path):
+    backup = ["backup", tmp_path, "--config", secure.directory / "conf/n1.properties"]
+    for _ in range(2):
+        tmp_path.chmod(0o755)
+        subprocess.run([ROOT / "bin/tidewater", *backup], check=True)
+        assert stat.S_IMODE(tmp_path.stat().st_mode) == 0o700
+    for name in (".", "logs", "store", "n1", "n1/log", "n1/engine/spill"):
+        assert stat.S_IMODE((secure.directory / name).stat().st_mode) == 0o700, name
 
 
 def test_the_console_keeps_nothing_of_one_key_for_the_next(secure, table):

@@ -1,5 +1,6 @@
 package io.tidewater.cli;
 
+import io.tidewater.spi.node.LocalPaths;
 import io.tidewater.standin.Faults;
 import io.tidewater.standin.StoreServer;
 import java.io.IOException;
@@ -51,8 +52,8 @@ final class StoreCommand extends Subcommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Faults initial = Faults.parse(faults);
-        StoreServer server = StoreServer.start(
-                new StoreServer.Options(directory, new InetSocketAddress(host, port), bucket, accessKey, secretKey));
+        StoreServer server = StoreServer.start(new StoreServer.Options(
+                LocalPaths.createPrivate(directory), new InetSocketAddress(host, port), bucket, accessKey, secretKey));
         server.setFaults(initial);
         out().println("The store serves bucket " + bucket + " at " + server.url());
         return Foreground.serveUntilSignalled(server::close);

@@ -10,12 +10,14 @@ import io.tidewater.cli.output.StrictOutput;
 import io.tidewater.cli.output.TextTable;
 import io.tidewater.core.Build;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.node.LocalPaths;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -80,6 +82,7 @@ public final class Tidewater {
     /** Returns the exit code. */
     public static int run(PrintWriter out, PrintWriter err, String... arguments) {
         CommandLine command = parserFor(arguments)
+                .registerConverter(Path.class, Tidewater::localPath)
                 .setOut(out)
                 .setErr(err)
                 .setExpandAtFiles(false)
@@ -147,6 +150,14 @@ public final class Tidewater {
         CommandLine parser = new CommandLine(new Tidewater());
         (named.isEmpty() ? COMMANDS : named).forEach(parser::addSubcommand);
         return parser;
+    }
+
+    private static Path localPath(String text) {
+        try {
+            return LocalPaths.parse(text);
+        } catch (IllegalArgumentException e) {
+            throw new CommandLine.TypeConversionException(e.getMessage());
+        }
     }
 
     private static int explain(ParameterException mistake) {

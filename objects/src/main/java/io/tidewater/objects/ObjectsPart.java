@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 
 /** A node's access to the object store, and its cache of files. It starts whether or not the store is up. */
 public final class ObjectsPart implements AutoCloseable {
+    public static final Setting<Boolean> ALLOW_PLAINTEXT = StoreSettings.ALLOW_PLAINTEXT;
+
     public static final List<Setting<?>> SETTINGS = Stream.<Setting<?>>concat(
                     StoreSettings.ALL.stream(), DiskCache.SETTINGS.stream())
             .toList();

@@ -2,15 +2,18 @@ package io.tidewater.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.server.erase.NodePlace;
 import io.tidewater.server.erase.ScrubMarks;
+import io.tidewater.spi.node.LocalPaths;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 
 /** A node's folder, locked against a second process and marked with the node's ID, since its logs are that node's votes. */
@@ -19,12 +22,13 @@ record NodeFolder(Path path, FileChannel lock) implements AutoCloseable {
         Path path = directory.toAbsolutePath();
         try {
             FileChannel file = FileChannel.open(
-                    Files.createDirectories(path).resolve("node.id"),
+                    LocalPaths.createPrivate(path).resolve("node.id"),
                     StandardOpenOption.CREATE,
                     StandardOpenOption.READ,
                     StandardOpenOption.WRITE);
             try {
                 mark(file, path, nodeId);
+                closePlaces(path, path, 2);
                 // A run that was killed in its warm-up has left that, and this one may have none.
                 WarmUpCluster.erase(path.resolve(WarmUp.FOLDER));
                 ScrubMarks.supplyIfMissing(path, memoryBytes);
@@ -35,6 +39,17 @@ record NodeFolder(Path path, FileChannel lock) implements AutoCloseable {
             return new NodeFolder(path, file);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot use %s as node.dir: %s".formatted(path, e), e);
+        }
+    }
+
+    /** Each may be a link to another disk, which the node's own folder does not guard. */
+    private static void closePlaces(Path root, Path folder, int depth) throws IOException {
+        for (File child : Objects.requireNonNullElse(folder.toFile().listFiles(File::isDirectory), new File[0])) {
+            if (NodePlace.isKnown(root.relativize(child.toPath()) + "/")) {
+                LocalPaths.createPrivate(child.toPath());
+            } else if (depth > 1) {
+                closePlaces(root, child.toPath(), depth - 1);
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package io.tidewater.server;
 import io.netty.util.NetUtil;
 import io.tidewater.core.wire.Network;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.node.LocalPaths;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.node.Settings;
 import java.net.InetAddress;
@@ -15,8 +16,11 @@ import java.util.stream.Collectors;
 /** The settings that say who and where a node is. */
 final class NodeSettings {
     static final Setting<String> ID = Setting.text("node.id", "", "The node's name, unique in the cluster. Required");
-    static final Setting<String> DIRECTORY =
-            Setting.text("node.dir", "", "The folder that holds all the node's state. Required");
+    static final Setting<String> DIRECTORY = new Setting<>(
+            "node.dir",
+            "",
+            "The folder that holds all the node's state. Required",
+            text -> LocalPaths.parse(text).toString());
     static final Setting<String> HOST = Setting.text("node.host", "127.0.0.1", "The address to listen on");
     static final Setting<String> ADVERTISED_HOST =
             Setting.text("node.advertised_host", "", "The name by which others reach this node, if not node.host");

@@ -4,6 +4,7 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.tidewater.core.wire.ConnectionLimiter;
 import io.tidewater.core.wire.Tls;
+import io.tidewater.objects.ObjectsPart;
 import io.tidewater.server.auth.Authenticator;
 import io.tidewater.server.service.StallTimeouts;
 import io.tidewater.spi.node.Setting;
@@ -31,11 +32,6 @@ final class SecuritySettings {
             Setting.text("tls.key_file", "", "The certificate's private key, as PEM without a password");
     private static final Setting<String> CA_FILE = Setting.text(
             "tls.ca_file", "", "The authorities that sign other nodes' certificates, as PEM. Empty means the JDK's");
-    private static final Setting<Boolean> ALLOW_PLAINTEXT = Setting.flag(
-            "tls.allow_plaintext",
-            false,
-            "Lets a node without a certificate listen beyond loopback. Keys and rows then cross the network in "
-                    + "the clear");
     private static final Setting<Integer> MAX_CONNECTIONS = Setting.count(
             "node.max_connections",
             32_768,
@@ -49,7 +45,7 @@ final class SecuritySettings {
             CERTIFICATE_FILE,
             KEY_FILE,
             CA_FILE,
-            ALLOW_PLAINTEXT,
+            ObjectsPart.ALLOW_PLAINTEXT,
             MAX_CONNECTIONS,
             GREETING_TIMEOUT,
             StallTimeouts.TIMEOUT);
@@ -72,7 +68,7 @@ final class SecuritySettings {
         if (hasTls != has(KEY_FILE) || (has(CA_FILE) && !hasTls)) {
             throw new IllegalArgumentException("TLS needs both tls.certificate_file and tls.key_file");
         }
-        if (!onLoopback && !hasTls && !settings.get(ALLOW_PLAINTEXT)) {
+        if (!onLoopback && !hasTls && !settings.get(ObjectsPart.ALLOW_PLAINTEXT)) {
             throw new IllegalArgumentException(
                     "A node listens beyond loopback only with TLS: set tls.certificate_file, "
                             + "tls.key_file and tls.ca_file or, on a network that you trust, tls.allow_plaintext=true");

@@ -12,6 +12,7 @@ import io.tidewater.core.wire.Records;
 import io.tidewater.lake.commit.TableImages;
 import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
+import io.tidewater.spi.node.LocalPaths;
 import io.tidewater.spi.objects.ObjectStore;
 import java.io.CharConversionException;
 import java.io.Closeable;
@@ -23,7 +24,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -81,10 +81,9 @@ record BackupFolder(Path root) {
                 throw new IllegalArgumentException(
                         root + " holds other files. Name an empty folder, or an earlier backup");
             }
-            Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
             Files.createFile(mark);
         }
-        return new BackupFolder(root);
+        return new BackupFolder(LocalPaths.createPrivate(root));
     }
 
     /** Restores share the folder, and a backup has it alone. No backup writes to one that lacks the mark. */

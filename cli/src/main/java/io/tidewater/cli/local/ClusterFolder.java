@@ -2,6 +2,7 @@ package io.tidewater.cli.local;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.tidewater.spi.node.LocalPaths;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.channels.FileChannel;
@@ -86,7 +87,9 @@ record ClusterFolder(Path root) {
         // A file lock belongs to the whole JVM, so its threads take turns first.
         synchronized (ClusterFolder.class) {
             try (FileChannel file = FileChannel.open(
-                            Files.createDirectories(root.resolve("conf")).resolve("lock"),
+                            Files.createDirectories(
+                                            LocalPaths.createPrivate(root).resolve("conf"))
+                                    .resolve("lock"),
                             StandardOpenOption.CREATE,
                             StandardOpenOption.WRITE);
                     var _ = file.lock()) {

@@ -17,7 +17,6 @@ import java.io.RandomAccessFile;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -125,10 +124,9 @@ public final class LocalCluster {
         folder.locked(() -> folder.save(plan().without(nodeId)));
     }
 
-    /** Adds whichever of a certificate, a cluster secret and an admin key the settings lack, and closes the folder to others. */
+    /** Adds whichever of a certificate, a cluster secret and an admin key the settings lack. */
     public void secure() {
         folder.locked(() -> {
-            Files.setPosixFilePermissions(directory(), PosixFilePermissions.fromString("rwx------"));
             Map<String, String> settings = new HashMap<>(plan().settings());
             if (!plan().usesTls()) {
                 Certificates made = Certificates.issue(List.of(ClusterSpec.HOST, "localhost"));

@@ -32,6 +32,7 @@ public final class StoreClient implements AutoCloseable {
         if (maxRequests == 0 || timeoutMillis == 0) {
             throw new IllegalArgumentException("Settings store.max_requests and store.attempt_timeout cannot be 0");
         }
+        StoreSettings.requireTlsBeyondLoopback(settings);
         credentials = new StoreCredentials(settings);
         LongAdder read = metrics.counter("store_read_bytes_total", "Bytes read from the store");
         LongAdder written = metrics.counter("store_written_bytes_total", "Bytes written to the store");

@@ -1,6 +1,8 @@
 package io.tidewater.objects.s3;
 
 import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.node.Settings;
+import java.net.InetAddress;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.List;
@@ -50,6 +52,13 @@ public final class StoreSettings {
             "5s",
             "How long a first attempt may take, plus a second for each MB. It doubles after each timeout.");
 
+    /** The server lists it, since it also applies to a node's own ports. */
+    public static final Setting<Boolean> ALLOW_PLAINTEXT = Setting.flag(
+            "tls.allow_plaintext",
+            false,
+            "Lets a node without a certificate listen beyond loopback, and lets the store be reached there over http://. "
+                    + "Keys and rows then cross the network in the clear");
+
     public static final List<Setting<?>> ALL = List.of(
             URL,
             BUCKET,
@@ -65,6 +74,32 @@ public final class StoreSettings {
             ATTEMPT_TIMEOUT);
 
     private StoreSettings() {}
+
+    /** Refuses to send rows or credentials over a network in the clear, unless that is allowed. */
+    static void requireTlsBeyondLoopback(Settings settings) {
+        if (!settings.get(ALLOW_PLAINTEXT)) {
+            settings.get(URL).forEach(url -> requireTlsBeyondLoopback(URL, url));
+            settings.get(STS_URL).ifPresent(url -> requireTlsBeyondLoopback(STS_URL, url));
+        }
+    }
+
+    private static void requireTlsBeyondLoopback(Setting<?> setting, URI url) {
+        if (url.getScheme().equals("http") && !isLoopback(url.getHost())) {
+            throw new IllegalArgumentException(
+                    "%s reaches %s without TLS: use https:// or, on a network that you trust, set tls.allow_plaintext=true"
+                            .formatted(setting.key(), url.getHost()));
+        }
+    }
+
+    /** No name is looked up, since it could lead elsewhere later. */
+    private static boolean isLoopback(String host) {
+        try {
+            return host.equalsIgnoreCase("localhost")
+                    || InetAddress.ofLiteral(host).isLoopbackAddress();
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
+    }
 
     private static URI endpoint(String text) {
         URI url = URI.create(text.strip());

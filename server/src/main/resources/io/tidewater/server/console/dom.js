@@ -4,6 +4,13 @@ import { isNumber } from "./api.js";
 
 export const byId = (id) => document.getElementById(id);
 
+/** Puts a new field in this one's place, since the browser's undo would bring back what the old one held. */
+export function resetField(id) {
+  const fresh = byId(id).cloneNode(true);
+  fresh.value = fresh.defaultValue;
+  byId(id).replaceWith(fresh);
+}
+
 export function element(tag, className, ...children) {
   const made = document.createElement(tag);
   made.className = className;

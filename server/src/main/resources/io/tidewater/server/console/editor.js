@@ -78,7 +78,6 @@ export function forgetQuery() {
   running?.abort(FORGOTTEN);
   applied = undefined;
   byId("repeat").hidden = true;
-  byId("sql").value = byId("sql").defaultValue;
   clearResult();
 }
 

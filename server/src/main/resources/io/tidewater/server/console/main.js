@@ -1,5 +1,5 @@
 import { forgetKey, hasKey, poll, useKey } from "./api.js";
-import { byId } from "./dom.js";
+import { byId, resetField } from "./dom.js";
 import { cancelQuery, forgetQuery, repeatQuery, runQuery } from "./editor.js";
 import { showNodes } from "./nodes.js";
 import { refreshQueries } from "./queries.js";
@@ -25,6 +25,8 @@ function clearFigures() {
 
 /** Nothing that one key was shown, or has typed, stays for the next. It needs no node. */
 function clearPage() {
+  resetField("sql");
+  resetField("token");
   forgetQuery();
   setToken("");
   clearFigures();
@@ -88,16 +90,23 @@ function onSubmit(id, action) {
   });
 }
 
+/** It also hears a field that has replaced the first. */
+function onField(id, type, action) {
+  document.addEventListener(type, (event) => event.target.id === id && action(event));
+}
+
 onSubmit("sign-in", () => {
+  const key = byId("key").value;
+  resetField("key");
   if (hasKey()) {
     clearPage();
   }
-  useKey(byId("key").value);
+  useKey(key);
   isKeyRefused = false;
-  byId("key").value = "";
 });
 byId("sign-out").addEventListener("click", () => {
   forgetKey();
+  resetField("key");
   clearPage();
   byId("sign-out").hidden = true;
   byId("sign-in").hidden = false;
@@ -107,15 +116,15 @@ addEventListener("pagehide", () => hasKey() && clearPage());
 onSubmit("query", runQuery);
 byId("run-again").addEventListener("click", repeatQuery);
 byId("cancel").addEventListener("click", cancelQuery);
-byId("sql").addEventListener("keydown", (event) => {
+onField("sql", "keydown", (event) => {
   if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
     runQuery();
   }
 });
-byId("sql").addEventListener("input", () => {
+onField("sql", "input", () => {
   byId("repeat").hidden = true;
 });
-byId("token").addEventListener("input", tokenChanged);
+onField("token", "input", tokenChanged);
 byId("table").addEventListener("change", () => {
   byId("stages").replaceChildren();
   byId("behind").replaceChildren();
