@@ -18,7 +18,7 @@ class LakeScrubbingTest {
     void aPurgedTableIsNotGoneWhileALaterPageOfItsListingHasAnObject() {
         FaultyStore store = new FaultyStore() {
             @Override
-            public List<Entry> list(String prefix, String startAfter, Deadline deadline) {
+            public synchronized List<Entry> list(String prefix, String startAfter, Deadline deadline) {
                 return super.list(prefix, startAfter, deadline).stream()
                         .limit(1)
                         .toList();
