@@ -78,7 +78,7 @@ CONTROLLER_BUGS = {
     "displaced-run-stays-out": ("NodeView", "displaced || !isRegistered()", "!isRegistered()"),
     "acts-on-an-earlier-runs-state": ("NodeView", "member.runId() == runId &&", ""),
     "activates-on-an-old-report": ("Controller", "assignment.epoch() == epochs.epoch() &&", ""),
-    "started-epochs-go-unreported": ("NodeView", "group(started)", "List.of()"),
+    "started-epochs-go-unreported": ("NodeView", "SyncReport.Epochs.group(started)", "List.of()"),
 }
 LEASE_BUGS = {
     "change-ignores-silent-members": ("HeartbeatManager", "anyMatch(NodeSession::isDown)", "anyMatch(_ -> false)"),

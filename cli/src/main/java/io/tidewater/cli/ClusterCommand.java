@@ -19,11 +19,12 @@ import picocli.CommandLine.Parameters;
             "  remove NODE         take it out of the cluster",
             "  raise-level         finish an upgrade, so that no node can go back",
             "  declare-gone NODE   let recoveries go on without its disk",
+            "  trust-disks         let restarted voters go on without proof of their disks",
             "  discard-logs        restore from the store although some logs survive"
         })
 final class ClusterCommand extends Subcommand {
     private static final List<String> ACTIONS =
-            List.of("drain", "undrain", "remove", "raise-level", "declare-gone", "discard-logs");
+            List.of("drain", "undrain", "remove", "raise-level", "declare-gone", "trust-disks", "discard-logs");
 
     @Parameters(index = "0", paramLabel = "ACTION", description = "One of those above.")
     private String action;
@@ -52,7 +53,7 @@ final class ClusterCommand extends Subcommand {
         if (!ACTIONS.contains(action)) {
             throw new IllegalArgumentException("ACTION is one of " + String.join(", ", ACTIONS));
         }
-        if ((action.equals("discard-logs") || action.equals("raise-level")) != (node == null)) {
+        if (List.of("raise-level", "trust-disks", "discard-logs").contains(action) != (node == null)) {
             throw new IllegalArgumentException(action + (node == null ? " needs a node's ID" : " is for all nodes"));
         }
         ObjectNode request = Api.object().put("confirm", confirm);

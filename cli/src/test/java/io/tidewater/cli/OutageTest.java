@@ -11,6 +11,7 @@ import io.tidewater.client.TidewaterClient;
 import io.tidewater.client.TokenSet;
 import io.tidewater.core.Level;
 import io.tidewater.core.Token;
+import io.tidewater.spi.testing.Waiting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,6 +74,16 @@ class OutageTest {
         assertThat(rows).isPositive();
 
         cluster.processes().kill(NODES);
+        NODES.forEach(cluster.processes()::start);
+        String advice = "tidewater cluster trust-disks --confirm";
+        for (String node : NODES) {
+            Waiting.await(
+                    node + " logs the wait",
+                    () -> cluster.processes().tailOf(node).contains(advice));
+        }
+        assertThat(cluster.command("status").out()).contains("waiting: the object store", advice);
+        assertThat(cluster.command("cluster", "trust-disks").err()).contains("revoked keys may work again");
+        assertThat(cluster.command("cluster", "trust-disks", "--confirm").out()).startsWith("Done.");
         cluster.up();
         Query totals = Query.of("SELECT count(*), count(DISTINCT n), max(n) FROM t");
         assertThat(client.query(totals).toList().getFirst().values()).containsExactly(rows, rows, rows - 1);

@@ -5,6 +5,7 @@ import io.tidewater.control.link.ControllerLink;
 import io.tidewater.control.link.PlacementFile;
 import io.tidewater.control.plan.Duties;
 import io.tidewater.control.plan.LeaderLoad;
+import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.state.ClusterIdentity;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.store.JoinCheck;
@@ -62,6 +63,9 @@ public final class ControlPart implements AutoCloseable {
     public static final String DECLARE_GONE_RISK =
             "Recovery stops waiting for this node's disk. If another replica has also lost its disk or has an old one,"
                     + " replicated rows that are not yet durable may be lost.";
+    public static final String TRUST_DISKS_RISK =
+            "The controller goes on from the voters' disks, although neither the store nor all nodes have confirmed them. No row is at risk"
+                    + " unless most of those disks have been emptied or put back to an earlier state. Then replicated rows may be lost, and revoked keys may work again.";
     public static final String DRAIN_RISK =
             "No row is at risk. Each partition on this node pauses briefly while its leader and replicas move.";
     public static final String REMOVE_RISK =
@@ -90,6 +94,14 @@ public final class ControlPart implements AutoCloseable {
             @Nullable String votingTrouble,
             boolean cutOff) {}
 
+    /**
+     * The partition logs on a node's disk.
+     *
+     * @param incarnation gives theirs, or 0 if there are none
+     * @param replayedEnds gives the last positions that earlier runs have left, or null until those have been read back
+     */
+    public record LocalLogs(LongSupplier incarnation, Supplier<@Nullable Map<PartitionId, Long>> replayedEnds) {}
+
     private final List<String> voters;
     private final JoinCheck joinCheck;
     private final ControllerLink link;
@@ -114,7 +126,7 @@ public final class ControlPart implements AutoCloseable {
 
     /**
      * @param listening the native address, on which this node listens already
-     * @param logIncarnation gives the incarnation of the partition logs on this node's disk, or 0 if it has none
+     * @param logs what this node's disk holds
      */
     public static ControlPart start(
             NodeContext context,
@@ -122,13 +134,13 @@ public final class ControlPart implements AutoCloseable {
             InetSocketAddress listening,
             ObjectStore store,
             Supplier<DurableTables> tables,
-            LongSupplier logIncarnation) {
+            LocalLogs logs) {
         return start(
                 context,
                 self.at(ListenerIdentity.of(listening)),
                 store,
                 tables,
-                logIncarnation,
+                logs,
                 new RecordKeeper.Times(DefinitionsLease.WAIT_OUT_MILLIS));
     }
 
@@ -137,7 +149,7 @@ public final class ControlPart implements AutoCloseable {
             Member self,
             ObjectStore store,
             Supplier<DurableTables> tables,
-            LongSupplier logIncarnation,
+            LocalLogs logs,
             RecordKeeper.Times times) {
         Map<String, String> addresses = context.settings().get(ControlSettings.VOTERS);
         addresses.forEach(context.peers()::locate);
@@ -151,7 +163,10 @@ public final class ControlPart implements AutoCloseable {
                 member.from(joinCheck.folderId()),
                 context.peers(),
                 voters,
-                logIncarnation,
+                logs.incarnation(),
+                () -> joinCheck.featureLevel() >= ControlProtocol.Logs.LEVEL
+                        ? ControlProtocol.Logs.endingAt(logs.replayedEnds().get())
+                        : null,
                 recordCheck,
                 new PlacementFile(context, store.address()),
                 joinCheck::isInDoubt);
@@ -173,6 +188,7 @@ public final class ControlPart implements AutoCloseable {
                     () -> link.leader() != null,
                     () -> link.state().version(),
                     joinCheck);
+            storeMonitor.fallBackOn(service::applied);
             seated = service.start(seated).thenCompose(_ -> joinCheck.proved());
         }
         link.awaitProof(joinCheck::waitingFor);
@@ -310,6 +326,11 @@ public final class ControlPart implements AutoCloseable {
     /** Says that a stopped node's disk will never come back. It works without a quorum. See {@link #DECLARE_GONE_RISK}. */
     public CompletableFuture<Void> declareGone(String nodeId, Deadline deadline) {
         return link.request(new Command.DeclareGone(nodeId), deadline);
+    }
+
+    /** Vouches for the disks of voters that wait after a restart. See {@link #TRUST_DISKS_RISK}. */
+    public CompletableFuture<Void> trustDisks(Deadline deadline) {
+        return link.request(new Command.TrustDisks(), deadline);
     }
 
     /** Starts to move everything off a node, and keeps it empty through restarts. See {@link #DRAIN_RISK}. */

@@ -192,8 +192,7 @@ final class ControllerService implements AutoCloseable {
         }
         if (leadership == null && term != null && !thread.isShutdown()) {
             leadership = new ControllerTerm(dependencies, term, voters, timeouts);
-            leadership.start(hearsLeader.getAsBoolean()
-                    && heardVersion.getAsLong() <= term.state().version());
+            leadership.start();
         }
         if (leadership != null) {
             leadership.handle(_ -> {});

@@ -51,6 +51,9 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
 
     private static final long STORE_RETRY_MILLIS = 250;
 
+    /** Nodes that were started together register within moments, and the record need not be read again for each. */
+    private static final long SURVEY_MILLIS = 1_000;
+
     /** A new leader first does what needs no store, such as failovers. */
     private static final long YIELD_INTERVAL_MILLIS = 2_000;
 
@@ -84,7 +87,6 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
 
     private long yieldedAtMillis = nowMillis();
     private volatile ControlState state;
-    private volatile boolean mayBeStale;
 
     /** The start time of the keeper's last finished read of the record, whether or not it succeeded. */
     private volatile long lookedAtMillis = nowMillis() - DefinitionsLease.MILLIS;
@@ -131,12 +133,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         keeper = Thread.ofVirtual().name("cluster-record").unstarted(this::keepRecord);
     }
 
-    /**
-     * Unless it {@code followsOn} from a leader that its node has just heard, the other voters may have come back with old disks.
-     * It then asks the nodes with replicas for a later state before it decides anything.
-     */
-    void start(boolean followsOn) {
-        mayBeStale = !followsOn && !state.tables().isEmpty();
+    void start() {
         LOG.info(
                 "Node {} leads the controller in term {}",
                 dependencies.context().nodeId(),
@@ -155,7 +152,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         }
         try {
             controller.advanceTo(nowMillis());
-            controller.awaitRecord(mayBeStale || mayBeReplaced() || invitesRestore());
+            controller.awaitRecord(mayBeReplaced() || invitesRestore());
             event.accept(controller);
             controller.act();
             if (!controller.isQuiet()) {
@@ -188,7 +185,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         if (isCutOff || invitesRestore()) {
             yieldedAtMillis = nowMillis();
             Thread.startVirtualThread(dependencies.voter()::yieldLead);
-        } else if (dependencies.storeMonitor().isLost()) {
+        } else if (dependencies.storeMonitor().isLost() || (controller.isInDoubt() && storeTrouble != null)) {
             yieldedAtMillis = nowMillis();
             // A new leader grants leases before it reads the record. Handing over to just any voter could therefore
             // keep a cluster serving after a restore has replaced it.
@@ -294,17 +291,26 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     }
 
     @Override
-    public boolean prepareLeap(ClusterRecord stored) {
-        dependencies.thread().execute(() -> handle(current -> current.prepareLeap(stored, nodeId())));
-        // A change that was in flight would start the survey afresh.
-        confirm();
-        askForPlacements();
-        return call(current -> CompletableFuture.completedFuture(current.prepareLeap(stored, nodeId())));
+    public boolean prepareLeap(ClusterRecord record) {
+        Deadline patience = Deadline.afterMillis(SURVEY_MILLIS);
+        while (!call(current -> CompletableFuture.completedFuture(current.prepareLeap(record)))) {
+            if (patience.hasPassed() || !isInDoubt()) {
+                return false;
+            }
+            askForPlacements();
+            pause(2 * Controller.TICK_MILLIS);
+        }
+        return true;
     }
 
     @Override
-    public void adopt(ClusterRecord record, int epochFloor, boolean newerThanState) {
-        call(current -> current.adopt(record, epochFloor, newerThanState));
+    public long listingVersion() {
+        return call(current -> CompletableFuture.completedFuture(current.listingVersion()));
+    }
+
+    @Override
+    public void adopt(ClusterRecord record, int epochFloor) {
+        call(current -> current.adopt(record, epochFloor));
         LOG.info(
                 "The cluster is at incarnation {}, with {} tables from the store",
                 record.incarnation(),
@@ -338,10 +344,6 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         dependencies.thread().execute(() -> handle(current -> current.editStored(requestId, refusal)));
     }
 
-    private String nodeId() {
-        return dependencies.context().nodeId();
-    }
-
     /** Blocks for one round of the survey. */
     private void askForPlacements() {
         call(current -> CompletableFuture.allOf(current.survey().toAsk().stream()
@@ -354,12 +356,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         dependencies.standbyConnections().locate(node);
         return calls.askForPlacement(node.id(), state)
                 .thenAcceptAsync(
-                        placement -> handle(current -> {
-                            current.survey().hear(node.id(), placement.orElse(null));
-                            if (current.survey().hasFoundNewer() && !current.isInDoubt()) {
-                                current.doubt();
-                            }
-                        }),
+                        placement -> handle(current -> current.survey().hear(node.id(), placement.orElse(null))),
                         dependencies.thread())
                 .handle((_, failure) -> failure == null);
     }
@@ -454,10 +451,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         while (!ended) {
             long beganMillis = nowMillis();
             try {
-                if (mayBeStale) {
-                    askForPlacements();
-                    mayBeStale = false;
-                }
+
                 long version = state.version();
                 long waitMillis = records.step();
                 long dueMillis = nowMillis() + waitMillis;

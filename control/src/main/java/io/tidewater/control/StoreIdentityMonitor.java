@@ -1,5 +1,6 @@
 package io.tidewater.control;
 
+import io.tidewater.control.state.ControlState;
 import io.tidewater.control.store.RecordCheck;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,7 @@ final class StoreIdentityMonitor implements AutoCloseable {
     private final Cluster cluster;
     private final RecordCheck record;
     private final Task looking;
+    private volatile Supplier<ControlState> votersState = () -> ControlState.EMPTY;
 
     /** The key of a probe that may still be in the store. Owned by the task. */
     private @Nullable String probe;
@@ -66,6 +69,11 @@ final class StoreIdentityMonitor implements AutoCloseable {
         StorePoll.serveUploads(context.peers(), store, cluster);
         looking = context.background()
                 .repeat("Looking for the cluster record", Thread::startVirtualThread, LOOK_MILLIS, this::look);
+    }
+
+    /** Until this node has heard a state, the record is compared with what its voter has applied. */
+    void fallBackOn(Supplier<ControlState> applied) {
+        votersState = applied;
     }
 
     boolean isLost() {
@@ -160,7 +168,11 @@ final class StoreIdentityMonitor implements AutoCloseable {
     }
 
     private CompletableFuture<Void> confirm() {
-        return cluster.confirmStore(Deadline.afterMillis(LOOK_MILLIS));
+        Deadline deadline = Deadline.afterMillis(LOOK_MILLIS);
+        return cluster.state().incarnation() != 0
+                ? cluster.confirmStore(deadline)
+                : CompletableFuture.runAsync(
+                        () -> record.requireOwn(votersState.get(), deadline), Thread::startVirtualThread);
     }
 
     private static boolean succeeds(CompletableFuture<?> call) {

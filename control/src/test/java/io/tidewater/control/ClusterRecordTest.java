@@ -37,7 +37,7 @@ class ClusterRecordTest extends ClusterFixture {
             nodes.killAll();
             nodes.readsMayGo = new CompletableFuture<>();
             nodes.start(VOTERS);
-            nodes.awaitWaitingFor("n1", "has not been replaced");
+            nodes.awaitWaitingFor("n1", "the object store to say what it holds");
             nodes.readsMayGo.complete(null);
             nodes.awaitWaitingFor("n1", "replaced by incarnation 2");
             assertThat(VOTERS).allMatch(id -> nodes.cluster(id).state().equals(ClusterState.UNKNOWN));
@@ -158,6 +158,8 @@ class ClusterRecordTest extends ClusterFixture {
             moved.machine = "second";
             moved.cutFromStore.addAll(VOTERS);
             moved.start(VOTERS);
+            moved.awaitWaitingFor("n1", "trust-disks");
+            moved.part("n1").trustDisks(soon());
             moved.awaitWaitingFor("n1", "has not been replaced (");
             assertThat(VOTERS).noneMatch(id -> moved.cluster(id).holdsLease());
 

@@ -111,6 +111,7 @@ class FailoverTest extends ClusterFixture {
         nodes.killAll();
         nodes.store.setDown(true);
         nodes.start(VOTERS);
+        nodes.trustDisks();
 
         ClusterState after = nodes.awaitLeaders();
         assertThat(after.incarnation()).isEqualTo(1);

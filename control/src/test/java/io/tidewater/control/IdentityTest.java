@@ -69,6 +69,7 @@ class IdentityTest extends ClusterFixture {
         nodes.store.setDown(true);
 
         nodes.start(VOTERS);
+        nodes.trustDisks();
 
         nodes.awaitLeaders();
     }
@@ -88,11 +89,13 @@ class IdentityTest extends ClusterFixture {
         nodes.store.setDown(true);
 
         nodes.start(VOTERS);
+        nodes.trustDisks();
 
         nodes.awaitLeaders();
         VOTERS.forEach(id -> get(nodes.cluster(id).refresh(soon())));
         nodes.killAll();
         nodes.start(VOTERS);
+        nodes.trustDisks();
 
         nodes.awaitLeaders();
         assertThat(VOTERS).allMatch(id -> nodes.cluster(id).doubtsStore());
@@ -154,6 +157,7 @@ class IdentityTest extends ClusterFixture {
         nodes.store.setDown(true);
         nodes.start(List.of("n1", "n2", "n3", "n4"));
         nodes.awaitWaitingFor("n4", "store is down");
+        nodes.trustDisks();
         assertThat(nodes.awaitLeaders().members()).containsOnlyKeys(VOTERS);
 
         nodes.store.setDown(false);

@@ -136,6 +136,7 @@ class RestoreTest extends ClusterFixture {
         nodes.cutFromStore.addAll(VOTERS);
         VOTERS.forEach(id -> nodes.machines.put(id, "rebooted-" + id));
         nodes.start(VOTERS);
+        nodes.trustDisks();
         nodes.awaitLeaders();
 
         loseAllDisks();

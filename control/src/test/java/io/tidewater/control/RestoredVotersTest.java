@@ -11,6 +11,7 @@ import io.tidewater.core.ErrorCode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Voters whose disks are of different incarnations, after a restore or a rehearsal of one. */
@@ -89,7 +90,9 @@ class RestoredVotersTest extends ClusterFixture {
         nodes.kill(OLD);
         nodes.start(OLD);
         nodes.part("n1").declareGone("n3", soon());
-        nodes.awaitWaitingFor("n1", "has not been replaced (");
+        nodes.awaitWaitingFor("n1", "the object store to say what it holds (");
+        assertFails(
+                nodes.part("n1").trustDisks(soon()), ErrorCode.INVALID_REQUEST, "changes that the voters' disks lack");
         assertThat(OLD).noneMatch(id -> nodes.cluster(id).holdsLease());
     }
 
@@ -152,7 +155,9 @@ class RestoredVotersTest extends ClusterFixture {
 
     private void startOnAnOperatorsWord() {
         nodes.start(OLD);
-        get(nodes.part("n1").declareGone("n3", soon()));
+        CompletableFuture<Void> declared = nodes.part("n1").declareGone("n3", soon());
+        nodes.trustDisks();
+        get(declared);
     }
 
     /** Those disks have n3 as gone. It alone runs on, in the incarnation that is returned. */

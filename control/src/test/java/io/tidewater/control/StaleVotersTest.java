@@ -6,15 +6,20 @@ import static io.tidewater.control.TestCluster.soon;
 import static io.tidewater.spi.testing.Waiting.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.core.PartitionId;
-import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The voters come back without the changes that made a table and moved all replicas to other nodes. */
 class StaleVotersTest extends ClusterFixture {
@@ -25,8 +30,7 @@ class StaleVotersTest extends ClusterFixture {
     private long lostVersion;
 
     @Test
-    void aStaleSurvivorTakesThePlacementOfRunningNodesEvenAtLevel5() throws IOException {
-        nodes.set("cluster.initial_level", "5");
+    void aStaleSurvivorTakesThePlacementOfRunningNodes() throws IOException {
         startWithTable();
         moveAllWithoutN3();
         nodes.loseDisks(MAJORITY);
@@ -36,8 +40,10 @@ class StaleVotersTest extends ClusterFixture {
         assertReplicasStay();
     }
 
-    @Test
-    void oldDisksWaitForTheRestartedNodesThatHaveThePlacement() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"6", "7"})
+    void oldDisksWaitForTheRestartedNodesThatHaveThePlacement(String level) throws IOException {
+        nodes.set("cluster.initial_level", level);
         moveAllAndPutBackOldDisks();
 
         nodes.start(VOTERS);
@@ -61,25 +67,31 @@ class StaleVotersTest extends ClusterFixture {
         assertThat(nodes.awaitLeaders().members().get("n6").state()).isEqualTo(Member.State.GONE);
     }
 
-    @Test
-    void logsThatNoNodeCanPlaceWaitForAnOperator() throws IOException {
-        nodes.set("cluster.initial_level", "5");
+    @ParameterizedTest
+    @ValueSource(strings = {"6", "7"})
+    void logsThatNoNodeCanPlaceWaitForAnOperator(String level) throws IOException {
+        nodes.set("cluster.initial_level", level);
         startWithTable();
         moveAllWithoutN3();
         nodes.killAll();
         nodes.loseDisks(MAJORITY);
+        for (String id : HOLDERS) {
+            Files.delete(root.resolve(id + "/placement"));
+        }
 
         nodes.start(VOTERS);
         nodes.start(HOLDERS);
 
-        nodes.awaitWaitingFor("n1", "what the logs on n4, n5, n6 hold");
+        nodes.awaitWaitingFor("n1", "n4, n5, n6 hold");
         get(nodes.part("n1").discardLogs(soon()));
         assertThat(nodes.awaitLeaders().tables()).containsOnlyKeys(11L, 12L);
     }
 
     @Test
-    void oldDisksThatStartAloneInAnOutageStopForANodeThatRegistersLate() throws IOException {
+    void oldDisksThatAnOperatorHasVouchedForStopForANodeThatRegistersLate() throws IOException {
         startOldDisksAloneInAnOutage();
+        nodes.trustDisks();
+        assertThat(nodes.awaitLeaders().version()).isLessThan(lostVersion);
 
         nodes.start("n4");
         nodes.cluster("n4").subscribe(heard::add);
@@ -91,63 +103,174 @@ class StaleVotersTest extends ClusterFixture {
         assertReplicasStay();
     }
 
-    /** Their versions no longer show which state is the later. */
     @Test
-    void expectedFailureOldDisksThatHaveMadeMoreChangesThanTheyLostKeepTheirPlacement() throws IOException {
+    void oldDisksAloneInAnOutageDecideNothingAndTakeNoWordOnceANodeKnowsBetter() throws IOException {
         startOldDisksAloneInAnOutage();
-        changeUpTo(lostVersion + 1);
+        nodes.awaitWaitingFor("n1", "trust-disks");
+        assertFails(nodes.cluster("n1").refresh(Deadline.afterMillis(1_000)), ErrorCode.UNAVAILABLE, "trust-disks");
 
-        heard.clear();
         nodes.start("n4");
         nodes.cluster("n4").subscribe(heard::add);
+        nodes.awaitWaitingFor("n4", "the object store to say what it holds (");
+        assertFails(nodes.part("n1").trustDisks(soon()), ErrorCode.INVALID_REQUEST, "the voters' disks lack");
+        assertThat(VOTERS).allMatch(id -> nodes.cluster(id).state().equals(ClusterState.UNKNOWN));
+        nodes.store.setDown(false);
+        nodes.start(List.of("n5", "n6"));
 
-        await("n4 has heard", () -> !heard.isEmpty());
-        assertThat(heard).noneMatch(StaleVotersTest::isOnHolders);
+        assertReplicasStay();
+    }
+
+    @Test
+    void aRevokedKeyDoesNotComeBack() throws IOException {
+        startWithTable();
+        get(nodes.part("n1").putCredential("key", "hash", soon()));
+        saveDisks(VOTERS);
+        get(nodes.part("n1").removeCredential("key", soon()));
+        putBackDisks(VOTERS);
+        nodes.store.setDown(true);
+
+        nodes.start(VOTERS);
+
+        List<Map<String, String>> served = new CopyOnWriteArrayList<>();
+        ControlPart part = nodes.part("n1");
+        part.cluster().subscribe(_ -> served.add(part.credentials()));
+        nodes.awaitWaitingFor("n1", "trust-disks");
+        nodes.store.setDown(false);
+        nodes.awaitLeaders();
+        assertThat(served).isNotEmpty().allMatch(Map::isEmpty);
+    }
+
+    /** The record has no more than their names, and the old disks have never heard of them. */
+    @Test
+    void movesToSparesThatTheStoreHasMissedAreFound() throws IOException {
+        moveAllInAnOutageAndPutBackOldDisks();
+
+        nodes.start(VOTERS);
+        nodes.awaitWaitingFor("n1", "n4, n5, n6 to say where the replicas are");
+        nodes.start(HOLDERS);
+        nodes.cluster("n4").subscribe(heard::add);
+
+        assertReplicasStay();
+    }
+
+    @Test
+    void logsThatAreLaterThanEverySavedPlacementAreNotDiscarded() throws IOException {
+        moveAllInAnOutageAndPutBackOldDisks();
+        for (String id : HOLDERS) {
+            Files.delete(root.resolve(id + "/placement"));
+        }
+
+        nodes.start(VOTERS);
+        nodes.start(HOLDERS);
+
+        nodes.awaitWaitingFor("n4", "what the logs on n4, n5, n6 hold");
+        assertFails(nodes.part("n1").trustDisks(soon()), ErrorCode.INVALID_REQUEST, "the voters' disks lack");
+        assertThat(nodes.cluster("n4").state()).isEqualTo(ClusterState.UNKNOWN);
+    }
+
+    @Test
+    void aNodeGetsNoReplicaBeforeTheRecordListsIt() {
+        startWithTable();
+        nodes.readsMayGo = new CompletableFuture<>();
+        nodes.start("n4");
+        nodes.awaitState("n4 has joined", state -> state.members().containsKey("n4"));
+
+        assertFails(nodes.part("n1").drain("n1", soon()), ErrorCode.INVALID_REQUEST, "would leave 2 ingest nodes");
+
+        nodes.readsMayGo.complete(null);
+        await("the record lists it", () -> nodes.record().ingestNodes().contains("n4"));
+        nodes.drain("n1");
+    }
+
+    @Test
+    void aRollingRestartNeedsNoStoreAndSkipsNoEpochs() {
+        ClusterState before = startWithTable();
+        nodes.store.setDown(true);
+
+        for (String id : VOTERS) {
+            nodes.kill(id);
+            nodes.start(id);
+            nodes.awaitVoting(id);
+            nodes.awaitLeaders();
+        }
+
+        assertThat(nodes.current().version()).isLessThan(before.version() + 1_000);
+    }
+
+    @Test
+    void aLeaderThatAloneCannotReachTheStoreAfterARestartOfAllGivesWay() {
+        startWithTable();
+        nodes.kill("n3");
+        get(nodes.part("n1").putCredential("later", "entry", soon()));
+        nodes.killAll();
+        // Only these two can win the first election.
+        nodes.cutFromStore.addAll(MAJORITY);
+
+        nodes.start(VOTERS);
+
+        nodes.awaitLeaders();
+    }
+
+    private void moveAllInAnOutageAndPutBackOldDisks() throws IOException {
+        startWithTable();
+        nodes.create(Tables.table(12, "notes", 3));
+        saveDisks(VOTERS);
+        nodes.start(HOLDERS);
+        await("the record lists them", () -> nodes.record().ingestNodes().containsAll(HOLDERS));
+        nodes.store.setDown(true);
+        VOTERS.forEach(nodes::drain);
+        nodes.awaitState("all has moved", StaleVotersTest::isOnHolders);
+        HOLDERS.forEach(id -> get(nodes.cluster(id).refresh(soon())));
+        awaitSavedPlacements();
+        putBackDisks(VOTERS);
+        nodes.store.setDown(false);
+    }
+
+    private void awaitSavedPlacements() {
+        HOLDERS.forEach(id -> await(
+                id + " has saved its placement", () -> nodes.savedHolders(id).equals(Set.copyOf(HOLDERS))));
+    }
+
+    private void saveDisks(List<String> voters) throws IOException {
+        nodes.killAll();
+        for (String id : voters) {
+            nodes.saveDisk(id);
+        }
+        nodes.start(VOTERS);
+        VOTERS.forEach(nodes::awaitVoting);
+        nodes.awaitLeaders();
+    }
+
+    private void putBackDisks(List<String> voters) throws IOException {
+        nodes.killAll();
+        for (String id : voters) {
+            nodes.putBackDisk(id);
+        }
     }
 
     private void startOldDisksAloneInAnOutage() throws IOException {
         moveAllAndPutBackOldDisks();
         nodes.store.setDown(true);
         nodes.start(VOTERS);
-        assertThat(nodes.awaitLeaders().version()).isLessThan(lostVersion);
-    }
-
-    private void changeUpTo(long version) {
-        nodes.awaitState("it has come to version " + version, state -> {
-            Assignment assignment = state.table(11).assignments().getFirst();
-            if (state.version() < version) {
-                nodes.cluster(assignment.leader()).requestEpochs(Map.of(new PartitionId(11, 0), assignment.epoch()));
-            }
-            return state.version() >= version;
-        });
     }
 
     private void moveAllAndPutBackOldDisks() throws IOException {
         startWithTable();
-        nodes.killAll();
-        for (String id : MAJORITY) {
-            nodes.saveDisk(id);
-        }
-        nodes.start(VOTERS);
-        VOTERS.forEach(nodes::awaitVoting);
-        // More than the old disks will take to start.
-        changeUpTo(nodes.awaitLeaders().version() + 20);
+        saveDisks(VOTERS);
         moveAllWithoutN3();
-        nodes.killAll();
-        for (String id : MAJORITY) {
-            nodes.putBackDisk(id);
-        }
+        putBackDisks(VOTERS);
     }
 
     private void moveAllWithoutN3() {
         nodes.awaitLeaders();
         nodes.kill("n3");
         nodes.start(HOLDERS);
-        await("the ring has them", () -> nodes.record().ingestNodes().containsAll(HOLDERS));
-        VOTERS.forEach(id -> get(nodes.part("n1").drain(id, soon())));
+        await("the record lists them", () -> nodes.record().ingestNodes().containsAll(HOLDERS));
+        VOTERS.forEach(nodes::drain);
         nodes.create(Tables.table(12, "notes", 3));
         nodes.awaitState("all has moved", StaleVotersTest::isOnHolders);
         HOLDERS.forEach(id -> get(nodes.cluster(id).refresh(soon())));
+        awaitSavedPlacements();
         long version = nodes.cluster("n4").state().version();
         lostVersion = version;
         nodes.cluster("n4").subscribe(state -> {

@@ -7,6 +7,7 @@ import static io.tidewater.spi.testing.Waiting.await;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.control.store.RecordStore;
 import io.tidewater.core.Deadline;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.objects.ObjectStore;
@@ -112,6 +113,7 @@ class StoreProofTest extends ClusterFixture {
         VOTERS.forEach(id -> nodes.storeNames.put(id, "the new endpoint"));
 
         nodes.start(VOTERS);
+        goOnWithoutN4();
         nodes.create(Tables.table(12, "notes", 3));
 
         await("it doubts", nodes.cluster("n4")::doubtsStore);
@@ -179,6 +181,7 @@ class StoreProofTest extends ClusterFixture {
         }
 
         nodes.start(VOTERS);
+        goOnWithoutN4();
 
         assertDoesNotFollow();
     }
@@ -213,6 +216,8 @@ class StoreProofTest extends ClusterFixture {
         nodes.start("n4");
         await("n4 has joined", this::hasJoined);
         await("it is sure", () -> !nodes.cluster("n4").doubtsStore());
+        RecordStore own = new RecordStore(nodes.otherStores.getOrDefault("n4", nodes.store));
+        await("it is listed", () -> own.find().orElseThrow().ingestNodes().contains("n4"));
     }
 
     private void assertDoesNotFollow() {
@@ -262,7 +267,16 @@ class StoreProofTest extends ClusterFixture {
             nodes.storeNames.put(id, "s3://memory/copy");
         }
         nodes.start(VOTERS);
+        if (nodes.record().ingestNodes().contains("n4")) {
+            goOnWithoutN4();
+        }
         nodes.awaitLeaders();
+    }
+
+    /** It may have replicas, and does not talk to voters that have another store. */
+    private void goOnWithoutN4() {
+        nodes.awaitWaitingFor("n1", "n4 to say where the replicas are");
+        get(nodes.part("n1").trustDisks(soon()));
     }
 
     private void assertStaysOut() {

@@ -1,14 +1,23 @@
 package io.tidewater.control;
 
 import static io.tidewater.spi.testing.Waiting.await;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.protocol.OperatorAdvice;
+import io.tidewater.control.raft.ChecksummedFile;
 import io.tidewater.control.state.ClusterIdentity;
+import io.tidewater.control.state.Placement;
+import io.tidewater.control.state.StateDelta;
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.control.store.RecordKeeper;
 import io.tidewater.control.store.RecordStore;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.PartitionId;
+import io.tidewater.core.Position;
+import io.tidewater.core.wire.Records;
 import io.tidewater.peers.testing.LoopbackNode;
+import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
@@ -53,6 +62,9 @@ final class TestCluster implements AutoCloseable {
     final FakeCatalog catalog = new FakeCatalog();
     /** By node, the incarnation of the logs that it pretends to have. */
     final Map<String, Long> logs = new ConcurrentHashMap<>();
+
+    /** By node, where those logs end. */
+    private final Map<String, Map<PartitionId, Long>> logEnds = new ConcurrentHashMap<>();
 
     /** Nodes that alone cannot reach the store. */
     final Set<String> cutFromStore = ConcurrentHashMap.newKeySet();
@@ -121,19 +133,36 @@ final class TestCluster implements AutoCloseable {
         long runId = node.context().runId();
         String address = advertised.getOrDefault(id, node.address());
         Member self = new Member(id, runId, address, "", "", EnumSet.allOf(Member.Role.class), Member.State.UP, false);
+        Map<PartitionId, Long> ends = logEnds.getOrDefault(id, Map.of());
         ControlPart part = ControlPart.start(
                 node.context(),
                 self.at(machines.getOrDefault(id, machine) + " " + node.address()),
                 storeAsSeenBy(id),
                 () -> catalog,
-                () -> logs.getOrDefault(id, 0L),
+                new ControlPart.LocalLogs(() -> logs.getOrDefault(id, 0L), () -> ends),
                 SHORT_RESTORES);
         part.cluster().subscribe(state -> {
             logs.put(id, state.incarnation());
+            if (state.incarnation() != 0) {
+                logEnds.put(id, logEndsOf(id, state));
+            }
             part.cluster().activate(Tables.awaitingActivation(state, runId));
             part.cluster().reportCaughtUp(true);
         });
         running.put(id, new Running(node, part));
+    }
+
+    private static Map<PartitionId, Long> logEndsOf(String id, ClusterState state) {
+        Map<PartitionId, Long> ends = new HashMap<>();
+        state.tables().forEach((tableId, table) -> {
+            for (int partition = 0; partition < table.assignments().size(); partition++) {
+                Assignment assignment = table.assignments().get(partition);
+                if (assignment.replicas().contains(id)) {
+                    ends.put(new PartitionId(tableId, partition), Position.of(assignment.epoch(), 0));
+                }
+            }
+        });
+        return ends;
     }
 
     /** The node goes on with the store alone, and its caller closes it. Its ID next starts on another port. */
@@ -213,6 +242,7 @@ final class TestCluster implements AutoCloseable {
     void wipe(String id) throws IOException {
         FileUtils.deleteFully(root.resolve(id));
         logs.remove(id);
+        logEnds.remove(id);
     }
 
     /** Kills those of them that run, all at once. */
@@ -245,6 +275,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     void putBackDisk(String id) throws IOException {
+        logEnds.remove(id);
         FileUtils.deleteFully(root.resolve(id));
         Files.move(root.resolve(id + "-old"), root.resolve(id));
     }
@@ -284,6 +315,23 @@ final class TestCluster implements AutoCloseable {
         get(cluster(running.keySet().iterator().next()).createTable(table, soon()));
     }
 
+    /** It is refused until the ring has taken in enough other nodes. */
+    void drain(String id) {
+        ControlPart through = part(running.keySet().iterator().next());
+        await(id + " may be drained", () -> get(through.drain(id, soon()).handle((_, failure) -> failure == null)));
+    }
+
+    /** The nodes that have replicas by the placement in this one's folder. */
+    Set<String> savedHolders(String id) {
+        record Saved(byte[] placement) {}
+        try {
+            Saved saved = Records.fromBytes(ChecksummedFile.read(root.resolve(id + "/placement")), Saved.class);
+            return new Placement(StateDelta.decode(saved.placement())).holders().collect(Collectors.toSet());
+        } catch (IOException _) {
+            return Set.of();
+        }
+    }
+
     ClusterState awaitState(String what, Predicate<ClusterState> condition) {
         AtomicReference<ClusterState> last = new AtomicReference<>();
         await(what, () -> condition.test(last.updateAndGet(_ -> current())));
@@ -309,6 +357,14 @@ final class TestCluster implements AutoCloseable {
         await(
                 id + " waits for " + text,
                 () -> String.valueOf(part(id).describe().waitingFor()).contains(text));
+    }
+
+    /** Shows that restarted voters serve nothing without the store, and then gives the word that they ask for. */
+    void trustDisks() {
+        String through = running.keySet().iterator().next();
+        awaitWaitingFor(through, "Bring the store back. Or, if " + OperatorAdvice.TRUST_DISKS);
+        assertThat(cluster(through).holdsLease()).isFalse();
+        get(part(through).trustDisks(soon()));
     }
 
     @Override

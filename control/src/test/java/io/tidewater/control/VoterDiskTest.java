@@ -103,6 +103,7 @@ class VoterDiskTest extends ClusterFixture {
         nodes.awaitWaitingFor("n2", "voters n1 to answer");
 
         nodes.start("n1");
+        nodes.trustDisks();
         assertThat(nodes.awaitLeaders().tables()).containsOnlyKeys(11L, 12L);
     }
 

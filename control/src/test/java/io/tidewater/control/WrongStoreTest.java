@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,7 @@ class WrongStoreTest extends ClusterFixture {
         nodes.store.put(RECORD, own, soon());
         nodes.create(Tables.table(12, "notes", 3));
         restartInAnOutage();
+        nodes.trustDisks();
         nodes.awaitLeaders();
     }
 
@@ -83,7 +85,9 @@ class WrongStoreTest extends ClusterFixture {
                 () -> VOTERS.stream()
                         .anyMatch(id -> nodes.cluster(id).holdsLease()
                                 || String.valueOf(nodes.part(id).describe().waitingFor())
-                                        .contains("has not been replaced (")));
+                                        .contains("the object store to say what it holds (")));
+        assertFails(
+                nodes.part("n1").trustDisks(soon()), ErrorCode.INVALID_REQUEST, "changes that the voters' disks lack");
         assertThat(VOTERS).noneMatch(id -> nodes.cluster(id).holdsLease());
     }
 

@@ -53,6 +53,7 @@ import io.tidewater.server.write.WriteGateway;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.DurableTables;
+import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.node.MemoryPlan;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.Metrics;
@@ -163,6 +164,7 @@ public final class Node implements AutoCloseable {
 
         // The parts need one another in a circle, which these close once the later ones exist.
         CompletableFuture<DurableTables> durableTables = new CompletableFuture<>();
+        CompletableFuture<HotTier> laterHotTier = new CompletableFuture<>();
         CompletableFuture<Stages> laterStages = new CompletableFuture<>();
         CompletableFuture<WriteGateway> laterWrites = new CompletableFuture<>();
 
@@ -174,7 +176,9 @@ public final class Node implements AutoCloseable {
                 own.nativeAddress(),
                 store,
                 durableTables::join,
-                () -> LogPart.incarnationOnDisk(context)));
+                new ControlPart.LocalLogs(
+                        () -> LogPart.incarnationOnDisk(context),
+                        () -> laterHotTier.isDone() ? laterHotTier.join().replayedEnds() : null)));
         Cluster cluster = control.cluster();
         objects.join(cluster, context.nodeId());
         context.background()
@@ -184,6 +188,7 @@ public final class Node implements AutoCloseable {
         cluster.subscribe(state -> peers.fanout().arrange(state, settings.get(NodeSettings.DIRECT_NODES)));
         peers.publishTo(context.metrics()::gauge);
         log = own(LogPart.start(context, cluster, durableTables::join, store::isKnownDown));
+        laterHotTier.complete(log.hotTier());
         inbound.keepStepWith(log::rounds);
         EnginePart engine = own(interposer.startEngine(context, objects.cache()));
         LakePart lake = own(LakePart.start(

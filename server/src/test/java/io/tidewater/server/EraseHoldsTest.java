@@ -246,6 +246,9 @@ class EraseHoldsTest {
     private static void restart(List<Integer> nodes) {
         nodes.forEach(cluster::stop);
         nodes.forEach(cluster::start);
+        if (nodes.size() > 1) {
+            ColdStarts.trustDisks(cluster);
+        }
         nodes.forEach(cluster::awaitServing);
         eventually(() -> nodes.stream()
                 .noneMatch(node ->

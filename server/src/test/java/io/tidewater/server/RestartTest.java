@@ -108,7 +108,7 @@ class RestartTest {
             IntStream.range(0, InProcessCluster.NODES).parallel().forEach(cluster::stop);
             WarmUpCluster.erase(directory.resolve("n2").resolve("manifests"));
             IntStream.range(0, InProcessCluster.NODES).forEach(cluster::start);
-            IntStream.range(0, InProcessCluster.NODES).forEach(cluster::awaitServing);
+            ColdStarts.trustDisks(cluster);
             cluster.write(0, "t", "", "{\"k\":1}").ok();
 
             String cut =
@@ -134,7 +134,7 @@ class RestartTest {
                 WarmUpCluster.erase(directory.resolve("n" + (node + 1)).resolve("catalog"));
                 cluster.start(node);
             }
-            IntStream.range(0, InProcessCluster.NODES).forEach(cluster::awaitServing);
+            ColdStarts.trustDisks(cluster);
             String token =
                     cluster.write(0, "t", "", "{\"k\":1}").ok().get("token").asText();
 

@@ -187,7 +187,7 @@ final class Site implements RecordKeeper.Leader, PendingIncarnation.Voters {
     }
 
     @Override
-    public void adopt(ClusterRecord record, int epochFloor, boolean newerThanState) {
+    public void adopt(ClusterRecord record, int epochFloor) {
         if (record.tables().isEmpty()) {
             tables.create(TABLE, record.incarnation(), soon());
         }

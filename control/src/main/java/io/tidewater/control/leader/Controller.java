@@ -4,6 +4,7 @@ import io.tidewater.control.plan.Autoscaler;
 import io.tidewater.control.plan.PlacementPlanner;
 import io.tidewater.control.plan.ReadRoles;
 import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.protocol.OperatorAdvice;
 import io.tidewater.control.protocol.SyncReport;
 import io.tidewater.control.protocol.VoterResponse;
 import io.tidewater.control.state.Command;
@@ -12,6 +13,7 @@ import io.tidewater.control.state.ControllerMetadata;
 import io.tidewater.control.state.StateDelta;
 import io.tidewater.control.state.StateDraft;
 import io.tidewater.control.store.ClusterRecord;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
@@ -52,8 +54,7 @@ public final class Controller {
         boolean isStoreKnownDown();
     }
 
-    private record Adoption(
-            ClusterRecord record, int epochFloor, boolean newerThanState, CompletableFuture<ControlState> done) {}
+    private record Adoption(ClusterRecord record, int epochFloor, CompletableFuture<ControlState> done) {}
 
     private record Proposal(
             StateDelta change, byte[] bytes, boolean adopting, List<CompletableFuture<ControlState>> waiters) {}
@@ -73,6 +74,10 @@ public final class Controller {
 
     private static final String STORE = "the object store to say what it holds";
 
+    private static final String STORE_OR_WORD = STORE
+            + ", since most voters have restarted and their disks may be old. Bring the store back. Or, if "
+            + OperatorAdvice.TRUST_DISKS;
+
     private ControlState state;
     /** While this is set, the state cannot be trusted and nothing is decided or sent. */
     private @Nullable String waitingFor;
@@ -81,10 +86,15 @@ public final class Controller {
     private boolean replaced;
 
     /**
-     * Whether the Raft log may lack committed entries, after a majority of disks was lost. The voters forget that as
-     * soon as any change commits, so the first change must be the one that adopts the store's record.
+     * Whether the Raft log may lack committed entries, after most voters have restarted. The voters forget that as
+     * soon as any change commits, so none does until the store's record is adopted, or an operator has vouched for the disks.
      */
     private boolean inDoubt;
+
+    /** Whether the store or a node has shown that it does lack some. */
+    private boolean knownOld;
+
+    private NodeListing listing;
 
     private @Nullable PlacementSurvey survey;
     private @Nullable Adoption adoption;
@@ -104,7 +114,7 @@ public final class Controller {
     private boolean unresolved;
     private boolean unbalanced = true;
 
-    /** With {@code inDoubt}, it does nothing until it has adopted the store's record. */
+    /** With {@code inDoubt}, it does nothing until it has adopted the store's record, or has an operator's word. */
     public Controller(
             ControlState state,
             List<String> voters,
@@ -127,7 +137,8 @@ public final class Controller {
         requests = new PendingRequests(voters, heartbeats, leases);
         replaced = state.metadata().replaced();
         this.inDoubt = inDoubt;
-        waitingFor = inDoubt || state.incarnation() == 0 ? STORE : null;
+        listing = new NodeListing(state);
+        waitingFor = state.incarnation() == 0 ? STORE : inDoubt ? (replaced ? STORE : STORE_OR_WORD) : null;
     }
 
     public ControlState state() {
@@ -158,26 +169,40 @@ public final class Controller {
     }
 
     /** A node or the store knows of changes that the log lacks. */
-    public void doubt() {
-        inDoubt = true;
-        waitingFor = STORE;
+    private void doubt() {
+        if (!knownOld) {
+            inDoubt = true;
+            knownOld = true;
+            waitingFor = STORE;
+        }
     }
 
     public boolean isInDoubt() {
         return inDoubt;
     }
 
-    /** Stops serving, and returns whether the nodes have shown where the replicas of this record's cluster are. */
-    public boolean prepareLeap(ClusterRecord record, String self) {
-        doubt();
-        String obstacle = survey().obstacle(record, self);
-        waitingFor = Objects.requireNonNullElse(obstacle, STORE);
+    /** Returns whether the nodes have shown where the replicas of this record's cluster are. A later record stops it from serving. */
+    public boolean prepareLeap(ClusterRecord record) {
+        if (record.version() > state.version()) {
+            doubt();
+        }
+        // A change in flight would start the survey afresh.
+        if (!inDoubt || inFlight != null) {
+            return false;
+        }
+        String obstacle = survey().obstacle(record);
+        waitingFor = Objects.requireNonNullElse(obstacle, knownOld ? STORE : STORE_OR_WORD);
         return obstacle == null;
     }
 
-    /** What the record has shown. It goes into the log, since the next leader may find the store down. */
+    /** See {@link NodeListing#dueVersion}. */
+    public long listingVersion() {
+        return listing.dueVersion();
+    }
+
+    /** What the record has shown. It goes into the log, since the next leader may find the store down, but not while that would end a doubt. */
     public void noteReplaced(boolean value) {
-        if (value != replaced && !inDoubt) {
+        if (value != replaced) {
             replaced = value;
             planWanted = true;
         }
@@ -192,7 +217,7 @@ public final class Controller {
     public VoterResponse register(ControlProtocol.Registration registration) {
         ControlProtocol.Known saved = registration.saved();
         // As a member it would discard the replicas that this older state does not give it.
-        if (saved != null && !inDoubt && saved.isHistoryOf(state) && isLost(saved.version())) {
+        if (saved != null && saved.isHistoryOf(state) && isLost(saved.version())) {
             doubt();
         }
         String obstacle = waitingFor != null ? null : registrations.obstacle(registration, state, heartbeats);
@@ -221,6 +246,19 @@ public final class Controller {
     }
 
     public CompletableFuture<VoterResponse> request(ControlProtocol.Request request) {
+        if (request.command() instanceof Command.TrustDisks
+                && inDoubt
+                && adoption == null
+                && state.incarnation() != 0) {
+            if (knownOld || replaced || survey().refutesLog()) {
+                return CompletableFuture.completedFuture(VoterResponse.refused(Problem.of(
+                        ErrorCode.INVALID_REQUEST,
+                        "The store or a node knows of changes that the voters' disks lack. Waiting for "
+                                + waitingFor)));
+            }
+            inDoubt = false;
+            waitingFor = RECORD;
+        }
         if (waitingFor != null) {
             VoterResponse answer = VoterResponse.waiting(waitingFor);
             if (request.command() instanceof Command.DiscardLogs) {
@@ -300,17 +338,18 @@ public final class Controller {
     }
 
     /** Goes on from a record that has just been written to the store. It completes once that has committed. */
-    public CompletableFuture<ControlState> adopt(ClusterRecord record, int epochFloor, boolean newerThanState) {
+    public CompletableFuture<ControlState> adopt(ClusterRecord record, int epochFloor) {
         latest = record;
-        adoption = new Adoption(record, epochFloor, newerThanState, new CompletableFuture<>());
+        adoption = new Adoption(record, epochFloor, new CompletableFuture<>());
         waitingFor = "%s ingest nodes to restore the tables on".formatted(PlacementPlanner.REPLICAS);
         planWanted = true;
         return adoption.done();
     }
 
-    /** The store has this record's epoch ceiling, ID and displaced runs. */
+    /** The store has this record's epoch ceiling, ID, listed nodes and displaced runs. */
     public void recordStored(ClusterRecord record) {
         stored = record;
+        listing.recordStored(record);
         leases.recordStored(record.displacedRuns(), nowMillis);
         planWanted = true;
     }
@@ -340,8 +379,14 @@ public final class Controller {
         // After lost changes, a node's version may stand for another state than here.
         StateDelta news =
                 proposal.adopting() ? StateDelta.whole(proposal.change().applyTo(state)) : proposal.change();
-        survey = news.version() == state.version() ? survey : null;
+        boolean changed = news.version() != state.version();
         state = heartbeats.committed(news, proposal.adopting() ? news.encode() : proposal.bytes());
+        if (proposal.adopting()) {
+            listing = new NodeListing(state);
+        } else if (changed) {
+            listing.committed(state);
+        }
+        survey = changed ? null : survey;
         leases.committed(state, nowMillis);
         if (waitingFor == null) {
             heartbeats.proved();
@@ -411,13 +456,16 @@ public final class Controller {
             adopting = true;
             replaced = false;
             inDoubt = false;
+            knownOld = false;
         } else if (waitingFor == null) {
             awaited |= decide(draft, planner);
         }
         if (adopting || waitingFor == null) {
             leases.record(draft, nowMillis);
         }
-        draft.setMetadata(draft.metadata().withReplaced(replaced));
+        if (!inDoubt) {
+            draft.setMetadata(draft.metadata().withReplaced(replaced));
+        }
         StateDelta change = draft.toChange();
         if (awaited || isProofDue() || !waiters.isEmpty() || change.version() != state.version()) {
             inFlight = new Proposal(change, change.encode(), adopting, List.copyOf(waiters));
@@ -457,7 +505,8 @@ public final class Controller {
         unresolved = planner.failOver();
         // A node enters the ring in the change that shows it as up, or others would take it for one that is left to
         // queries.
-        planner.maintainRing(autoscaler, nowMillis);
+        planner.maintainRing(autoscaler, listing::isListed, nowMillis);
+        listing.record(draft, effects.isStoreKnownDown());
         if (!draft.ring().equals(state.ring())) {
             unbalanced = true;
             restUntilMillis = nowMillis;
@@ -500,7 +549,9 @@ public final class Controller {
     }
 
     private ControllerMetadata adopted(ControllerMetadata metadata, ClusterRecord record) {
-        ControllerMetadata owned = metadata.withClusterId(record.clusterId()).withPlaces(record.places());
+        ControllerMetadata owned = metadata.withClusterId(record.clusterId())
+                .withPlaces(record.places())
+                .withSpares(List.of());
         return registrations.areLogsDiscarded() ? owned.withLogsDiscarded() : owned;
     }
 
@@ -522,13 +573,16 @@ public final class Controller {
                         table.get(partition).replicas());
             }
         }
-        if (next.newerThanState() || (resumes && survey().hasFoundNewer())) {
-            if (!record.tables().isEmpty()) {
-                planner.ensureRingOfAll();
-            }
-            DefinitionEdits.copy(record, draft, planner);
-            draft.setMetadata(draft.metadata().withPending(null));
+        if (!record.tables().isEmpty()) {
+            planner.ensureRingOfAll();
         }
+        ControllerMetadata.Pending pending = state.metadata().pending();
+        DefinitionEdits.copy(record, draft, planner);
+        // Its sender may still be asking, and must not make it a second time.
+        draft.setMetadata(
+                resumes && pending != null && record.hasDefinitionsOf(ClusterRecord.of(state))
+                        ? draft.metadata().withFinished(pending.requestId())
+                        : draft.metadata().withPending(null));
     }
 
     /** Acts on the reported epochs that are still the newest, and were issued to the run that reports them. */

@@ -186,7 +186,7 @@ final class PendingRequests {
             boolean storeKnownDown) {
         OperatorCommands operatorCommands = new OperatorCommands(draft, heartbeats, voters);
         return switch (request.command()) {
-            case Command.Refresh _ -> null;
+            case Command.Refresh _, Command.TrustDisks _ -> null;
             case Command.DeclareGone(String nodeId) -> operatorCommands.declareGone(nodeId);
             case Command.Drain(String nodeId, boolean draining) -> operatorCommands.drain(nodeId, draining);
             case Command.Remove(String nodeId) -> operatorCommands.remove(nodeId);

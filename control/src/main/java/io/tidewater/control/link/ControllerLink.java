@@ -114,6 +114,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
             Peers peers,
             List<String> voterIds,
             LongSupplier logIncarnation,
+            Supplier<ControlProtocol.@Nullable Logs> logs,
             RecordCheck record,
             PlacementFile placement,
             BooleanSupplier doubtsStore) {
@@ -145,6 +146,11 @@ public final class ControllerLink implements Cluster, AutoCloseable {
                     @Override
                     public ControlProtocol.@Nullable Known saved() {
                         return placement.ofEarlierRun();
+                    }
+
+                    @Override
+                    public ControlProtocol.@Nullable Logs logs() {
+                        return logs.get();
                     }
 
                     @Override

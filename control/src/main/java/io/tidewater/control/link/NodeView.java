@@ -9,9 +9,7 @@ import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.MirrorUsage;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -215,8 +213,8 @@ public final class NodeView {
                 answerMicros,
                 List.copyOf(suspectedAtMillis.keySet()),
                 awaited,
-                group(started),
-                group(exhausted),
+                SyncReport.Epochs.group(started),
+                SyncReport.Epochs.group(exhausted),
                 load);
     }
 
@@ -254,17 +252,5 @@ public final class NodeView {
                         && id.partition() < table.assignments().size())
                 .map(table -> table.assignments().get(id.partition()))
                 .filter(assignment -> assignment.epoch() == reported.getValue());
-    }
-
-    private static List<SyncReport.Epochs> group(Map<PartitionId, Integer> epochs) {
-        record Key(long tableId, int epoch) {}
-        Map<Key, List<Integer>> partitions = new LinkedHashMap<>();
-        epochs.forEach((id, epoch) -> partitions
-                .computeIfAbsent(new Key(id.tableId(), epoch), _ -> new ArrayList<>())
-                .add(id.partition()));
-        return partitions.entrySet().stream()
-                .map(entry -> new SyncReport.Epochs(
-                        entry.getKey().tableId(), entry.getKey().epoch(), entry.getValue()))
-                .toList();
     }
 }

@@ -13,6 +13,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Asks the voters to register this run, whenever it is not an informed member. */
 final class Registrar {
@@ -26,9 +28,14 @@ final class Registrar {
         /** The state whose placement an earlier run has saved, if any. */
         ControlProtocol.@Nullable Known saved();
 
+        /** What earlier runs have left in the log, if the cluster's feature level lets it say. */
+        ControlProtocol.@Nullable Logs logs();
+
         /** Only a new run can register. */
         void end();
     }
+
+    private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
 
     private static final long ANSWER_MILLIS = 3_000;
 
@@ -78,7 +85,8 @@ final class Registrar {
                         atStart.memberOf(known),
                         known.version(),
                         new ControlProtocol.Claim(folder, nowMillis() - sinceMillis, wasTaken),
-                        known.incarnation() == 0 ? run.saved() : null);
+                        known.incarnation() == 0 ? run.saved() : null,
+                        known.incarnation() == 0 ? run.logs() : null);
                 attempt = voters.ask(ControlProtocol.REGISTER, registration, ANSWER_MILLIS)
                         .thenAccept(this::heed);
             } else {
@@ -99,5 +107,8 @@ final class Registrar {
             wasTaken = true;
         }
         reason.note(answer, nowMillis());
+        if (reason.takeNews(nowMillis())) {
+            LOG.warn("Node {} is waiting for {}", self.id(), reason.text());
+        }
     }
 }

@@ -2,6 +2,7 @@ package io.tidewater.control.plan;
 
 import io.tidewater.control.state.StateDraft;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.ReadPlacement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -53,8 +54,8 @@ final class LogNodeSelector {
         return !draft.ring().isEmpty();
     }
 
-    /** Brings each zone up to its quota, and takes out nodes that should hold nothing. */
-    void maintain(Resize resize) {
+    /** Brings each zone up to its quota with listed nodes, and takes out nodes that should hold nothing. */
+    void maintain(Resize resize, Predicate<String> isListed) {
         if (draft.ring().isEmpty()) {
             return;
         }
@@ -63,7 +64,7 @@ final class LogNodeSelector {
         List<String> ring = new ArrayList<>(draft.ring());
         List<String> staying = new ArrayList<>(ring);
         staying.removeAll(leaving);
-        for (String nodeId : recruits(staying, nodes::isStaying, resize.grown(quota()))) {
+        for (String nodeId : recruits(staying, isListed.and(nodes::isStaying), resize.grown(quota()))) {
             Ring.insert(ring, nodeId, nodes);
         }
         for (String nodeId : leaving) {
@@ -108,15 +109,18 @@ final class LogNodeSelector {
     }
 
     /** Voters and committers, and then readers and hubs, come last. */
+    static Comparator<Member> preference(ReadPlacement reads, Set<String> committers) {
+        Set<String> reading = new HashSet<>(reads.readers());
+        reading.addAll(reads.hubs());
+        return Comparator.comparing((Member member) -> reading.contains(member.id()))
+                .thenComparing(
+                        member -> member.roles().contains(Member.Role.CONTROLLER) || committers.contains(member.id()));
+    }
+
     private List<String> recruits(List<String> staying, Predicate<String> eligible, int quota) {
         Set<String> present = new HashSet<>(draft.ring());
         Map<String, Integer> counts = countByZone(staying);
-        Set<String> reading = new HashSet<>(draft.reads().readers());
-        reading.addAll(draft.reads().hubs());
-        Set<String> committers = nodes.committers();
-        Comparator<Member> preference = Comparator.comparing((Member member) -> reading.contains(member.id()))
-                .thenComparing(
-                        member -> member.roles().contains(Member.Role.CONTROLLER) || committers.contains(member.id()));
+        Comparator<Member> preference = preference(draft.reads(), nodes.committers());
         List<String> recruits = new ArrayList<>();
         for (Member member :
                 draft.members().values().stream().sorted(preference).toList()) {

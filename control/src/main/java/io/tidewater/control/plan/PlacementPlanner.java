@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,9 +49,9 @@ public final class PlacementPlanner {
         logNodeSelector.ensure(nodeId -> draft.member(nodeId).roles().contains(Member.Role.INGEST));
     }
 
-    /** Adds the ingest nodes that the ring has places for, and takes out those that are lost or draining while three others remain. */
-    public void maintainRing(Autoscaler autoscaler, long nowMillis) {
-        logNodeSelector.maintain(autoscaler.resizeRing(nodes, nowMillis));
+    /** Adds the listed nodes that the ring has places for, and takes out those that are lost or draining while three others remain. */
+    public void maintainRing(Autoscaler autoscaler, Predicate<String> isListed, long nowMillis) {
+        logNodeSelector.maintain(autoscaler.resizeRing(nodes, nowMillis), isListed);
     }
 
     /** Chooses the readers, the hubs and the owners of shards. Unless it {@code isRound}, it only replaces those that have gone. */

@@ -5,13 +5,17 @@ import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
+import io.tidewater.core.PartitionId;
+import io.tidewater.core.Position;
 import io.tidewater.core.Problem;
 import io.tidewater.core.Since;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import io.tidewater.spi.cluster.Member;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The methods between nodes and the controller's leader. */
@@ -75,6 +79,7 @@ public final class ControlProtocol {
      * @param logIncarnation that of the partition logs on the node's disk, or 0 if it has none
      * @param shownInVersion the latest state that this run has seen itself in, or 0
      * @param saved the state whose placement an earlier run has left in the node's folder
+     * @param logs what earlier runs have left in its log. It is null once this run has heard a state, and below feature level 7
      */
     public record Registration(
             Member member,
@@ -82,15 +87,32 @@ public final class ControlProtocol {
             ClusterIdentity identity,
             long shownInVersion,
             Claim claim,
-            @Since(6) @Nullable Known saved) {
+            @Since(6) @Nullable Known saved,
+            @Since(7) @Nullable Logs logs) {
         public Registration(
                 Member member, long logIncarnation, ClusterIdentity identity, long shownInVersion, Claim claim) {
-            this(member, logIncarnation, identity, shownInVersion, claim, null);
+            this(member, logIncarnation, identity, shownInVersion, claim, null, null);
         }
 
         /** Of a run that has not been a member. */
         public Registration(Member member, long logIncarnation, ClusterIdentity identity) {
             this(member, logIncarnation, identity, 0, Claim.NEW);
+        }
+    }
+
+    /** @param lastEpochs the epoch of each partition's last record, or null while the log is still being read back */
+    @Since(Logs.LEVEL)
+    public record Logs(@Nullable List<SyncReport.Epochs> lastEpochs) {
+        public static final int LEVEL = 7;
+
+        /** From each partition's last position, if those are known. */
+        public static Logs endingAt(@Nullable Map<PartitionId, Long> ends) {
+            if (ends == null) {
+                return new Logs(null);
+            }
+            Map<PartitionId, Integer> epochs = new HashMap<>();
+            ends.forEach((partition, position) -> epochs.put(partition, Position.epoch(position)));
+            return new Logs(SyncReport.Epochs.group(epochs));
         }
     }
 

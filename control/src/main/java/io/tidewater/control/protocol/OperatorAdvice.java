@@ -7,6 +7,10 @@ import java.util.stream.Collectors;
 public final class OperatorAdvice {
     public static final String DISCARD_LOGS = "`tidewater cluster discard-logs --confirm`";
 
+    /** A clause on going on from disks that nothing has proved current. */
+    public static final String TRUST_DISKS =
+            "no voter's folder has been emptied or put back to an earlier state, run `tidewater cluster trust-disks --confirm`";
+
     private OperatorAdvice() {}
 
     public static String declareGone(List<String> nodeIds) {

@@ -2,6 +2,9 @@ package io.tidewater.control.protocol;
 
 import io.tidewater.control.plan.LeaderLoad;
 import io.tidewater.control.plan.NodeUtilization;
+import io.tidewater.core.PartitionId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -47,5 +50,17 @@ public record SyncReport(
         List<Epochs> exhausted,
         @Nullable LeaderLoad load) {
     /** Partitions of one table that are at one epoch. */
-    public record Epochs(long tableId, int epoch, List<Integer> partitions) {}
+    public record Epochs(long tableId, int epoch, List<Integer> partitions) {
+        public static List<Epochs> group(Map<PartitionId, Integer> epochs) {
+            record Key(long tableId, int epoch) {}
+            Map<Key, List<Integer>> partitions = new LinkedHashMap<>();
+            epochs.forEach((id, epoch) -> partitions
+                    .computeIfAbsent(new Key(id.tableId(), epoch), _ -> new ArrayList<>())
+                    .add(id.partition()));
+            return partitions.entrySet().stream()
+                    .map(entry ->
+                            new Epochs(entry.getKey().tableId(), entry.getKey().epoch(), entry.getValue()))
+                    .toList();
+        }
+    }
 }

@@ -43,7 +43,7 @@ final class PeersRpc implements RaftServerRpc {
         SNAPSHOT
     }
 
-    /** {@code inDoubt} is set on a vote from a voter that saw a majority of disks lost. */
+    /** {@code inDoubt} is set on a vote or an acknowledgment from a voter that is {@linkplain VoterGate#isInDoubt in doubt}. */
     record Envelope(Kind kind, byte[] protobuf, boolean inDoubt) {}
 
     private final Peers peers;
@@ -51,17 +51,12 @@ final class PeersRpc implements RaftServerRpc {
     private final ControlStateMachine stateMachine;
     private final AtomicLong voteRequests = new AtomicLong();
 
-    private volatile long doubtfulTerm = -1;
     private volatile boolean silenced;
 
     PeersRpc(Peers peers, VoterGate gate, ControlStateMachine stateMachine) {
         this.peers = peers;
         this.gate = gate;
         this.stateMachine = stateMachine;
-    }
-
-    boolean gotDoubtfulVote(long term) {
-        return doubtfulTerm == term;
     }
 
     /** Stops all Raft messages to and from this voter, so that it can no longer vote or acknowledge an entry. */
@@ -96,10 +91,7 @@ final class PeersRpc implements RaftServerRpc {
             }
         };
         requireRunning();
-        return new Envelope(
-                message.kind(),
-                reply.toByteArray(),
-                message.kind() == Kind.VOTE && gate.isInDoubt(stateMachine.lastChangeIndex()));
+        return new Envelope(message.kind(), reply.toByteArray(), message.kind() != Kind.SNAPSHOT && isInDoubt());
     }
 
     @Override
@@ -108,15 +100,25 @@ final class PeersRpc implements RaftServerRpc {
         requireMayVote(request);
         Envelope reply = call(request.getServerRequest(), Kind.VOTE, request);
         if (reply.inDoubt() && !request.getPreVote()) {
-            doubtfulTerm = request.getCandidateTerm();
+            gate.doubt(endOf(request));
         }
         return RequestVoteReplyProto.parseFrom(reply.protobuf());
     }
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-        return AppendEntriesReplyProto.parseFrom(
-                call(request.getServerRequest(), Kind.APPEND, request).protobuf());
+        Envelope envelope = call(request.getServerRequest(), Kind.APPEND, request);
+        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(envelope.protobuf());
+        boolean couldCommit = reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+                && reply.getNextIndex() - 1
+                        > stateMachine.getLastAppliedTermIndex().getIndex();
+        // A leader that has outlived the restart of the others may have been deposed in a term that their disks have
+        // lost.
+        if (couldCommit && envelope.inDoubt() && !isInDoubt()) {
+            throw new IOException(
+                    "That voter has restarted with most others, and helps only a leader that they have elected");
+        }
+        return reply;
     }
 
     @Override
@@ -172,13 +174,18 @@ final class PeersRpc implements RaftServerRpc {
     }
 
     private void requireMayVote(RequestVoteRequestProto request) throws IOException {
-        TermIndexProto end = request.getCandidateLastEntry();
-        if (!gate.mayVote(
-                request.getPreVote(),
-                request.getCandidateTerm(),
-                VoterStatus.LogEnd.of(end.getTerm(), end.getIndex()))) {
+        if (!gate.mayVote(request.getPreVote(), request.getCandidateTerm(), endOf(request))) {
             throw new IOException("This voter has restarted, and cannot vote for that term and log");
         }
+    }
+
+    private static VoterStatus.LogEnd endOf(RequestVoteRequestProto request) {
+        TermIndexProto end = request.getCandidateLastEntry();
+        return VoterStatus.LogEnd.of(end.getTerm(), end.getIndex());
+    }
+
+    private boolean isInDoubt() {
+        return gate.isInDoubt(stateMachine.lastChangeIndex());
     }
 
     private Envelope call(RaftRpcRequestProto header, Kind kind, MessageLite request) throws IOException {

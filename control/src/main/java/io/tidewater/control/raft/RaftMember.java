@@ -242,8 +242,8 @@ final class RaftMember implements AutoCloseable {
         return leader == null ? null : leader.toString();
     }
 
-    boolean isInDoubt(long term) {
-        return gate.isInDoubt(stateMachine.lastChangeIndex()) || rpc.gotDoubtfulVote(term);
+    boolean isInDoubt() {
+        return gate.isInDoubt(stateMachine.lastChangeIndex());
     }
 
     VoterStatus status() {
@@ -253,12 +253,15 @@ final class RaftMember implements AutoCloseable {
             last = snapshot.getTermIndex();
         }
 
+        VoterStatus.LogEnd end =
+                last == null ? VoterStatus.LogEnd.EMPTY : VoterStatus.LogEnd.of(last.getTerm(), last.getIndex());
+        long incarnation = stateMachine.incarnation();
         return new VoterStatus(
                 Math.max(division.getInfo().getCurrentTerm(), gate.floorTerm()),
-                last == null ? VoterStatus.LogEnd.EMPTY : VoterStatus.LogEnd.of(last.getTerm(), last.getIndex()),
-                stateMachine.incarnation(),
+                end,
+                incarnation,
                 goneVoters(),
-                last != null && !holdsState(),
+                incarnation == 0 ? last != null && !holdsState() : gate.needsAnswers(end) || isInDoubt(),
                 !gate.isOpen());
     }
 

@@ -182,7 +182,7 @@ public final class Voter implements AutoCloseable {
         if (current == null || term == 0) {
             return null;
         }
-        return new Term(term, current.state(), current.isInDoubt(term), leaderWatch.silence());
+        return new Term(term, current.state(), current.isInDoubt(), leaderWatch.silence());
     }
 
     /** What this voter has applied so far. */
@@ -266,15 +266,15 @@ public final class Voter implements AutoCloseable {
      * one only stepped down, it would be the first to stand again.
      */
     public boolean yieldLead() {
-        return yieldLeadTo(_ -> true);
+        return yieldLeadTo(successors()::contains);
     }
 
-    /** The same, among the voters that pass a test, which may block. */
+    /** The same, among all other voters that pass a test, which may block. */
     public boolean yieldLeadTo(Predicate<String> isFit) {
         RaftMember current = member;
         return current != null
-                && successors().stream()
-                        .filter(isFit)
+                && voters.stream()
+                        .filter(voter -> !voter.equals(self) && isFit.test(voter))
                         .anyMatch(voter -> ask(
                                         List.of(voter),
                                         TAKE_OVER,
@@ -427,7 +427,7 @@ public final class Voter implements AutoCloseable {
                     current.gate().noteStoredIncarnation(voucher.readIncarnation());
                 }
                 awaitAlarm(ROUND_MILLIS);
-            } else if (own.blank() && isOutdated(current, vouched(own, ask(voters, STATUS, Empty.VALUE)))) {
+            } else if (own.lacksState() && isOutdated(current, vouched(own, ask(voters, STATUS, Empty.VALUE)))) {
                 return true;
             } else {
                 watchLeader(current);

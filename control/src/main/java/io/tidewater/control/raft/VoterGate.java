@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -16,6 +17,9 @@ import java.util.Set;
  * <p>So a voter takes no part until every other has told it its term and the end of its log. Whatever an earlier run
  * promised, it promised to one of them. From then on it follows no leader below the highest term reported, and gives
  * votes, its own included, only in later terms and only to a log as high as the highest reported.
+ *
+ * <p>That is enough while most disks are current. A restarted voter's disk counts as lost until it has caught up, so after most
+ * voters have restarted they are <em>in doubt</em>: even the highest log may lack committed entries.
  *
  * <p>A voter that the highest log has as gone is not waited for, once that log is known not to be from before a restore. The store's
  * record shows that, and so does a voter that is already taking part in the log's incarnation.
@@ -34,7 +38,9 @@ final class VoterGate {
     private boolean open;
     private long floorTerm;
     private VoterStatus.LogEnd floorEnd = VoterStatus.LogEnd.EMPTY;
-    private boolean majorityLost;
+
+    /** The doubt ends with a change beyond this index of the log. Empty if there is none. */
+    private OptionalLong doubtThrough = OptionalLong.empty();
 
     VoterGate(String self, List<String> voters) {
         this.self = self;
@@ -59,7 +65,7 @@ final class VoterGate {
     static boolean isOutdated(VoterStatus status, Collection<VoterStatus> all) {
         return status.incarnation() != 0
                 ? all.stream().anyMatch(other -> other.incarnation() > status.incarnation())
-                : status.blank() && all.stream().anyMatch(other -> other.incarnation() != 0 && other.joining());
+                : status.lacksState() && all.stream().anyMatch(other -> other.incarnation() != 0 && other.joining());
     }
 
     /** This process remembers what it has promised, so it can open its log again without asking all the others. */
@@ -110,10 +116,21 @@ final class VoterGate {
         open = true;
         // Each whole round is enough by itself. The latest counts, since an uncommitted entry may have been dropped.
         floorEnd = highest.end();
-        long intact = current.values().stream()
-                .filter(status -> !status.end().equals(VoterStatus.LogEnd.EMPTY))
+        List<VoterStatus> intact = current.entrySet().stream()
+                .filter(answer ->
+                        !answer.getKey().equals(self) && answer.getValue().isCurrent())
+                .map(Map.Entry::getValue)
+                .toList();
+        // A log that has a voter as gone has all that was committed with that voter's help.
+        long writtenOff = intact.stream()
+                .flatMap(status -> status.gone().stream())
+                .filter(voter -> !current.containsKey(voter))
+                .distinct()
                 .count();
-        majorityLost |= highest.incarnation() != 0 && voters.size() - intact > voters.size() / 2;
+        // Later rounds see the changes that end a doubt, and must not put its end off.
+        if (highest.incarnation() != 0 && intact.size() + writtenOff <= voters.size() / 2 && doubtThrough.isEmpty()) {
+            doubt(floorEnd);
+        }
     }
 
     /** The voters that it still waits for. It is empty once the gate has opened. */
@@ -148,12 +165,19 @@ final class VoterGate {
         return open && (preVote || term > floorTerm) && candidateEnd.compareTo(floorEnd) >= 0;
     }
 
+    /** This voter or one that votes for it has found most disks unproved, when the highest log ended here. */
+    synchronized void doubt(VoterStatus.LogEnd end) {
+        doubtThrough = OptionalLong.of(Math.max(doubtThrough.orElse(-1), end.index()));
+    }
+
     /**
-     * Whether even the highest log may lack committed entries, since a majority of disks was lost. That lasts until a
-     * change has committed beyond it, because a leader in doubt first of all leaps past the store's record.
+     * Whether even the highest log may lack committed entries. That lasts until a change has committed beyond it, because a
+     * leader in doubt changes nothing until the store and the nodes, or an operator, have settled the matter.
      */
     synchronized boolean isInDoubt(long lastChangeIndex) {
-        majorityLost &= lastChangeIndex <= floorEnd.index();
-        return majorityLost;
+        if (doubtThrough.isPresent() && lastChangeIndex > doubtThrough.getAsLong()) {
+            doubtThrough = OptionalLong.empty();
+        }
+        return doubtThrough.isPresent();
     }
 }

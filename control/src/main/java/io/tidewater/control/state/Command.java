@@ -2,6 +2,7 @@ package io.tidewater.control.state;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidewater.core.Since;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Collections;
 import java.util.Map;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.DeclareGone.class, name = "DeclareGone"),
     @JsonSubTypes.Type(value = Command.Drain.class, name = "Drain"),
     @JsonSubTypes.Type(value = Command.Remove.class, name = "Remove"),
-    @JsonSubTypes.Type(value = Command.DiscardLogs.class, name = "DiscardLogs")
+    @JsonSubTypes.Type(value = Command.DiscardLogs.class, name = "DiscardLogs"),
+    @JsonSubTypes.Type(value = Command.TrustDisks.class, name = "TrustDisks")
 })
 public sealed interface Command {
     /** A command that takes effect only once the object store has it. */
@@ -62,4 +64,11 @@ public sealed interface Command {
     record Remove(String nodeId) implements Command {}
 
     record DiscardLogs() implements Command {}
+
+    /**
+     * An operator vouches that the voters' disks are current. It is never stored, and is sent at any level: only a leader that knows
+     * it waits for it, and a node that waits has no state to learn the level from.
+     */
+    @Since(7)
+    record TrustDisks() implements Command {}
 }

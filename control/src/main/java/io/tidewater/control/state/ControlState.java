@@ -4,8 +4,13 @@ import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * All that the controller replicates. It is immutable, and its maps iterate in key order.
@@ -37,7 +42,15 @@ public record ControlState(
     public boolean isDrained(String nodeId) {
         return metadata.draining().contains(nodeId)
                 && !ring.contains(nodeId)
-                && Placement.of(this).holders().noneMatch(nodeId::equals);
+                && !holders().contains(nodeId);
+    }
+
+    /** The nodes that have a replica. */
+    public Set<String> holders() {
+        // By identity, since partitions with equal assignments share one object.
+        Set<Assignment> distinct = Collections.newSetFromMap(new IdentityHashMap<>());
+        tables().values().forEach(table -> distinct.addAll(table.assignments()));
+        return distinct.stream().flatMap(Placement::holdersOf).collect(Collectors.toCollection(TreeSet::new));
     }
 
     public int highestEpoch() {

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param replaced whether the last record that a leader could place was another cluster's, or of a later incarnation
  * @param featureLevel see {@link Build}
  * @param waivers null if there are none
+ * @param spares the nodes outside the ring that the store's record lists, so that they may get replicas in an outage. They are
+ *     added there first, and removed here first. Null if there are none
  */
 public record ControllerMetadata(
         long clusterId,
@@ -41,7 +43,8 @@ public record ControllerMetadata(
         List<String> removed,
         boolean replaced,
         int featureLevel,
-        @Since(6) @Nullable Waivers waivers) {
+        @Since(6) @Nullable Waivers waivers,
+        @Since(7) @Nullable List<String> spares) {
     public static final ControllerMetadata EMPTY = new Builder().build();
 
     /** A request that finished within this many versions is still among {@link #finished}. */
@@ -101,6 +104,14 @@ public record ControllerMetadata(
 
     public ControllerMetadata withWaivers(@Nullable Waivers value) {
         return with(next -> next.waivers = value);
+    }
+
+    public List<String> listedSpares() {
+        return Objects.requireNonNullElse(spares, List.of());
+    }
+
+    public ControllerMetadata withSpares(List<String> value) {
+        return with(next -> next.spares = value.isEmpty() ? null : value);
     }
 
     public ControllerMetadata withDisplaced(Displaced value) {
@@ -185,6 +196,7 @@ public record ControllerMetadata(
         private boolean replaced;
         private int featureLevel;
         private @Nullable Waivers waivers;
+        private @Nullable List<String> spares;
 
         Builder() {}
 
@@ -202,6 +214,7 @@ public record ControllerMetadata(
             replaced = from.replaced;
             featureLevel = from.featureLevel;
             waivers = from.waivers;
+            spares = from.spares;
         }
 
         ControllerMetadata build() {
@@ -218,7 +231,8 @@ public record ControllerMetadata(
                     removed,
                     replaced,
                     featureLevel,
-                    waivers);
+                    waivers,
+                    spares);
         }
     }
 }

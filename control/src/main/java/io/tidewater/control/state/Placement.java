@@ -1,8 +1,11 @@
 package io.tidewater.control.state;
 
+import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -48,7 +51,7 @@ public record Placement(StateDelta content) {
                 .toList();
     }
 
-    private static Stream<String> holdersOf(Assignment assignment) {
+    static Stream<String> holdersOf(Assignment assignment) {
         return Stream.concat(assignment.replicas().stream(), assignment.activeReplicas().stream());
     }
 
@@ -69,6 +72,18 @@ public record Placement(StateDelta content) {
         return content.tables().stream()
                 .flatMap(table -> table.assigned().stream())
                 .flatMap(assigned -> holdersOf(assigned.assignment()));
+    }
+
+    /** By partition. */
+    public Map<PartitionId, Assignment> assignments() {
+        Map<PartitionId, Assignment> assignments = new HashMap<>();
+        content.tables()
+                .forEach(table -> table.assigned().forEach(assigned -> {
+                    for (int partition : assigned.partitions()) {
+                        assignments.put(new PartitionId(table.id(), partition), assigned.assignment());
+                    }
+                }));
+        return assignments;
     }
 
     public boolean hasTable(long tableId) {

@@ -1,5 +1,6 @@
 package io.tidewater.control.store;
 
+import io.tidewater.control.plan.ListedNodes;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.ControllerMetadata;
@@ -12,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -23,7 +25,7 @@ import java.util.stream.Stream;
  * @param version of the state that it was taken from; a record is never replaced by one of a lower version
  * @param epochCeiling no epoch above this has been issued
  * @param droppedTables tables whose objects may still have to be deleted
- * @param ingestNodes the nodes that may hold logs
+ * @param ingestNodes the nodes that may hold logs. No other gets a replica
  * @param clusterId random, and the same in every incarnation. It is 0 in a record of release 0.2.0
  * @param voters by ID, the native addresses of the voters that keep this record
  * @param claim if not 0, nodes with empty disks mean to restore the cluster, unless it shows that it lives by erasing this
@@ -55,10 +57,13 @@ public record ClusterRecord(
     /** Stands for a store that has said definitely that it has no record. */
     public static final ClusterRecord NONE = noneAt(Build.STABLE_LEVEL);
 
-    /** A partition can fail over at least half this many times while the store is down. */
-    static final int EPOCH_HEADROOM = 20_000;
+    /**
+     * A partition can fail over at least half this many times while the store is down. A restart of most voters skips up to this many
+     * epochs, so positions stay below 2^53 through a thousand of those.
+     */
+    static final int EPOCH_HEADROOM = 2_000;
 
-    /** A restore skips fewer epochs than this. Positions then stay below 2^53 through at least 13 restores. */
+    /** A restore skips fewer epochs than this. Positions then stay below 2^53 through at least 15 restores. */
     static final int MAX_SKIPPED_EPOCHS = 1 << 17;
 
     /** More changes than a cluster can make between two records, so a version is never used twice. */
@@ -123,7 +128,7 @@ public record ClusterRecord(
                 state.highestEpoch() > ceiling - EPOCH_HEADROOM / 2 ? Math.addExact(ceiling, EPOCH_HEADROOM) : ceiling;
         next.tables = List.copyOf(tables.values());
         next.droppedTables = dropped;
-        next.ingestNodes = state.ring().stream().sorted().toList();
+        next.ingestNodes = List.copyOf(ListedNodes.of(state));
         next.clusterId = state.metadata().clusterId();
         next.places = state.metadata().places();
         next.createdTables = created;
@@ -211,6 +216,14 @@ public record ClusterRecord(
         });
     }
 
+    /** It also lists the nodes that the other does. */
+    ClusterRecord listingThoseOf(ClusterRecord other) {
+        return with(next -> next.ingestNodes = Stream.concat(ingestNodes.stream(), other.ingestNodes.stream())
+                .distinct()
+                .sorted()
+                .toList());
+    }
+
     ClusterRecord withHistory(History newHistory) {
         return with(next -> next.history = newHistory);
     }
@@ -263,8 +276,20 @@ public record ClusterRecord(
                 && formatVersion >= other.formatVersion
                 && epochCeiling >= other.epochCeiling
                 && places.equals(other.places)
+                && Set.copyOf(ingestNodes).containsAll(other.ingestNodes)
                 && (version >= other.version
                         || renumber(other.version, other.epochCeiling).equals(other));
+    }
+
+    public boolean hasDefinitionsOf(ClusterRecord other) {
+        return formatVersion == other.formatVersion
+                && tables.equals(other.tables)
+                && credentials.equals(other.credentials);
+    }
+
+    /** Whether it shows changes after this version. A {@link #leap} from that very version is none. */
+    public boolean hasChangesAfter(long stateVersion) {
+        return version > stateVersion && (version - stateVersion) % VERSION_LEAP != 0;
     }
 
     /** A cluster of release 0.2.0 has no ID yet, so its tables identify it. */

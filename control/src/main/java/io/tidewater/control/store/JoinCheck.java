@@ -130,6 +130,11 @@ public final class JoinCheck implements Voter.Voucher, AutoCloseable {
         return kept.folderId();
     }
 
+    /** The highest that this folder has heard of. */
+    public int featureLevel() {
+        return kept.featureLevel();
+    }
+
     public ControlProtocol.Folder folder() {
         return kept.toFolder();
     }

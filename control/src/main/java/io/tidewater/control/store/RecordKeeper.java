@@ -3,7 +3,6 @@ package io.tidewater.control.store;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.ControllerMetadata;
-import io.tidewater.control.state.Placement;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
@@ -50,7 +49,7 @@ public final class RecordKeeper {
         /** Proves that it still leads, after the record was read, and returns its state then. */
         ControlState confirm();
 
-        /** Whether its log may lack committed entries, since most voters lost their disks or a node knows a later state. */
+        /** Whether its log may lack committed entries, since most voters have restarted or a node knows a later state. */
         boolean isInDoubt();
 
         /** By ID, the {@link ListenerIdentity}s of the voters that are asking to register. */
@@ -65,13 +64,22 @@ public final class RecordKeeper {
         /** Stops serving. Returns the next incarnation, or 0 while the nodes, or an objection that no operator has overruled, forbid one. */
         long prepareBootstrap(ClusterRecord stored, @Nullable String objection);
 
-        /** Stops serving, asks the nodes where the replicas are, and returns whether that is settled. */
-        default boolean prepareLeap(ClusterRecord stored) {
+        /**
+         * Asks the nodes where the replicas are, and returns whether that is settled. It stops serving if the record is later than its state.
+         *
+         * @param record what it is to go on from, with the stored record's version
+         */
+        default boolean prepareLeap(ClusterRecord record) {
             return true;
         }
 
+        /** The version that the record must reach before some nodes may get replicas, or 0. */
+        default long listingVersion() {
+            return 0;
+        }
+
         /** Goes on from this record, with epochs above {@code epochFloor}. */
-        void adopt(ClusterRecord record, int epochFloor, boolean newerThanState);
+        void adopt(ClusterRecord record, int epochFloor);
 
         /** A read that began at this time has shown that no restore had replaced the leader's state. */
         void notReplacedAt(long millis);
@@ -79,7 +87,7 @@ public final class RecordKeeper {
         /** The store holds another cluster or a later incarnation. No leader serves this state until one hears {@link #notReplacedAt}. */
         void foundSuccessor();
 
-        /** The store has this record's epoch ceiling, ID and displaced runs. */
+        /** The store has this record's epoch ceiling, ID, listed nodes and displaced runs. */
         void recordStored(ClusterRecord record);
 
         /** Fails if the other nodes' store has another version of the record, since this one may then be a copy. */
@@ -133,9 +141,6 @@ public final class RecordKeeper {
 
     /** The record as last seen, once it is known to belong to the leader's state. */
     private RecordStore.@Nullable Stored stored;
-
-    /** A state with the replicas that were placed by that record's version. */
-    private @Nullable ControlState placed;
 
     private long checkAtMillis;
     private @Nullable ClusterBootstrap bootstrap;
@@ -193,10 +198,8 @@ public final class RecordKeeper {
         boolean moved = leader.hasLeftPlaces(state);
         ClusterRecord taken = ClusterRecord.of(state);
         ClusterRecord wanted = ownedAs(moved ? taken.keptAt(Map.of()) : taken, held, state);
-        // The record's version tells voters whose disks are all old that replicas have moved since.
-        boolean lacksMoves =
-                placed != null && held.version() < state.version() && !Placement.haveSameReplicas(placed, state);
-        boolean isLevel = !lacksMoves && held.covers(wanted);
+        long listingVersion = leader.listingVersion();
+        boolean isLevel = held.version() >= Math.min(listingVersion, state.version()) && held.covers(wanted);
         if (!isLevel) {
             stored = null;
             ClusterRecord next =
@@ -208,15 +211,16 @@ public final class RecordKeeper {
             stored = after;
             held = next;
         }
-        placed = state;
+
         // On a slow store, every step may find another change to write, so this cannot wait for one that does not.
-        report(held, state, moved);
+        report(held, state, moved, listingVersion != 0);
         return isLevel;
     }
 
     /** Acts on a record that has all of this state. */
-    private void report(ClusterRecord held, ControlState state, boolean moved) {
-        if (held.epochCeiling() > state.metadata().epochCeiling()
+    private void report(ClusterRecord held, ControlState state, boolean moved, boolean listsNodes) {
+        if (listsNodes
+                || held.epochCeiling() > state.metadata().epochCeiling()
                 || held.clusterId() != state.metadata().clusterId()
                 || state.metadata().displaced().mayServe()) {
             leader.recordStored(held);
@@ -263,14 +267,19 @@ public final class RecordKeeper {
                     needsOperator("these nodes of incarnation %s have been replaced by incarnation %s"
                             .formatted(state.incarnation(), record.incarnation())));
         } else if (record.version() > state.version()) {
-            return leap(read, record, state, true);
+            return leap(read, record, state);
         } else {
             if (read.etag() == null) {
                 requireTablesOf(state);
             }
             if (leader.isInDoubt()) {
                 int ceiling = Math.max(record.epochCeiling(), state.metadata().epochCeiling());
-                return leap(read, ClusterRecord.of(state).renumber(state.version(), ceiling), state, false);
+                return leap(
+                        read,
+                        ClusterRecord.of(state)
+                                .renumber(state.version(), ceiling)
+                                .listingThoseOf(record),
+                        state);
             }
             stored = read;
         }
@@ -300,7 +309,8 @@ public final class RecordKeeper {
         contested |= status == ClusterBootstrap.Status.CONTESTED;
         if (status == ClusterBootstrap.Status.READY) {
             fitToFiles(attempt.held())
-                    .ifPresent(fitted -> takeUp(fitted, attempt.foundCeiling(), attempt.epochFloor(), true));
+                    .ifPresent(fitted ->
+                            takeUp(fitted, fitted.record().tables(), attempt.foundCeiling(), attempt.epochFloor()));
         }
         bootstrap = null;
         return 0;
@@ -328,26 +338,33 @@ public final class RecordKeeper {
         return after.record().equals(next) ? Optional.of(after) : Optional.empty();
     }
 
-    private boolean leap(RecordStore.Stored read, ClusterRecord from, ControlState state, boolean newerThanState) {
-        if (!leader.prepareLeap(read.record())) {
+    private boolean leap(RecordStore.Stored read, ClusterRecord from, ControlState state) {
+        if (!leader.prepareLeap(from.renumber(read.record().version(), from.epochCeiling()))) {
             return false;
         }
-        ClusterRecord next = ownedAs(from.leap(state.incarnation()), read.record(), state);
+        ClusterRecord placed = leader.hasLeftPlaces(state) ? from.keptAt(Map.of()) : from;
+        ClusterRecord next = ownedAs(placed.leap(state.incarnation()), read.record(), state);
         RecordStore.Stored after = records.replace(read, next);
         if (after.record().equals(next)) {
-            takeUp(after, from.epochCeiling(), from.epochCeiling(), newerThanState);
+            // The state has a definition only once its table has. So a restart waits for no table, not even a damaged
+            // one.
+            List<TableDefinition> unfinished = next.tables().stream()
+                    .filter(table -> !state.tables().containsKey(table.id())
+                            || !state.tables().get(table.id()).definition().equals(table))
+                    .toList();
+            takeUp(after, unfinished, from.epochCeiling(), from.epochCeiling());
         }
         return true;
     }
 
-    /** Brings the tables, and then the leader, up to a record that this keeper has written. */
-    private void takeUp(RecordStore.Stored written, int foundCeiling, int epochFloor, boolean newerThanState) {
+    /** Brings these tables, and then the leader, up to a record that this keeper has written. */
+    private void takeUp(RecordStore.Stored written, List<TableDefinition> behind, int foundCeiling, int epochFloor) {
         ClusterRecord next = written.record();
         next.droppedTables().forEach(id -> tables.get().drop(id, Deadline.afterMillis(DEFINE_MILLIS)));
         next.tables().stream()
                 .filter(table -> next.createdTables().contains(table.id()))
                 .forEach(table -> create(table, next.incarnation()));
-        int seenByCatalog = next.tables().stream()
+        int seenByCatalog = behind.stream()
                 .gather(Gatherers.mapConcurrent(PARALLEL_TABLES, table -> define(table, next.incarnation())))
                 .reduce(0, Math::max);
         // The catalog can pass the ceiling only if the record itself was put back from an older copy.
@@ -359,7 +376,7 @@ public final class RecordKeeper {
                             .withHistory(next.history().withUnknownAncestor(seenByCatalog)));
             return;
         }
-        leader.adopt(next, epochFloor, newerThanState);
+        leader.adopt(next, epochFloor);
         stored = written;
     }
 

@@ -94,7 +94,7 @@ public final class LeaseSimulation {
         events.run(1_000);
         leader.handle(controller -> {
             controller.prepareBootstrap(ClusterRecord.NONE, null);
-            controller.adopt(record, 0, true);
+            controller.adopt(record, 0);
         });
         events.run(5_000);
         assertThat(nodes.values()).as("the cluster is founded").allMatch(Node::serves);

@@ -105,7 +105,7 @@ public final class SimulatedController {
     public boolean tryBootstrap() {
         boolean allowed = controller != null && controller.prepareBootstrap(ClusterRecord.NONE, null) == 1;
         if (allowed) {
-            handle(leader -> leader.adopt(ClusterRecord.NONE.leap(1), 0, true));
+            handle(leader -> leader.adopt(ClusterRecord.NONE.leap(1), 0));
         }
         return allowed;
     }
@@ -159,6 +159,11 @@ public final class SimulatedController {
                 proposals++;
                 state = next;
                 handle(owner, Controller::committed);
+                handle(owner, leader -> {
+                    if (leader.listingVersion() != 0) {
+                        leader.recordStored(ClusterRecord.of(state).renumber(state.version(), state.metadata().epochCeiling()));
+                    }
+                });
                 ControllerMetadata.Pending pending = state.metadata().pending();
                 if (pending != null) {
                     handle(owner, leader -> leader.editStored(pending.requestId(), null));

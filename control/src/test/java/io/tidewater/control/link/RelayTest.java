@@ -103,6 +103,7 @@ class RelayTest {
                 sockets.context().peers(),
                 List.of("leader"),
                 () -> 0,
+                () -> null,
                 new RecordCheck(new MemoryObjectStore(), member),
                 new PlacementFile(sockets.context(), ""),
                 () -> false);

@@ -102,6 +102,7 @@ class StatePollerTest {
                 sockets.context().peers(),
                 List.of("voter"),
                 () -> 0,
+                () -> null,
                 new RecordCheck(new MemoryObjectStore(), member),
                 new PlacementFile(sockets.context(), ""),
                 () -> false);

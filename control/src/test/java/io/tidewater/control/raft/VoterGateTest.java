@@ -85,6 +85,20 @@ class VoterGateTest {
         assertThat(gate.isInDoubt(32)).isFalse();
     }
 
+    @Test
+    void aRestartedVotersDiskCountsAsLostUntilItHasCaughtUp() {
+        VoterStatus.LogEnd end = new VoterStatus.LogEnd(3, 30);
+        VoterStatus joining = new VoterStatus(3, end, 1, List.of(), false, true);
+        VoterStatus unproved = new VoterStatus(3, end, 1, List.of(), true, false);
+
+        for (VoterStatus second : List.of(joining, unproved, status(3, 3, 30))) {
+            VoterGate restarted = new VoterGate("a", List.of("a", "b", "c"));
+            restarted.hear(Map.of("a", joining, "b", second, "c", status(3, 3, 30)), Set.of());
+
+            assertThat(restarted.isInDoubt(30)).isEqualTo(second.equals(joining) || second.equals(unproved));
+        }
+    }
+
     private static VoterStatus status(long term, long lastTerm, long lastIndex) {
         return new VoterStatus(term, new VoterStatus.LogEnd(lastTerm, lastIndex), 1, List.of(), false, false);
     }

@@ -31,6 +31,7 @@ class RecordKeeperTest {
     private final List<String> told = new ArrayList<>();
     private ControllerMetadata metadata = ControllerMetadata.EMPTY.withClusterId(7);
     private ControlState state = stateAt(1, "n1");
+    private long listingVersion;
     private RecordKeeper keeper;
 
     @BeforeEach
@@ -53,11 +54,12 @@ class RecordKeeperTest {
     }
 
     @Test
-    void anEditAndAHigherCeilingAreReportedWhileReplicasKeepMoving() {
+    void anEditAndAHigherCeilingAreReportedWhileNodesKeepJoining() {
         metadata = metadata.withPending(new ControllerMetadata.Pending(5, new Command.SetCredential("key", "hash")));
 
         for (int version = 2; version < 6; version++) {
             state = stateAt(version, "n" + version);
+            listingVersion = version;
             keeper.step();
         }
 
@@ -65,19 +67,17 @@ class RecordKeeperTest {
         assertThat(records.read().record().credentials()).containsKey("key");
     }
 
+    /** An earlier leader's write that drops the node could still land on a record that merely lists it. */
     @Test
-    void aMoveIsWrittenOnceAndSoIsAMoveBack() {
+    void theRecordIsWrittenAgainForANodeThatWaitsToBeListedButNotForAMove() {
         state = stateAt(2, "n2");
-        keeper.step();
-        state = stateAt(3, "n2");
-        keeper.step();
-        assertThat(records.read().record().version()).isEqualTo(2);
-
-        state = stateAt(4, "n3");
-        keeper.step();
-        state = stateAt(5, "n2");
         settle();
-        assertThat(records.read().record().version()).isEqualTo(5);
+        assertThat(records.read().record().version()).isEqualTo(1);
+
+        state = stateAt(3, "n2");
+        listingVersion = 3;
+        settle();
+        assertThat(records.read().record().version()).isEqualTo(3);
     }
 
     private void settle() {
@@ -99,6 +99,7 @@ class RecordKeeperTest {
     private RecordKeeper.Leader leader() {
         InvocationHandler answers = (_, method, _) -> switch (method.getName()) {
             case "state", "confirm" -> state;
+            case "listingVersion" -> listingVersion;
             case "isInDoubt", "hasLeftPlaces" -> false;
             default -> told.add(method.getName());
         };

@@ -64,6 +64,8 @@ public final class OperatorEndpoints {
                         ControlPart.DECLARE_GONE_RISK,
                         true,
                         (given, deadline) -> control.declareGone(given.text("node"), deadline)),
+                "trust-disks",
+                new Action(ControlPart.TRUST_DISKS_RISK, true, (_, deadline) -> control.trustDisks(deadline)),
                 "raise-level",
                 new Action(
                         ControlPart.RAISE_LEVEL_RISK,
