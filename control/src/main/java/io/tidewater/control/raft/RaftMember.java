@@ -9,6 +9,7 @@ import io.tidewater.spi.node.Peers;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -22,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -46,10 +49,13 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.AwaitToRun;
+import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
@@ -59,7 +65,7 @@ import org.slf4j.LoggerFactory;
 
 /** One run of a Ratis server on one folder. Any thread may call. */
 final class RaftMember implements AutoCloseable {
-    private static final RaftGroupId GROUP_ID =
+    static final RaftGroupId GROUP_ID =
             RaftGroupId.valueOf(UUID.nameUUIDFromBytes("tidewater-controller".getBytes(StandardCharsets.UTF_8)));
 
     /** A leader whose disk hangs still sends heartbeats, so it must give way by itself if a commit takes this long. */
@@ -80,6 +86,12 @@ final class RaftMember implements AutoCloseable {
     private final PeersRpc rpc;
     private final RaftServer server;
     private final RaftServer.Division division;
+
+    /**
+     * Held for each message and to stand for election. Ratis 3.3.0 would otherwise acknowledge an entry after it has voted in a later
+     * term (RATIS-2644). Its own election timeout does wait for an append.
+     */
+    private final Lock turn = new ReentrantLock(true);
 
     // Owned by the caller of check.
     private long checkedAtMillis = Deadline.nowMillis();
@@ -266,7 +278,12 @@ final class RaftMember implements AutoCloseable {
     }
 
     PeersRpc.Envelope receive(PeersRpc.Envelope message) throws IOException {
-        return rpc.receive(message, server, division.getInfo().getCurrentTerm());
+        turn.lock();
+        try {
+            return rpc.receive(message, server, division.getInfo().getCurrentTerm());
+        } finally {
+            turn.unlock();
+        }
     }
 
     /** Completes with whether the change is known to have been committed and applied. */
@@ -296,8 +313,24 @@ final class RaftMember implements AutoCloseable {
         }
     }
 
-    /** Stands for election now, by the path that Ratis has for a leader to name its successor. */
+    /** Stands for election, unless its disk takes too long over an append. */
     void succeed(String leader) throws IOException {
+        try {
+            if (turn.tryLock(ControllerTimeouts.ELECTION_MILLIS, TimeUnit.MILLISECONDS)) {
+                try {
+                    stand(leader);
+                } finally {
+                    turn.unlock();
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw IOUtils.toInterruptedIOException("It was about to stand for election", e);
+        }
+    }
+
+    /** By the path that Ratis has for a leader to name its successor. */
+    private void stand(String leader) throws IOException {
         VoterStatus.LogEnd end = status().end();
         server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
                 .setServerRequest(RaftRpcRequestProto.newBuilder()
@@ -310,7 +343,23 @@ final class RaftMember implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        // Ratis 3.3.0 waits for that thread while it holds a lock that the thread may need (RATIS-2719).
+        cacheEvictionOf(log()).close();
         server.close();
+    }
+
+    RaftLog log() {
+        return division.getRaftLog();
+    }
+
+    static AwaitToRun cacheEvictionOf(RaftLog log) {
+        try {
+            Field field = SegmentedRaftLog.class.getDeclaredField("cacheEviction");
+            field.setAccessible(true);
+            return (AwaitToRun) field.get(log);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("This release of Ratis evicts its cache in another way", e);
+        }
     }
 
     /**
