@@ -44,16 +44,19 @@ class PurgeTest {
     }
 
     @Test
-    void aQueryThatHasSpilledAndEndedIsNotWaitedFor() throws IOException {
+    void aQueryThatHasSpilledAndEndedIsNotWaitedForAndALogThatAVoterHasSetAsideGoes() throws IOException {
         cluster.stop(1);
         cluster.start(1, Map.of("query.memory_bytes", "128MiB"));
         cluster.awaitServing(1);
         cluster.sql(1, "SELECT count(*), sum(n) FROM (SELECT hash(range), count(*) n FROM range(8000000) GROUP BY 1)");
         assertThat(directory.resolve("n2/engine/spill")).isNotEmptyDirectory();
+        Path aside = directory.resolve("n3/control-unused-1");
+        Files.writeString(Files.createDirectories(aside.resolve("control")).resolve("log_0-9"), "name = 'zqpurged'");
 
         cluster.sql(0, "DROP TABLE people PURGE");
 
         awaitErased(120_000).ok();
+        assertThat(aside).doesNotExist();
     }
 
     /** One node has lost the table's mark. The other has no marks at all, as after release 0.4.0. */

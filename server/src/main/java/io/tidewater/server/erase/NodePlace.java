@@ -25,13 +25,14 @@ public enum NodePlace {
     CACHE("cache/v1/"),
     /** Earlier definitions, with the conditions of DELETEs from before feature level 6. */
     CONTROL("control/"),
+    /** A voter's earlier logs, which may have those too. They come after its log, which can be set aside meanwhile. */
+    SET_ASIDE("control-unused-"),
     /** Numbers, definitions, code, and a warm-up's made-up rows. */
     WITHOUT_ROWS(
             "node.id",
             "membership",
             "placement",
             "control-probe",
-            "control-unused-",
             "seen/",
             "seen-records/",
             "scrubbed/",
@@ -73,9 +74,21 @@ public enum NodePlace {
 
     static List<Path> pathsWithRowsIn(Path nodeFolder) {
         return Stream.of(values())
-                .filter(place -> place != CONTROL && place != WITHOUT_ROWS)
+                .filter(place -> place != CONTROL && place != SET_ASIDE && place != WITHOUT_ROWS)
                 .flatMap(place -> place.pathsIn(nodeFolder).stream())
                 .toList();
+    }
+
+    /** For a place whose names end in a random part. */
+    void deleteFrom(Path nodeFolder) throws IOException {
+        try (Stream<Path> entries = Files.list(nodeFolder)) {
+            for (Path entry : entries.toList()) {
+                if (Stream.of(prefixes).anyMatch(entry.getFileName().toString()::startsWith)) {
+                    PathUtils.delete(entry);
+                }
+            }
+        }
+        ScrubMarks.syncFolder(nodeFolder);
     }
 
     List<Path> pathsIn(Path nodeFolder) {

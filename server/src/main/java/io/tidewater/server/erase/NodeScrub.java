@@ -144,6 +144,10 @@ final class NodeScrub {
                 }
                 yield parts.control().scrubConditions(tableId, keptPredicates);
             }
+            case SET_ASIDE -> {
+                place.deleteFrom(folder);
+                yield "";
+            }
             case WITHOUT_ROWS -> "";
         };
     }
