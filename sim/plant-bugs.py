@@ -80,6 +80,16 @@ CONTROLLER_BUGS = {
     "activates-on-an-old-report": ("Controller", "assignment.epoch() == epochs.epoch() &&", ""),
     "started-epochs-go-unreported": ("NodeView", "SyncReport.Epochs.group(started)", "List.of()"),
 }
+COLD_START_BUGS = {
+    "restarted-voters-serve-at-once": ("Controller", "inDoubt ? (replaced ? STORE : STORE_OR_WORD) : null", "null"),
+    "replicas-on-unlisted-nodes": ("LogNodeSelector", "isListed.and(nodes::isStaying)", "nodes::isStaying"),
+    "record-drops-listed-spares": ("ListedNodes", "nodeIds.addAll(state.metadata().listedSpares());", ""),
+    "survey-skips-listed-nodes": ("PlacementSurvey", "awaited.addAll(record.ingestNodes());", ""),
+    "survey-ignores-later-logs": ("PlacementSurvey", "logs.epoch() <= assignment.epoch()", "true"),
+    "leap-keeps-its-own-placement": ("Controller", "draft.resume(survey().newest(), record.tables());", ""),
+    "leap-keeps-old-keys": ("DefinitionEdits", "draft.setCredentials(record.credentials());", ""),
+    "leap-reuses-epochs": ("RecordKeeper", "from.epochCeiling(), from.epochCeiling()", "from.epochCeiling(), 0"),
+}
 LEASE_BUGS = {
     "change-ignores-silent-members": ("HeartbeatManager", "anyMatch(NodeSession::isDown)", "anyMatch(_ -> false)"),
     "wait-allows-no-drift": ("LeaseManager", ">= DefinitionsLease.WAIT_OUT_MILLIS", ">= DefinitionsLease.MILLIS - 100"),
@@ -214,6 +224,7 @@ BUGS = {
         ("log", LOG_SIMULATION, LOG_BUGS),
         ("log", VOUCHING_SIMULATION, VOUCHING_BUGS),
         ("control", CLUSTER_SIMULATION, CONTROLLER_BUGS),
+        ("control", "io.tidewater.sim.ColdStartSimulation", COLD_START_BUGS),
         ("control", LEASE_SIMULATION, LEASE_BUGS),
         ("lake", CLUSTER_SIMULATION, COMMITTER_BUGS),
         ("scan", CLUSTER_SIMULATION, PLANNER_BUGS),

@@ -13,7 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Records what the controller asks of the lake. */
-final class FakeCatalog implements DurableTables {
+public final class FakeCatalog implements DurableTables {
     final Map<Long, TableDefinition> definitions = new ConcurrentHashMap<>();
     final Map<Long, Long> incarnations = new ConcurrentHashMap<>();
     final Set<Long> dropped = ConcurrentHashMap.newKeySet();

@@ -32,7 +32,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** The production controller, and a production {@link NodeView} between it and each run of a node's log. */
-final class LinkedController implements ControlPlane, SimulatedController.Dependencies {
+class LinkedController implements ControlPlane, SimulatedController.Dependencies {
     private static final long FAILURE_TIMEOUT_MILLIS = 1_000;
     private static final long FORGOTTEN_MILLIS = 3_000;
 
@@ -71,7 +71,7 @@ final class LinkedController implements ControlPlane, SimulatedController.Depend
 
     private final World world;
     private final Scheduler scheduler;
-    private final SimulatedController controller;
+    final SimulatedController controller;
     private final Map<SimNode, Run> runs = new HashMap<>();
     private final Set<SimNode> unreachable = new HashSet<>();
     private final Set<Started> started = new HashSet<>();
@@ -94,7 +94,10 @@ final class LinkedController implements ControlPlane, SimulatedController.Depend
     /** Starts the first incarnation, and creates the table. */
     void found(Calm calm) {
         calm.expect("the cluster is founded", controller::tryBootstrap);
-        calm.expect("every node registers", () -> state().members().size() == world.nodes.size());
+        calm.expect(
+                "every node registers",
+                () -> state().members().size()
+                        == world.nodes.stream().filter(SimNode::isUp).count());
         request(new Command.CreateTable(Batches.table(TABLE, world.partitions)), () -> true, () -> {});
         calm.expect("the table is created", () -> state().tables().containsKey(TABLE));
     }
@@ -102,7 +105,7 @@ final class LinkedController implements ControlPlane, SimulatedController.Depend
     /** What a node has heard, or null if it is down or knows no table. */
     ClusterState stateOn(SimNode node) {
         Run run = runs.get(node);
-        return run.isOver() || run.published.tables().isEmpty() ? null : run.published;
+        return run == null || run.isOver() || run.published.tables().isEmpty() ? null : run.published;
     }
 
     @Override
@@ -245,6 +248,7 @@ final class LinkedController implements ControlPlane, SimulatedController.Depend
                             run.published.version() >= run.versionAtStart,
                             () -> node.id() + " takes its fences from a state that is older than its run");
                     scheduler.trace("hear", node.id(), run.published);
+                    heard(node, run.link.state());
                     log.onState(run.published);
                 }
                 run.syncedAtMillis = scheduler.now();
@@ -269,14 +273,20 @@ final class LinkedController implements ControlPlane, SimulatedController.Depend
         }
     }
 
+    /** A run has heard a state that shows it. */
+    void heard(SimNode node, ControlState state) {}
+
+    ControlProtocol.Registration registrationOf(SimNode node, Member run, long shownInVersion) {
+        return new ControlProtocol.Registration(run, 0, ClusterIdentity.UNKNOWN);
+    }
+
     private void keepRegistered(Run run) {
         if (run.isOver()) {
             return;
         }
         boolean informed = !run.link.mustRegister() && scheduler.now() - run.syncedAtMillis < FORGOTTEN_MILLIS;
         if (!informed && !run.node.isPaused()) {
-            ControlProtocol.Registration registration =
-                    new ControlProtocol.Registration(run.member, 0, ClusterIdentity.UNKNOWN);
+            ControlProtocol.Registration registration = registrationOf(run.node, run.member, run.published.version());
             carry(run.node, () -> controller.handle(leader -> leader.register(registration)));
         }
         scheduler.after(informed ? 500 : 50, () -> keepRegistered(run));
@@ -285,14 +295,14 @@ final class LinkedController implements ControlPlane, SimulatedController.Depend
     /** If {@code update} returns true, the node asks for a sync. */
     private void tell(SimNode node, Predicate<NodeView> update) {
         Run run = runs.get(node);
-        if (!run.isOver() && update.test(run.link) && !run.nudged) {
+        if (run != null && !run.isOver() && update.test(run.link) && !run.nudged) {
             run.nudged = true;
             carry(node, () -> controller.handle(leader -> leader.syncSoon(node.id())));
         }
     }
 
     /** Repeats a command until it is answered or no longer wanted. */
-    private void request(Command command, BooleanSupplier wanted, Runnable done) {
+    void request(Command command, BooleanSupplier wanted, Runnable done) {
         repeat(new ControlProtocol.Request(scheduler.random().nextLong(), command), wanted, done);
     }
 
@@ -310,7 +320,7 @@ final class LinkedController implements ControlPlane, SimulatedController.Depend
     }
 
     /** One message between a node and the controller's leader, in either direction. */
-    private void carry(SimNode node, Runnable arrival) {
+    void carry(SimNode node, Runnable arrival) {
         if (!unreachable.contains(node) && !scheduler.chance(world.network.faultRate)) {
             scheduler.after(scheduler.between(1, maxNewsMillis), arrival);
         }

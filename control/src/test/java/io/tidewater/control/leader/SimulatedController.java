@@ -15,7 +15,7 @@ import java.util.random.RandomGenerator;
 /**
  * One production {@link Controller} after another, with the {@link Invariants} checked after every change. Raft is reduced
  * to what it guarantees: a proposal commits a little later, or may or may not if its leader is deposed. The store takes
- * every edit at once.
+ * every edit at once, unless the world has a store of its own.
  */
 public final class SimulatedController {
     /** Runs an event on one leadership, unless that is over. */
@@ -34,6 +34,15 @@ public final class SimulatedController {
 
         /** Sees every change before it takes effect. */
         default void check(ControlState before, ControlState after) {}
+
+        /** Whether something else keeps the record, and tells the leader of it. */
+        default boolean keepsRecord() {
+            return false;
+        }
+
+        default boolean isStoreDown() {
+            return false;
+        }
     }
 
     private final RandomGenerator random;
@@ -46,6 +55,8 @@ public final class SimulatedController {
     private long proposals;
     private long busyNanos;
     private Controller controller;
+    private boolean inDoubt;
+    private long restarts;
 
     /** It counts from the next election. */
     int logNodes = Integer.MAX_VALUE;
@@ -89,9 +100,22 @@ public final class SimulatedController {
             depose();
             Effects effects = new Effects();
             controller = new Controller(
-                    state, List.of("n0", "n1", "n2"), timeouts, logNodes, false, effects, world.nowMillis());
+                    state, List.of("n0", "n1", "n2"), timeouts, logNodes, inDoubt, effects, world.nowMillis());
             effects.owner = controller;
         });
+    }
+
+    /** Most voters restart, on disks that have this state. They are in doubt until it changes. */
+    public void restartVoters(ControlState onDisks) {
+        depose();
+        state = onDisks;
+        inDoubt = true;
+        restarts++;
+    }
+
+    /** The present leader, to be asked. Events go through {@link #handle}. */
+    public Controller leader() {
+        return controller;
     }
 
     public void depose() {
@@ -141,6 +165,7 @@ public final class SimulatedController {
     }
 
     private final class Effects implements Controller.Effects {
+        final long restartsBefore = restarts;
         Controller owner;
 
         @Override
@@ -148,20 +173,29 @@ public final class SimulatedController {
             world.after(syncMillis + random.nextLong(2, 8), () -> {
                 if (owner != controller
                         && (controller != null
+                                || restarts != restartsBefore
                                 || random.nextBoolean()
                                 || decode(encoded).baseVersion() != state.version())) {
                     return;
                 }
                 ControlState next = decode(encoded).applyTo(state);
-                invariants.check(state, next);
+                // A leap may take up a later placement.
+                if (next.version() <= state.version() + 1) {
+                    invariants.check(state, next);
+                }
+                inDoubt &= next.version() == state.version();
                 world.check(state, next);
                 changes += next.version() == state.version() ? 0 : 1;
                 proposals++;
                 state = next;
                 handle(owner, Controller::committed);
+                if (world.keepsRecord()) {
+                    return;
+                }
                 handle(owner, leader -> {
                     if (leader.listingVersion() != 0) {
-                        leader.recordStored(ClusterRecord.of(state).renumber(state.version(), state.metadata().epochCeiling()));
+                        leader.recordStored(ClusterRecord.of(state)
+                                .renumber(state.version(), state.metadata().epochCeiling()));
                     }
                 });
                 ControllerMetadata.Pending pending = state.metadata().pending();
@@ -178,7 +212,7 @@ public final class SimulatedController {
 
         @Override
         public boolean isStoreKnownDown() {
-            return false;
+            return world.isStoreDown();
         }
     }
 }
