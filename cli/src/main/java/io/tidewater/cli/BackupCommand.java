@@ -25,11 +25,15 @@ class BackupCommand extends Subcommand {
         String run(Backups backups, Path directory) throws IOException {
             Backups.Summary done = backups.restore(directory);
             return String.format(
-                    Locale.ROOT,
-                    "Restored %s tables in %,d files, as of %s. Now start the nodes, with empty folders.",
-                    done.tables(),
-                    done.files(),
-                    done.takenAt());
+                            Locale.ROOT,
+                            "Restored %s tables in %,d files, as of %s. Now start the nodes, with empty folders.",
+                            done.tables(),
+                            done.files(),
+                            done.takenAt())
+                    + (done.keys() == 0
+                            ? ""
+                            : "\nThe backup's API keys are off, since some may have been revoked after it was taken. With the admin key,"
+                                    + " see `tidewater key list`, and run `tidewater key confirm` for those that should work.");
         }
     }
 

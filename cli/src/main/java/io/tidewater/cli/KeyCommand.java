@@ -16,8 +16,13 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "key",
-        description = "Create, list or revoke API keys.",
-        subcommands = {KeyCommand.Create.class, KeyCommand.Listing.class, KeyCommand.Revoke.class})
+        description = "Create, list, confirm or revoke API keys.",
+        subcommands = {
+            KeyCommand.Create.class,
+            KeyCommand.Listing.class,
+            KeyCommand.Confirm.class,
+            KeyCommand.Revoke.class
+        })
 final class KeyCommand {
     private static final long TIMEOUT_MILLIS = 60_000;
 
@@ -112,7 +117,8 @@ final class KeyCommand {
                 "queries_per_second",
                 "concurrent_queries",
                 "delete",
-                "erase");
+                "erase",
+                "unconfirmed");
 
         @Mixin
         private ClusterOptions cluster;
@@ -131,6 +137,47 @@ final class KeyCommand {
             return value.isArray()
                     ? value.valueStream().map(JsonNode::asText).collect(Collectors.joining(","))
                     : value.asText();
+        }
+    }
+
+    @Command(
+            name = "confirm",
+            description = {
+                "Switch on keys that a restore has brought back from a backup.",
+                "First revoke again any that were revoked after the backup was taken."
+            })
+    static final class Confirm extends Subcommand {
+        @Parameters(paramLabel = "ID", description = "The keys' IDs, from 'key list'.")
+        private List<String> ids = new ArrayList<>();
+
+        @Option(names = "--all", description = "Every key that 'key list' shows as unconfirmed.")
+        private boolean all;
+
+        @Mixin
+        private ClusterOptions cluster;
+
+        @Override
+        public Integer call() throws IOException {
+            if (all != ids.isEmpty()) {
+                throw new IllegalArgumentException("Give either the keys' IDs or --all");
+            }
+            Api api = cluster.api(TIMEOUT_MILLIS);
+            List<String> chosen = all
+                    ? api.get("/v1/keys")
+                            .path("keys")
+                            .valueStream()
+                            .filter(key -> key.path("unconfirmed").asBoolean())
+                            .map(key -> key.path("id").asText())
+                            .toList()
+                    : ids;
+            if (chosen.isEmpty()) {
+                out().println("No key waits to be confirmed.");
+            }
+            for (String id : chosen) {
+                api.post("/v1/keys/confirm", Api.object().put("id", id));
+                out().println("Confirmed key " + id + ".");
+            }
+            return 0;
         }
     }
 

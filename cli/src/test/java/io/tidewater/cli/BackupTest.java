@@ -32,7 +32,14 @@ class BackupTest {
     @Test
     @Timeout(600)
     void aBusyClusterIsRestoredElsewhereAndAMissingFileStopsOnlyItsTable() throws Exception {
-        try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 3, Map.of("gc.grace", "100ms"))) {
+        Map<String, String> settings = Map.of(
+                "gc.grace",
+                "100ms",
+                "auth.admin_key",
+                "the-admin-key-of-this-test-cluster",
+                "cluster.secret",
+                "between-nodes");
+        try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 3, settings)) {
             LocalCluster processes = cluster.processes();
             for (String table : List.of("bills", "rootless", "stateless", "pointless")) {
                 cluster.sql("CREATE TABLE %s (n INTEGER) WITH (partitions = 2)".formatted(table));
@@ -41,7 +48,14 @@ class BackupTest {
             cluster.sql("CREATE MATERIALIZED VIEW\ncounts AS SELECT n, count(*) AS c FROM bills GROUP BY n");
             assertThat(logsOf(processes)).contains("admin did: \"CREATE MATERIALIZED VIEW\\ncounts");
 
+            String kept =
+                    cluster.command("key", "create", "app", "--read", "*").out().strip();
+            String revoked = cluster.command("key", "create", "leaver", "--read", "*")
+                    .out()
+                    .strip();
             int durable = backUpWhileWriting(cluster);
+            assertThat(cluster.command("key", "revoke", idOf(revoked)).exitCode())
+                    .isZero();
 
             assertThat(run("restore").err()).contains("is in use");
             Path file = fileOf(".parquet");
@@ -49,7 +63,9 @@ class BackupTest {
             Files.write(file, new byte[whole.length]);
             assertThat(run("restore", "--set", "store.prefix=new").err()).contains(file + " is missing or damaged");
             Files.write(file, whole);
-            assertThat(run("restore", "--set", "store.prefix=new").err()).isEmpty();
+            TestCluster.Result restore = run("restore", "--set", "store.prefix=new");
+            assertThat(restore.err()).isEmpty();
+            assertThat(restore.out()).contains("tidewater key confirm");
 
             String root = delete(cluster, "rootless", ".root");
             String delta = delete(cluster, "stateless", ".delta");
@@ -57,6 +73,7 @@ class BackupTest {
             processes.plan().nodeIds().forEach(processes::wipe);
             processes.replan(3, Map.of("store.prefix", "new"));
             cluster.up();
+            assertKeysAreOffUntilConfirmed(cluster, kept, revoked);
 
             int count =
                     cluster.sql("SELECT count(*) FROM bills").at("/rows/0/0").asInt();
@@ -73,6 +90,26 @@ class BackupTest {
             cluster.sql("DROP TABLE rootless");
             cluster.sql("PURGE TABLE rootless");
         }
+    }
+
+    private static void assertKeysAreOffUntilConfirmed(TestCluster cluster, String kept, String revoked) {
+        for (String key : List.of(kept, revoked)) {
+            assertThat(cluster.command("sql", "SELECT 1", "--key", key).err())
+                    .contains("tidewater key confirm " + idOf(key));
+            assertThat(cluster.command("key", "list").out()).containsPattern(idOf(key) + ".* true");
+        }
+        assertThat(cluster.command("key", "revoke", idOf(revoked)).exitCode()).isZero();
+        assertThat(cluster.command("key", "confirm", idOf(revoked)).err()).contains("No key has this ID");
+
+        assertThat(cluster.command("key", "confirm", "--all").out()).isEqualTo("Confirmed key %s.%n", idOf(kept));
+
+        assertThat(cluster.command("sql", "SELECT 1", "--key", kept).exitCode()).isZero();
+        assertThat(cluster.command("sql", "SELECT 1", "--key", revoked).err()).contains("not valid");
+        assertThat(cluster.command("key", "list").out()).contains(idOf(kept)).doesNotContain(idOf(revoked), "true");
+    }
+
+    private static String idOf(String key) {
+        return key.split("_", -1)[1];
     }
 
     /** Returns how many rows were durable before the last backup began. */

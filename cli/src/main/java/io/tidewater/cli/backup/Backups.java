@@ -46,7 +46,7 @@ public final class Backups implements AutoCloseable {
     private static final String ORIGIN_KEY = "cluster/origin";
 
     /** {@code copiedFiles} leaves out those that an earlier backup had. */
-    public record Summary(String takenAt, int tables, int files, int copiedFiles) {}
+    public record Summary(String takenAt, int tables, int files, int copiedFiles, int keys) {}
 
     private final StoreClient client;
     private final ObjectStore store;
@@ -304,6 +304,10 @@ public final class Backups implements AutoCloseable {
 
     private static Summary summarize(BackupFolder.Index index, int copiedFiles) {
         return new Summary(
-                index.takenAt(), index.tables().size(), index.objects().size(), copiedFiles);
+                index.takenAt(),
+                index.tables().size(),
+                index.objects().size(),
+                copiedFiles,
+                index.cluster().credentials().size());
     }
 }

@@ -54,6 +54,9 @@ public record ClusterRecord(
         List<Long> displacedRuns,
         List<String> downNodes,
         History history) {
+    /** A restore puts this before the name of each credential in a backup, since any of them may have been removed since. */
+    public static final String RESTORED_PREFIX = "restored/";
+
     /** Stands for a store that has said definitely that it has no record. */
     public static final ClusterRecord NONE = noneAt(Build.STABLE_LEVEL);
 
@@ -161,6 +164,9 @@ public record ClusterRecord(
         return with(next -> {
             next.formatVersion = Math.max(formatVersion, Build.FIRST_LEVEL);
             next.droppedTables = List.of();
+            next.credentials = new TreeMap<>();
+            credentials.forEach((name, value) ->
+                    next.credentials.put(name.startsWith(RESTORED_PREFIX) ? name : RESTORED_PREFIX + name, value));
             next.clusterId = newClusterId;
             next.voters = Map.of();
             next.claim = 0;

@@ -24,7 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Creates, lists and revokes API keys. All three need the admin right on all tables. */
+/** Creates, lists, confirms and revokes API keys. Each of those needs the admin right on all tables. */
 public final class KeyEndpoints {
     private static final String ALL_TABLES = "*";
     private static final String RATE = "queries_per_second";
@@ -40,6 +40,7 @@ public final class KeyEndpoints {
         this.ring = ring;
         routes.add("POST", "/v1/keys", (exchange, _) -> create(exchange));
         routes.add("GET", "/v1/keys", (exchange, _) -> list(exchange));
+        routes.add("POST", "/v1/keys/confirm", (exchange, _) -> confirm(exchange));
         routes.add("POST", "/v1/keys/revoke", (exchange, _) -> revoke(exchange));
     }
 
@@ -75,7 +76,15 @@ public final class KeyEndpoints {
         ObjectNode body = Json.object();
         ArrayNode keys = body.putArray("keys");
         ring.all().forEach(key -> keys.add(describe(key)));
+        ring.unconfirmed().forEach(key -> keys.add(describe(key).put("unconfirmed", true)));
         Json.send(exchange, 200, body);
+    }
+
+    private void confirm(Exchange exchange) throws IOException {
+        exchange.access().require(Access.Right.ADMIN, "");
+        RequestArguments arguments = RequestArguments.ofBody(exchange, "id");
+        ring.confirm(arguments.text("id"), exchange.access(), arguments.deadline());
+        Json.send(exchange, 200, Json.object().put("confirmed", true));
     }
 
     private void revoke(Exchange exchange) throws IOException {

@@ -93,7 +93,13 @@ public final class Authenticator implements ScramKeys {
         keys.cluster().requireLease();
         ApiKey found = keys.findByText(key);
         if (found == null) {
-            throw new TidewaterException(ErrorCode.UNAUTHENTICATED, "This API key is not valid");
+            ApiKey restored = keys.findRestoredByText(key);
+            throw new TidewaterException(
+                    ErrorCode.UNAUTHENTICATED,
+                    restored == null
+                            ? "This API key is not valid"
+                            : "This API key came from a backup, and is off until an admin runs `tidewater key confirm %s`"
+                                    .formatted(restored.id()));
         }
         return new KeyAccess(keys, found);
     }

@@ -3,6 +3,7 @@ package io.tidewater.server.auth;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidewater.control.ControlPart;
+import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -13,9 +14,9 @@ import io.tidewater.spi.sql.AuditLog;
 import io.tidewater.spi.sql.QueryQuota;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class KeyRing {
     private static final ObjectMapper JSON = Records.configure(new ObjectMapper());
     private static final String CREDENTIAL_PREFIX = "key/";
+    private static final String RESTORED_PREFIX = ClusterRecord.RESTORED_PREFIX + CREDENTIAL_PREFIX;
     private static final String TEXT_PREFIX = "tw_";
     private static final int ID_BYTES = 6;
 
@@ -37,11 +39,11 @@ public final class KeyRing {
         }
     }
 
-    private record Parsed(Map<String, String> credentials, Map<String, ApiKey> byId) {}
+    private record Parsed(Map<String, String> credentials, Map<String, ApiKey> byId, Map<String, ApiKey> restored) {}
 
     private final ControlPart control;
     private final Map<String, QueryQuota> quotas = new ConcurrentHashMap<>();
-    private volatile Parsed parsed = new Parsed(Map.of(), Map.of());
+    private volatile Parsed parsed = new Parsed(Map.of(), Map.of(), Map.of());
 
     public KeyRing(ControlPart control) {
         this.control = control;
@@ -77,20 +79,48 @@ public final class KeyRing {
     /** Returns once no node accepts the key. */
     public void revoke(String id, Access by, Deadline deadline) {
         long version = cluster().refresh(deadline).join().version();
-        ApiKey key = find(id);
+        Parsed known = parsed();
+        ApiKey key = known.byId().getOrDefault(id, known.restored().get(id));
         if (key == null) {
             // An earlier call may have revoked it and given up waiting.
             cluster().whenSettled(version, deadline).join();
             // What was given may be a whole key, so it is not repeated.
             throw new TidewaterException(ErrorCode.NOT_FOUND, "No key has this ID; it may be revoked already");
         }
-        AuditLog.run(
-                by,
-                "revoke key %s of %s".formatted(id, key.principal()),
-                () -> control.removeCredential(CREDENTIAL_PREFIX + id, deadline).join());
+        AuditLog.run(by, "revoke key %s of %s".formatted(id, key.principal()), () -> {
+            if (known.restored().containsKey(id)) {
+                control.removeCredential(RESTORED_PREFIX + id, deadline).join();
+            }
+            control.removeCredential(CREDENTIAL_PREFIX + id, deadline).join();
+        });
     }
 
-    /** Oldest first. */
+    /** Switches on a key that came from a backup, and returns once every node accepts it. It may be repeated. */
+    public void confirm(String id, Access by, Deadline deadline) {
+        cluster().refresh(deadline).join();
+        Parsed known = parsed();
+        ApiKey key = known.restored().get(id);
+        if (key != null) {
+            String stored = Objects.requireNonNull(known.credentials().get(RESTORED_PREFIX + id));
+            AuditLog.run(by, "confirm key %s of %s".formatted(id, key.principal()), () -> {
+                control.putCredential(CREDENTIAL_PREFIX + id, stored, deadline).join();
+                control.removeCredential(RESTORED_PREFIX + id, deadline).join();
+            });
+        } else if (!known.byId().containsKey(id)) {
+            throw new TidewaterException(ErrorCode.NOT_FOUND, "No key has this ID; it may be revoked");
+        }
+    }
+
+    /** Those that came from a backup, and are off until they are confirmed. Oldest first. */
+    public List<ApiKey> unconfirmed() {
+        Parsed known = parsed();
+        return known.restored().values().stream()
+                .filter(key -> !known.byId().containsKey(key.id()))
+                .sorted(Comparator.comparingLong(ApiKey::createdMillis))
+                .toList();
+    }
+
+    /** Those that work. Oldest first. */
     public List<ApiKey> all() {
         return byId().values().stream()
                 .sorted(Comparator.comparingLong(ApiKey::createdMillis))
@@ -99,8 +129,9 @@ public final class KeyRing {
 
     /** Those that have a key, as logs name them. The admin key's is empty. */
     public Set<String> principals() {
-        return Stream.concat(Stream.of(""), byId().values().stream().map(ApiKey::principal))
-                .collect(Collectors.toSet());
+        Parsed known = parsed();
+        Stream<ApiKey> keys = Stream.concat(known.byId().values().stream(), known.restored().values().stream());
+        return Stream.concat(Stream.of(""), keys.map(ApiKey::principal)).collect(Collectors.toSet());
     }
 
     @Nullable
@@ -110,8 +141,17 @@ public final class KeyRing {
 
     @Nullable
     ApiKey findByText(String text) {
+        return findIn(byId(), text);
+    }
+
+    @Nullable
+    ApiKey findRestoredByText(String text) {
+        return findIn(parsed().restored(), text);
+    }
+
+    private static @Nullable ApiKey findIn(Map<String, ApiKey> keys, String text) {
         int idEnd = TEXT_PREFIX.length() + 2 * ID_BYTES;
-        ApiKey key = text.length() > idEnd ? find(text.substring(TEXT_PREFIX.length(), idEnd)) : null;
+        ApiKey key = text.length() > idEnd ? keys.get(text.substring(TEXT_PREFIX.length(), idEnd)) : null;
         return key != null && key.hashes().proves(text) ? key : null;
     }
 
@@ -127,24 +167,31 @@ public final class KeyRing {
         return control.cluster();
     }
 
+    private Map<String, ApiKey> byId() {
+        return parsed().byId();
+    }
+
     /** The controller shares an unchanged map between its states, so the usual cost is one comparison of references. */
     @SuppressWarnings("ReferenceEquality")
-    private Map<String, ApiKey> byId() {
+    private Parsed parsed() {
         Parsed known = parsed;
         Map<String, String> credentials = control.credentials();
         if (credentials != known.credentials()) {
-            Map<String, ApiKey> keys = new HashMap<>();
-            credentials.entrySet().stream()
-                    .filter(entry -> entry.getKey().startsWith(CREDENTIAL_PREFIX))
-                    .map(entry -> parse(entry.getValue()))
-                    // A later format may restrict a key in ways that this version cannot see.
-                    .filter(key -> key.format() == ApiKey.PLAIN_FORMAT || key.format() == ApiKey.LIMITED_FORMAT)
-                    .forEach(key -> keys.put(key.id(), key));
-            quotas.keySet().retainAll(keys.keySet());
-            known = new Parsed(credentials, keys);
+            known = new Parsed(
+                    credentials, keysIn(credentials, CREDENTIAL_PREFIX), keysIn(credentials, RESTORED_PREFIX));
+            quotas.keySet().retainAll(known.byId().keySet());
             parsed = known;
         }
-        return known.byId();
+        return known;
+    }
+
+    private static Map<String, ApiKey> keysIn(Map<String, String> credentials, String prefix) {
+        return credentials.entrySet().stream()
+                .filter(entry -> entry.getKey().startsWith(prefix))
+                .map(entry -> parse(entry.getValue()))
+                // A later format may restrict a key in ways that this version cannot see.
+                .filter(key -> key.format() == ApiKey.PLAIN_FORMAT || key.format() == ApiKey.LIMITED_FORMAT)
+                .collect(Collectors.toMap(ApiKey::id, key -> key));
     }
 
     private static ApiKey parse(String json) {
