@@ -13,6 +13,7 @@ import io.tidewater.spi.objects.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -71,7 +72,9 @@ class BackupTest {
             String delta = delete(cluster, "stateless", ".delta");
             String pointer = delete(cluster, "pointless", "/pointer");
             processes.plan().nodeIds().forEach(processes::wipe);
-            processes.replan(3, Map.of("store.prefix", "new"));
+            Map<String, String> moved = new HashMap<>(settings);
+            moved.put("store.prefix", "new");
+            processes.replan(3, moved);
             cluster.up();
             assertKeysAreOffUntilConfirmed(cluster, kept, revoked);
 

@@ -182,7 +182,7 @@ class DeadRowFaultsTest {
             client.query("INSERT INTO restarted VALUES (1), (1), (2)");
             IntStream.range(0, InProcessCluster.NODES).forEach(cluster::stop);
             IntStream.range(0, InProcessCluster.NODES).forEach(cluster::start);
-            IntStream.range(0, InProcessCluster.NODES).forEach(cluster::awaitServing);
+            ColdStarts.trustDisks(cluster);
             client.query("INSERT INTO restarted VALUES (2), (3)");
 
             await("resolved", "restarted");

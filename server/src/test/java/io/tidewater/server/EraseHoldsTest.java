@@ -247,7 +247,7 @@ class EraseHoldsTest {
         nodes.forEach(cluster::stop);
         nodes.forEach(cluster::start);
         if (nodes.size() > 1) {
-            ColdStarts.trustDisks(cluster);
+            ColdStarts.trustDisks(cluster, nodes);
         }
         nodes.forEach(cluster::awaitServing);
         eventually(() -> nodes.stream()

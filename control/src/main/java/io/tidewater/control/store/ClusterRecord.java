@@ -118,7 +118,7 @@ public record ClusterRecord(
                 dropped = List.of(tableId);
             }
             case Command.SetCredential edit -> credentials = edit.applyTo(credentials);
-            case Command.RaiseLevel _ -> {}
+            case Command.RaiseLevel(int level) -> tables.replaceAll((_, table) -> table.raisedTo(level));
             case null -> {}
         }
         int ceiling = state.metadata().epochCeiling();
