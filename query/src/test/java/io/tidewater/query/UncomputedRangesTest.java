@@ -7,6 +7,7 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.derived.view.ViewKind;
 import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.nio.file.Path;
@@ -89,6 +90,22 @@ class UncomputedRangesTest {
 
         assertOnlyReadsOfFailingRowsFail();
         assertThat(totalsOf(1)).singleElement().asString().endsWith(", %s]".formatted(ROWS / 2));
+    }
+
+    @Test
+    void aViewWhoseSqlIsRefusedPassesNoRowAndSaysWhatToDo() {
+        String sql = SqlDialect.POSTGRES.mark("SELECT sum(no_longer_known(wh)) AS total FROM readings");
+        ViewDefinition refused = new ViewDefinition(106, "refused", sql, 1, 0, ViewDefinition.LEVEL);
+        write(_ -> false);
+        cluster.table.define(Readings.table(2, 0, List.of(refused), List.of()));
+        String advice = "The materialized view refused must be dropped and made again";
+
+        StageCluster.await(
+                "it says why", () -> cluster.progress(0, refused.id()).reason().contains(advice));
+        assertThat(cluster.watermarks(refused.id())[0])
+                .isLessThan(cluster.table.cut().position(0));
+        assertThatThrownBy(() -> Readings.read(cluster, "n3", refused, cluster.table.cut()))
+                .hasMessageContaining(advice);
     }
 
     /** Failing rows are those of feeder 2, which lies beyond the bounds of every piece. */

@@ -143,7 +143,7 @@ public final class ErasureService implements AutoCloseable {
         Deadline end = Deadline.afterMillis(
                 deadline.remainingMillis() - Math.min(EXPLAIN_MILLIS, deadline.remainingMillis() / 4));
         for (; table.isPresent(); table = parts.definitionOf(tableId)) {
-            if (table.get().erasures().scrubbed() >= erasure) {
+            if (table.get().erasures().isScrubbedThrough(erasure)) {
                 parts.lake().requireRewritesOf(table.get());
                 return;
             }
