@@ -90,7 +90,6 @@ SELECT {{extract(year FROM day)|date_part('epoch', tz)|age(ts, day)|extract(mont
 REFUSED SELECT regexp_split_to_table('the quick, b', {{',?\s*'|'\s*'|'\y'|concat('x*')}})
 REFUSED SELECT regexp_replace('baac ', {{'.*'|'a*'|'\s*$'|concat('a*')}}, 'x', 'g')
 SELECT regexp_replace(' baac ', {{'\s*$', ''|'(.*)', '\1'|'^\s*', 'x'|'', '-'|'\y', '-'|'\s+', 'x'|'a*', left(status, 0)}}, 'g') FROM orders WHERE id = 1
-SELECT count(*), sum(n) FROM generate_series(1, 12300) n WHERE chr(n) ~ {{'\s'|'\S'|'[[:space:]]'|'[^\S\n]'|'[\s\S]'|'[\s-]'|'\\s'|concat('\s')}}
 SELECT {{json_extract_path|json_extract_path_text}}({{'[5,6.50]'|'{"1":2}'|doc}}::json, {{'1'|'-1'|'01'|'2'|(id - 1)::text}}) FROM orders ORDER BY id
 -- A random operand is drawn once.
 SELECT count(x), min(x), max(x) FROM (SELECT {{CASE floor(random() * 2)::int WHEN 0 THEN 'a' WHEN 1 THEN 'b' END|CASE floor(random() * 2) WHEN 0 THEN 7 / 2 WHEN 1 THEN n / 500 END|coalesce(nullif(floor(random() * 2)::int, 1), 5)|(floor(random() * 3)::int IN (0, 1, 2))::int|(floor(random() * 3) NOT IN (0, 1, 2))::int|CASE random() < 0.5 WHEN true THEN 1.5 WHEN false THEN CASE floor(random() * 2) WHEN 0 THEN 2.5 WHEN 1 THEN 3.5 END END}} AS x FROM generate_series(1, 500) n) q

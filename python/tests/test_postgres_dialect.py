@@ -678,6 +678,14 @@ def test_statements(real: psycopg.Connection, port: psycopg.Connection, file: st
     require_alike(real, port, statements(file))
 
 
+def test_spaces_are_those_of_the_c_library(real: psycopg.Connection, port: psycopg.Connection) -> None:
+    real.execute("CREATE COLLATION libc (provider = libc, locale = 'C.UTF-8')")
+    sql = "SELECT count(*), sum(n) FROM generate_series(1, 12300) n WHERE chr(n) {} ~ {}"
+    classes = [r"\s", r"\S", "[[:space:]]", r"[^\S\n]", r"[\s\S]", r"[\s-]", r"\\s"]
+    for pattern in [*map(quote, classes), r"concat('\s')"]:
+        assert ask(port, sql.format("", pattern)).rows == ask(real, sql.format("COLLATE libc", pattern)).rows, pattern
+
+
 @pytest.fixture(scope="module")
 def orders(real: psycopg.Connection, port: psycopg.Connection) -> None:
     require_alike(real, port, statements("postgres_orders.sql"))

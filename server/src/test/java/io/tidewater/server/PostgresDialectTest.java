@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** Where PostgreSQL's meanings hold. {@code test_postgres_dialect.py} compares the meanings themselves with PostgreSQL. */
@@ -175,12 +176,13 @@ class PostgresDialectTest extends PostgresFixture {
         assertThat(run("SELECT day FROM dated WHERE code = '12/11/24'")).containsExactly("2020-05-05");
     }
 
-    /** PostgreSQL has infinity and -1. Only a time that its statement spells or its own expression reads is tested. */
-    @Test
-    void expectedFailureOfAFarTimeFromASubqueryOrArithmetic() throws SQLException {
-        assertThat(run("SELECT extract(year FROM d), extract(year FROM date '0001-01-01' - 1)"
-                        + " FROM (SELECT concat('in', 'finity')::date AS d) q"))
-                .containsExactly("null|0");
+    /** PostgreSQL has infinity and -1. */
+    @ParameterizedTest
+    @ValueSource(strings = {"concat('in', 'finity')::date", "date '0001-01-01' - 1"})
+    void theYearOfAFarTimeFromASubqueryIsRefused(String time) {
+        assertThat((Throwable)
+                        failure(() -> run("SELECT extract(year FROM d) FROM (SELECT %s AS d) q".formatted(time))))
+                .hasMessageContaining("infinite or BC");
     }
 
     @Test

@@ -60,24 +60,28 @@ class PostgresLengthsTest extends PostgresFixture {
                 .isEqualTo(TOO_LONG);
     }
 
-    /** PostgreSQL takes it, since all rows fit. */
     @Test
-    void expectedFailureALengthCannotShrink() throws SQLException {
-        run("CREATE TABLE shrunk (code varchar(3)) WITH (partitions = 1)");
+    void aLengthThatRowsMayExceedIsRefused() throws SQLException {
+        run("CREATE TABLE shrunk (code varchar(3), note text) WITH (partitions = 1)");
 
-        assertThat((Throwable) failure(() -> run("ALTER TABLE shrunk ALTER code TYPE varchar(2)")))
-                .hasMessageContaining("can only widen");
+        assertThat(stateOf(() -> run("ALTER TABLE shrunk ALTER code TYPE varchar(2)")))
+                .isEqualTo("0A000");
+        assertThat(stateOf(() -> run("ALTER TABLE shrunk ALTER note TYPE varchar(2)")))
+                .isEqualTo("0A000");
+        // DuckDB's dialect ignores the length, as it does in CREATE TABLE.
+        cluster.sql(0, "ALTER TABLE shrunk ALTER note TYPE VARCHAR(2)");
+        run("INSERT INTO shrunk VALUES ('abc', 'abc')");
     }
 
-    /** The migration must be accepted. PostgreSQL would then refuse the row. */
     @Test
-    void expectedFailureATextColumnGainsNoLength() throws SQLException {
-        cluster.sql(0, "CREATE TABLE earlier (code VARCHAR(2)) WITH (partitions = 1)");
+    void theCatalogShowsLengths() throws SQLException {
+        run("CREATE TABLE listed (code varchar(3), note text) WITH (partitions = 1)");
 
-        run("ALTER TABLE earlier ALTER COLUMN code TYPE varchar(3)");
-
-        run("INSERT INTO earlier VALUES ('abcd')");
-        assertThat(run("FROM earlier")).containsExactly("abcd");
+        assertThat(rows(connection.getMetaData().getColumns(null, null, "listed", "code"), "TYPE_NAME", "COLUMN_SIZE"))
+                .containsExactly("varchar|3");
+        assertThat(run("""
+                        SELECT format_type(atttypid, atttypmod) FROM pg_attribute
+                        WHERE attrelid = 'listed'::regclass ORDER BY attnum""")).containsExactly("character varying(3)", "text");
     }
 
     @Test

@@ -6,6 +6,8 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What PostgreSQL fails on or reads otherwise. {@code postgres_domains.sql} has the statements that are compared with it. */
 class PostgresLeniencyTest extends PostgresFixture {
@@ -20,13 +22,16 @@ class PostgresLeniencyTest extends PostgresFixture {
     }
 
     @Test
-    void aViewGoesOnPastARowThatAQueryFailsOn() throws SQLException {
-        run("CREATE TABLE counts (s TEXT)");
+    void aViewFailsOnARowThatItsQueryFailsOn() throws SQLException {
+        run("CREATE TABLE counts (s TEXT, x FLOAT8)");
         run("CREATE MATERIALIZED VIEW most AS SELECT max(s::int) FROM counts");
-        run("INSERT INTO counts VALUES ('1.5')");
+        run("CREATE MATERIALIZED VIEW roots AS SELECT sum(sqrt(x)) FROM counts");
+        run("CREATE VIEW logarithms AS SELECT ln(x) FROM counts");
+        run("INSERT INTO counts VALUES ('1.5', -1)");
 
-        assertThat(stateOf(() -> run("SELECT s::int FROM counts"))).isEqualTo("22000");
-        assertThat(run("FROM most")).containsExactly("2");
+        for (String view : new String[] {"most", "roots", "logarithms"}) {
+            assertThat(stateOf(() -> run("FROM " + view))).as(view).startsWith("22");
+        }
     }
 
     @Test
@@ -40,46 +45,57 @@ class PostgresLeniencyTest extends PostgresFixture {
         }
     }
 
-    /** PostgreSQL fails on each. */
-    @Test
-    void expectedFailureSomeValuesOutOfRangeHaveAnAnswer() throws SQLException {
-        assertThat(run("SELECT 1e308::float8 * 10, power(-1::float8, 0.5), ('{1.5}'::text[]::int[])[1]"))
-                .containsExactly("Infinity|NaN|2");
-        assertThat(run("SELECT sqrt(-1), ln(0), json_array_length('{}'::json)")).containsExactly("NaN|-Infinity|0");
-        try (PreparedStatement select = connection.prepareStatement("SELECT ?::int")) {
-            select.setString(1, "1.5");
-            assertThat(rows(select.executeQuery())).containsExactly("2");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT ?::int",
+                "SELECT CAST(? AS bigint) + 1",
+                "SELECT ?::text::int",
+                "SELECT trim(?)::int",
+                "SELECT coalesce(?, '0')::int",
+                "SELECT p::int FROM (SELECT ? AS p) q",
+                "SELECT (ARRAY[?]::int[])[1]",
+                "SELECT 2 WHERE 2 = ?::int"
+            })
+    void aParameterWithAFractionIsNoInteger(String sql) throws SQLException {
+        for (int type : new int[] {Types.VARCHAR, Types.OTHER}) {
+            try (PreparedStatement select = connection.prepareStatement(sql)) {
+                select.setObject(1, "2", type);
+                assertThat(rows(select.executeQuery())).hasSize(1);
+                select.setObject(1, "1.5", type);
+                assertThat(stateOf(select::executeQuery)).startsWith("22");
+            }
         }
     }
 
-    /** PostgreSQL counts one row. */
     @Test
-    void expectedFailureACastFailsOnARowThatItsGuardLeavesOut() throws SQLException {
-        run("CREATE TABLE guarded (s TEXT)");
-        run("INSERT INTO guarded VALUES ('7'), ('1.5')");
-
-        assertThat(stateOf(() -> run("SELECT count(*) FILTER (WHERE length(s) = 1 AND s::int > 1) FROM guarded")))
-                .isEqualTo("22000");
+    void anElementOfAParameterWithAFractionIsNoInteger() throws SQLException {
+        try (PreparedStatement select = connection.prepareStatement("SELECT (?::int[])[2]")) {
+            select.setArray(1, connection.createArrayOf("text", new String[] {"1", "2"}));
+            assertThat(rows(select.executeQuery())).containsExactly("2");
+            select.setArray(1, connection.createArrayOf("text", new String[] {"1", "1.5"}));
+            assertThat(stateOf(select::executeQuery)).startsWith("22");
+        }
     }
 
-    /** PostgreSQL gives 0.3. */
     @Test
-    void expectedFailureExtraFloatDigitsIsIgnored() throws SQLException {
-        run("SET extra_float_digits = 0");
+    void aTextParameterWithAFractionIsNotRoundedToMatchARow() throws SQLException {
+        run("CREATE TABLE versions (n INTEGER, x FLOAT8, s TEXT); INSERT INTO versions VALUES (2, 1.5, '1.5')");
 
-        assertThat(run("SELECT (0.1::float8 + 0.2::float8)::text")).containsExactly("0.30000000000000004");
+        for (String condition : new String[] {"n <> ?", "n > ?", "x = ?::float8", "s = ?", "n = ?::numeric::int"}) {
+            try (PreparedStatement select = connection.prepareStatement("SELECT n FROM versions WHERE " + condition)) {
+                select.setString(1, "1.5");
+                assertThat(rows(select.executeQuery())).as(condition).containsExactly("2");
+            }
+        }
     }
 
-    /** PostgreSQL has the one column {@code f}. */
     @Test
-    void expectedFailureAColumnKeepsItsCapitalAndAViewsStarTakesALaterOne() throws SQLException {
-        run("CREATE TABLE capitals (F INTEGER)");
-        run("CREATE VIEW starred AS SELECT * FROM capitals");
-        run("ALTER TABLE capitals ADD COLUMN later INTEGER");
-
-        try (PreparedStatement select = connection.prepareStatement("SELECT * FROM starred")) {
-            assertThat(select.getMetaData().getColumnLabel(1)).isEqualTo("F");
-            assertThat(select.getMetaData().getColumnCount()).isEqualTo(2);
+    void aTimeThatAParameterMadeInfiniteHasNoYear() throws SQLException {
+        try (PreparedStatement select =
+                connection.prepareStatement("SELECT extract(year FROM t) FROM (SELECT ?::timestamp AS t) q")) {
+            select.setString(1, "infinity");
+            assertThat((Throwable) failure(select::executeQuery)).hasMessageContaining("infinite");
         }
     }
 }

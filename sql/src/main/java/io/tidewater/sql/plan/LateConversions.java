@@ -68,16 +68,28 @@ final class LateConversions {
                 return block;
             }
             Relation from = select.from()
-                    .rewrite(relation -> relation instanceof Relation.Join join
-                                    && join.match() == Relation.Join.Match.REGULAR
-                            ? join.withOn(delay(
-                                    join.on(), plainKeys(join.on()).toList(), condition -> mayFail(condition, true)))
-                            : relation);
+                    .rewrite(relation ->
+                            relation instanceof Relation.Join join && join.match() == Relation.Join.Match.REGULAR
+                                    ? join.withOn(delayInJoin(join.on()))
+                                    : relation);
             List<Expr> guards =
                     Stream.concat(Stream.of(ANCHOR), plainKeys(select.where())).toList();
             return block.withBody(select.withFrom(from)
                     .withWhere(delay(select.where(), guards, condition -> mayFail(condition, hasKey))));
         });
+    }
+
+    /** An outer join computes each of its conditions by itself, so all that stay are guards. */
+    private static @Nullable Expr delayInJoin(@Nullable Expr on) {
+        boolean hasKey = plainKeys(on).findAny().isPresent();
+        Predicate<Expr> isLate = condition -> mayFail(condition, hasKey);
+        List<Expr> guards = Exprs.conjuncts(on).stream()
+                .filter(condition -> !isLate.test(condition) && !condition.contains(Functions::isVolatile))
+                .toList();
+        return delay(
+                on,
+                guards.isEmpty() && Exprs.conjuncts(on).size() > 1 ? List.of(Expr.Literal.of(true)) : guards,
+                isLate);
     }
 
     /** The condition, except that it passes the rows on which it would fail. */
@@ -136,7 +148,9 @@ final class LateConversions {
         if (guard == null || last == null) {
             return all;
         }
-        conditions.add(Operator.CASE.of(guard, last, Expr.Literal.NULL));
+        // Only after WHEN does an AND skip the rows that it has decided.
+        Expr inTurn = late.size() == 1 ? last : Operator.CASE.of(last, Expr.Literal.of(true), Expr.Literal.NULL);
+        conditions.add(Operator.CASE.of(guard, inTurn, Expr.Literal.NULL));
         return Exprs.allOf(conditions);
     }
 

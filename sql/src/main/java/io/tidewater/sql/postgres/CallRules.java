@@ -47,7 +47,7 @@ final class CallRules {
         SharedFunctions.requireCompared(call, operands, terms);
         if (Functions.isAggregate(call)) {
             List<Term> guarded = guardedByFilter(call, ordered.withSeparator(call, operands));
-            return aggregate(withOperands(call, guarded), guarded);
+            return aggregate(withKeys(withOperands(call, guarded), guarded), guarded);
         }
         Term plain = terms.over(call, operands);
         if (operands.size() != call.arguments().size()
@@ -100,6 +100,13 @@ final class CallRules {
                 withUnitChecked(Overloads.apply(call.name(), operands, terms).orElse(plain), operands);
             case "round", "trunc", "floor", "ceil", "ceiling" ->
                 operands.size() == 2 ? rounded(call, operands.getFirst(), operands.getLast()) : rounded(call, operands);
+            case "json_array_length" -> {
+                List<Term> checked = operands.size() == 1 && terms.checksValues()
+                        ? List.of(terms.failingIf(
+                                operands.getFirst(), "json_type($1) <> 'ARRAY'", "json_array_length needs an array"))
+                        : operands;
+                yield Overloads.apply(call.name(), checked, terms).orElse(plain);
+            }
             case "score" -> plain.neverNull();
             default -> {
                 List<Term> checked = new FarTimes(terms)
@@ -194,7 +201,7 @@ final class CallRules {
             keys.replaceAll(key -> new Order(Expr.Cast.of(key.value(), "DOUBLE"), key.descending(), key.nullsFirst()));
         }
         return summary(
-                withOperands(window.call(), operands),
+                withKeys(withOperands(window.call(), operands), operands),
                 call -> new Expr.Window(call, window.nulls(), window.partitionBy(), keys, frame),
                 operands);
     }
@@ -203,24 +210,38 @@ final class CallRules {
     private List<Term> guardedByFilter(Expr.Call call, List<Term> operands) {
         List<Term> guarded = new ArrayList<>(operands);
         int filter = call.arguments().size() + call.orderBy().size();
-        for (int index = 0; index < call.arguments().size() && call.filter() != null; index++) {
+        int count = terms.checksValues() ? filter : call.arguments().size();
+        for (int index = 0; index < count && call.filter() != null; index++) {
             Term value = operands.get(index);
-            if (!value.traits().isConstant()
-                    && value.expr()
-                            .contains(node -> Exprs.isCall(node, "//")
-                                    || Exprs.isCall(node, "pg_numeric")
-                                    // Under DISTINCT, a sort key must repeat the argument.
-                                    || (Exprs.isCall(node, "pg_whole")
-                                            && (!call.distinct()
-                                                    || call.orderBy().isEmpty()))
-                                    || Exprs.isCall(node, "pg_interval_quotient"))) {
+            boolean mayFail = terms.checksValues()
+                    ? LazyConditions.mayFail(value.expr())
+                            && !operands.get(filter).traits().isVolatile()
+                    : mayFailBeforeChecks(call, value);
+            if (mayFail) {
                 Term digits = value.digits();
                 Term kept =
                         terms.fill("CASE WHEN $1 THEN $2 END", operands.get(filter), digits == null ? value : digits);
-                guarded.set(index, digits == null ? kept.withKind(value::kind) : numerics.of(kept));
+                guarded.set(index, digits == null ? keptAs(kept, value) : numerics.of(kept));
             }
         }
         return guarded;
+    }
+
+    /** With all that is known of the value's scale. */
+    private Term keptAs(Term kept, Term value) {
+        return terms.checksValues() ? scales.like(kept.withKind(value::kind), value) : kept.withKind(value::kind);
+    }
+
+    /** The rule of materialized views that were made before {@link Terms#checksValues}. */
+    private static boolean mayFailBeforeChecks(Expr.Call call, Term value) {
+        return !value.traits().isConstant()
+                && value.expr()
+                        .contains(node -> Exprs.isCall(node, "//")
+                                || Exprs.isCall(node, "pg_numeric")
+                                // Under DISTINCT, a sort key must repeat the argument.
+                                || (Exprs.isCall(node, "pg_whole")
+                                        && (!call.distinct() || call.orderBy().isEmpty()))
+                                || Exprs.isCall(node, "pg_interval_quotient"));
     }
 
     private Term aggregate(Expr.Call call, List<Term> operands) {
@@ -513,6 +534,13 @@ final class CallRules {
     private Term call(Expr.Call call, List<Term> arguments) {
         return terms.over(
                 Expr.Call.of(call.name(), arguments.stream().map(Term::expr).toArray(Expr[]::new)), arguments);
+    }
+
+    /** The call with its sort keys from these operands. */
+    private static Expr.Call withKeys(Expr.Call call, List<Term> operands) {
+        Iterator<Term> next = operands.listIterator(call.arguments().size());
+        List<Order> keys = Order.map(call.orderBy(), _ -> next.next().expr());
+        return new Expr.Call(call.name(), call.arguments(), call.distinct(), keys, call.filter());
     }
 
     /** The call with these for its arguments, under the same names. */

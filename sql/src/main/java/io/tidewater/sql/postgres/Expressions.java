@@ -25,6 +25,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Translates expressions, the operands first. In DuckDB's dialect it finds their types, and changes only {@link Intervals#corrected}. */
 final class Expressions {
@@ -41,6 +42,7 @@ final class Expressions {
     private final IdentityHashMap<Namespace, List<Expr>> groupKeys = new IdentityHashMap<>();
     private final Set<Expr> subscripted = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Set<Expr> wholeKeys = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Set<Expr> choosers = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Set<Expr> filters = Collections.newSetFromMap(new IdentityHashMap<>());
 
     Expressions(Terms terms, SelectTranslator blocks, SqlDialect dialect) {
@@ -144,6 +146,10 @@ final class Expressions {
             case Expr.Subquery subquery -> subquery(subquery, names);
             default -> {
                 Term term = compound(rewrites ? regrouped(expr, names) : expr, names, rewrites);
+                if (term.floatForms() != null && isGroupKey(expr, names)) {
+                    // What is computed from a key must hold the key's very expression.
+                    term.checking(null);
+                }
                 yield term.digits() != null && isGroupKey(expr, names)
                         ? term.withoutDigits()
                         : term.losingScaleIf(() -> isGroupKey(expr, names));
@@ -221,9 +227,21 @@ final class Expressions {
     /** In a WHERE, and in what its ANDs and ORs join, a null counts as false. */
     void noteFilter(Expr condition) {
         filters.add(condition);
-        if (Exprs.isOperation(condition, Operator.AND) || Exprs.isOperation(condition, Operator.OR)) {
+        if (isJunction(condition)) {
             condition.children().forEach(this::noteFilter);
         }
+    }
+
+    /** Notes a condition that chooses rows. See {@link LazyConditions}. */
+    void noteChooser(@Nullable Expr condition) {
+        if (condition != null && isJunction(condition)) {
+            choosers.add(condition);
+            condition.children().forEach(this::noteChooser);
+        }
+    }
+
+    private static boolean isJunction(Expr expr) {
+        return Exprs.isOperation(expr, Operator.AND) || Exprs.isOperation(expr, Operator.OR);
     }
 
     private static Expr unqualified(Expr expr) {
@@ -371,6 +389,10 @@ final class Expressions {
         if (isRewritten && Exprs.isOperation(expr, Operator.IN) && filters.contains(expr)) {
             return operations.among(Operator.IN, operands, true);
         }
+        if (isRewritten && isJunction(expr)) {
+            boolean choosesRows = filters.contains(expr) || (choosers.contains(expr) && !isGroupKey(expr, names));
+            return new LazyConditions(terms).junction(((Expr.Operation) expr).operator(), operands, choosesRows);
+        }
         if (expr.children().stream().anyMatch(Expressions::isLambda)) {
             return terms.over(rebuilt, operands);
         }
@@ -424,7 +446,14 @@ final class Expressions {
             }
             case Expr.Call call ->
                 Signatures.apply(
-                        call, operands, terms, typed -> calls.translate((Expr.Call) withChildren(call, typed), typed));
+                        call,
+                        operands,
+                        terms,
+                        typed -> new FloatChecks(terms)
+                                .translate(
+                                        call,
+                                        typed,
+                                        given -> calls.translate((Expr.Call) withChildren(call, given), given)));
             case Expr.Window window ->
                 Signatures.apply(
                         window.call(),

@@ -1,5 +1,6 @@
 package io.tidewater.sql.postgres;
 
+import io.tidewater.spi.sql.RegexSpaces;
 import io.tidewater.spi.sql.RegexUse;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,9 +28,11 @@ record PatternRules(Terms terms) {
 
     private Term prepared(Term pattern, RegexUse use, Term replacement) {
         String written = pattern.string();
+        RegexSpaces spaces = terms.checksValues() ? RegexSpaces.BREAKING : RegexSpaces.UNICODE;
         if (written != null) {
             try {
-                return terms.string(use.prepare(written, Objects.requireNonNullElse(replacement.string(), "any")));
+                return terms.string(
+                        use.prepare(written, Objects.requireNonNullElse(replacement.string(), "any"), spaces));
             } catch (IllegalArgumentException _) {
                 if (replacement.string() != null) {
                     terms.refuse(
@@ -39,7 +42,13 @@ record PatternRules(Terms terms) {
         }
         return terms.featureLevel() < 6 || replacement.traits().isVolatile()
                 ? pattern
-                : terms.fill("pg_regexp_for($1, $2, $3)", pattern, terms.string(use.name()), replacement)
+                : terms.fill(
+                                spaces == RegexSpaces.UNICODE
+                                        ? "pg_regexp_for($1, $2, $3)"
+                                        : "pg_regexp_for($1, $2, $3, '%s')".formatted(spaces),
+                                pattern,
+                                terms.string(use.name()),
+                                replacement)
                         .withKind(TypeKind.TEXT);
     }
 

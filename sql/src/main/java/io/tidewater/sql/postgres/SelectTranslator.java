@@ -179,6 +179,7 @@ final class SelectTranslator {
         expressions.noteLabels(query, select, names);
         expressions.noteGroupKeys(select, names);
         Exprs.conjuncts(select.where()).forEach(expressions::noteFilter);
+        Stream.of(select.where(), select.having(), select.qualify()).forEach(expressions::noteChooser);
         List<Item> items = new ArrayList<>();
         List<Term> values = new ArrayList<>();
         for (Item item : select.items()) {
@@ -488,6 +489,7 @@ final class SelectTranslator {
             both.list();
         }
         Namespace names = new Namespace(both, outer);
+        expressions.noteChooser(join.on());
         Expr on = Exprs.mapNullable(
                 join.on(), condition -> expressions.translate(condition, names).expr());
         boolean onlyFilters = join.type() == Relation.Join.Type.SEMI || join.type() == Relation.Join.Type.ANTI;

@@ -32,6 +32,7 @@ final class Term {
     private DigitColumns.@Nullable Origin origin;
     private WholeQuotients.@Nullable Operands quotientOf;
     private JsonNumbers.@Nullable Part jsonPart;
+    private FloatChecks.@Nullable Forms floatForms;
     private BooleanSupplier findPadded = () -> false;
     private @Nullable Boolean isPadded;
     private BooleanSupplier findMixedScales = () -> false;
@@ -82,6 +83,7 @@ final class Term {
     Term withKind(Supplier<TypeKind> other) {
         Term term = new Term(expr, traits, this::sqlType, other);
         term.digits = digits;
+        term.floatForms = floatForms;
         term.findSpelling = findSpelling;
         term.findPadded = this::isPadded;
         term.findMixedScales = this::hasMixedScales;
@@ -142,6 +144,17 @@ final class Term {
     /** Changes this term, which must be new. */
     Term asJsonPart(JsonNumbers.Part part) {
         jsonPart = part;
+        return this;
+    }
+
+    /** Null unless it is a formula of floats with its check. */
+    FloatChecks.@Nullable Forms floatForms() {
+        return floatForms;
+    }
+
+    /** Changes this term, which must be new. */
+    Term checking(FloatChecks.@Nullable Forms formula) {
+        floatForms = formula;
         return this;
     }
 

@@ -1,6 +1,7 @@
 package io.tidewater.sql.postgres;
 
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.spi.sql.Untyped;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Functions;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * so the answer never depends on the rest of the statement.
  */
 final class Terms {
+    /** A materialized view that was made below it keeps DuckDB's answers, since its pieces have them. */
+    private static final int CHECKS_LEVEL = 7;
+
     private static final long MAX_NODES = 2_000_000;
     private static final int LONG_DIGITS = 18;
     private static final Pattern TYPED_BY_LENGTH =
@@ -48,7 +52,7 @@ final class Terms {
     private final Map<Integer, String> parameterTypes = new HashMap<>();
 
     private boolean lacksType;
-    private boolean spellsFarTime;
+    private boolean findsTypes;
     private boolean mayUseLambdas = true;
 
     /** The binder gives no columns for a query that is invalid. */
@@ -82,13 +86,20 @@ final class Terms {
         return featureLevel;
     }
 
-    /** See {@link FarTimes}. */
-    void noteFarTimesIn(Query query) {
-        spellsFarTime = FarTimes.areSpelledIn(query);
+    /** Whether values are checked as the statement runs, also in a stored view. */
+    boolean checksValues() {
+        return featureLevel >= CHECKS_LEVEL;
     }
 
-    boolean spellsFarTime() {
-        return spellsFarTime;
+    void noteMarksIn(Query query) {
+        findsTypes = query.allNodes()
+                .anyMatch(node ->
+                        node instanceof Expr.Literal literal && literal.text().startsWith(Untyped.MARK));
+    }
+
+    /** Whether the statement will not run, and only shows the types that its {@link Untyped} values meet. */
+    boolean findsTypes() {
+        return findsTypes;
     }
 
     boolean mayUseLambdas() {
@@ -235,6 +246,24 @@ final class Terms {
                                 ? operands.get(number - 1).expr()
                                 : node),
                 operands);
+    }
+
+    /** Whether naming it twice gives the same value, and runs no query again. */
+    static boolean mayRepeat(Term value) {
+        return !value.traits().isVolatile()
+                && !value.expr()
+                        .contains(node -> node instanceof Expr.Subquery
+                                || node instanceof Expr.Star
+                                || Functions.is(node, Functions.Kind.EXPANDING));
+    }
+
+    /** The same value, but it fails if the test, a template, is true of it. */
+    Term failingIf(Term value, String test, String message) {
+        String checked = "CASE WHEN CASE WHEN %s THEN pg_error('%s') END IS NULL THEN $1 END".formatted(test, message);
+        String once = "list_transform([$1], lambda checked: %s)[1]".formatted(checked.replace("$1", "checked"));
+        return fill(mayRepeat(value) ? checked : once, value)
+                .withType(value.sqlType())
+                .withKind(value::kind);
     }
 
     /** A term for an expression that holds the very objects of its operands' expressions. */

@@ -126,7 +126,7 @@ public final class Translator {
                 catalog.isDescribed(),
                 catalog.featureLevel());
         terms = catalog.isStored() ? terms.ofStoredMaterializedView() : terms;
-        terms.noteFarTimesIn(query);
+        terms.noteMarksIn(query);
         if (catalog.isDescribed()) {
             // Each parameter learns its type, which then holds for all its uses.
             new SelectTranslator(terms, catalog, dialect, new DigitColumns()).translate(query, null);

@@ -86,8 +86,13 @@ final class CatalogTables {
                 .columns();
     }
 
-    /** As a query in PostgreSQL's dialect has them, where a sum of INTEGERs is a BIGINT. */
+    /** As a query in PostgreSQL's dialect has them, where a sum of INTEGERs is a BIGINT. A table's have their lengths. */
     private List<String> typesInPostgres(Entry entry, List<Described> columns, Access access, Deadline deadline) {
+        if (entry.kind() == ObjectKind.TABLE) {
+            return entry.table().schema().columns().stream()
+                    .map(Column::declaredType)
+                    .toList();
+        }
         List<ResultColumn> shown = shownInPostgres(entry, access, deadline);
         return IntStream.range(0, columns.size())
                 .mapToObj(index -> {

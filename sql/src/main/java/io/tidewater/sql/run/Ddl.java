@@ -360,13 +360,24 @@ final class Ddl {
                     throw SqlErrors.invalid("The name %s is reserved; give the column another with AS", column.name());
                 }
             }
-            String sql = statement.substring(create.start()).strip();
+            String written = statement.substring(create.start()).strip();
+            String sql = SqlDialect.of(written) == SqlDialect.POSTGRES
+                    ? spelledStars(query).in(written)
+                    : written;
             // A new ID tells a PostgreSQL block that has read the old view that the name has another meaning.
             PlainView view = new PlainView(newId(), create.name(), sql, sources);
             old.ifPresentOrElse(
                     entry -> replacePlainView(entry, table, PlainViewHomes.inPlaceOf(entry, view), query),
                     () -> replace(TableDefinitions.addPlainView(table, view), query));
         }
+    }
+
+    private SpelledStars spelledStars(RunningQuery query) {
+        return new SpelledStars(
+                sql -> parser.parse(sql, query.deadline()),
+                probe -> selects.describe(
+                                new ParsedSelect(probe, SqlDialect.POSTGRES), query.access(), query.deadline())
+                        .columns());
     }
 
     private void replacePlainView(Entry old, TableDefinition table, PlainView view, RunningQuery query) {

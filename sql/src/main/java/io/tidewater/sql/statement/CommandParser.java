@@ -337,7 +337,7 @@ public final class CommandParser {
         tokens.accept("SET DATA");
         tokens.expect("TYPE");
         Declared wider = type();
-        return new ParsedCommand.WidenColumn(name, wider.type(), wider.maxLength());
+        return new ParsedCommand.WidenColumn(name, wider.type(), wider.maxLength(), keepsLengths);
     }
 
     private ObjectKind objectKind() {

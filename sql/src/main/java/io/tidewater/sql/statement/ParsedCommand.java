@@ -133,7 +133,7 @@ public sealed interface ParsedCommand {
     record RenameColumn(String name, String newName) implements Change {}
 
     record WidenColumn(
-            String name, ColumnType type, @Nullable Integer maxLength) implements Change {}
+            String name, ColumnType type, @Nullable Integer maxLength, boolean keepsLengths) implements Change {}
 
     record RenameTable(String newName) implements Change {}
 

@@ -3,6 +3,8 @@ package io.tidewater.sql.statement;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.sql.tree.SqlErrors;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -21,6 +23,9 @@ public final class SqlTokenizer {
 
     /** {@code text} is without its quotes. */
     record Token(Kind kind, String text, int start, int end) {}
+
+    /** A part of a statement's text, up to but without its end. */
+    public record Span(int start, int end) {}
 
     private static final Pattern NUMBER = Pattern.compile("\\d++(\\.\\d*+)?([eE][-+]?\\d++)?");
 
@@ -47,6 +52,24 @@ public final class SqlTokenizer {
             }
         }
         return -1;
+    }
+
+    /** Each {@code *} and {@code t.*} that is a whole item of a SELECT. */
+    public static List<Span> starsIn(String sql) {
+        List<Span> stars = new ArrayList<>();
+        SqlTokenizer tokens = new SqlTokenizer(sql);
+        while (tokens.next.kind != Kind.END) {
+            Token first = tokens.take();
+            boolean isName = first.kind == Kind.WORD || first.kind == Kind.QUOTED_NAME;
+            Token last = isName && tokens.accept(".") ? tokens.next : first;
+            if (last.kind == Kind.SYMBOL && last.text.equals("*")) {
+                tokens.next = tokens.scan(last.end);
+                if (tokens.isAt(",") || tokens.isAt("FROM")) {
+                    stars.add(new Span(first.start, last.end));
+                }
+            }
+        }
+        return stars;
     }
 
     /** For a log that keeps so many characters: a longer statement loses its comments and runs of spaces, which could hide it. */

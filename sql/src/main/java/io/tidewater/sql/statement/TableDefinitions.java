@@ -242,12 +242,17 @@ public final class TableDefinitions {
             Function<ViewDefinition, List<Column>> columnsOfView) {
         Column old = column(table.schema(), change.name());
         Column wider = new Column(old.fieldId(), old.name(), change.type(), old.nullable(), change.maxLength());
-        // TEXT may have been declared as any varchar(n), and may hold longer text. It stays as it is.
-        if (wider.equals(old) || (old.maxLength() == null && wider.type().equals(old.type()))) {
+        boolean shortens = wider.type().equals(old.type()) && lengthOf(wider) < lengthOf(old);
+        // DuckDB's dialect gives no column a length.
+        if (wider.equals(old) || (shortens && old.maxLength() == null && !change.keepsLengths())) {
             return table;
         }
         require(
-                old.type().fitsIn(wider.type()) && lengthOf(old) <= lengthOf(wider),
+                !shortens,
+                "Changing %s from %s to %s is not supported, since its rows may be longer. A length can only grow"
+                        .formatted(old.name(), old.declaredType(), wider.declaredType()));
+        require(
+                old.type().fitsIn(wider.type()),
                 ("%s cannot change from %s to %s. A type can only widen: INTEGER to BIGINT, REAL to DOUBLE, a VARCHAR to"
                                 + " a longer one or TEXT, or a DECIMAL to more digits at the same scale")
                         .formatted(old.name(), old.declaredType(), wider.declaredType()));

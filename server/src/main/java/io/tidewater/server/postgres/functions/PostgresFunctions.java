@@ -19,6 +19,7 @@ import io.tidewater.server.format.TimeWords;
 import io.tidewater.server.postgres.types.LiteralParser;
 import io.tidewater.server.postgres.types.PostgresType;
 import io.tidewater.server.postgres.types.TextFormat;
+import io.tidewater.spi.sql.RegexSpaces;
 import io.tidewater.spi.sql.RegexUse;
 import io.tidewater.spi.sql.ScalarFunction;
 import java.math.BigDecimal;
@@ -72,8 +73,12 @@ public final class PostgresFunctions implements ScalarFunction.Library {
                         "pg_regexp_for",
                         List.of(TEXT, TEXT, TEXT),
                         TEXT,
-                        (all, row) ->
-                                RegexUse.valueOf(text(all, 1, row)).prepare(text(all, 0, row), text(all, 2, row))),
+                        (all, row) -> prepared(all, row, RegexSpaces.UNICODE)),
+                function(
+                        "pg_regexp_for",
+                        List.of(TEXT, TEXT, TEXT, TEXT),
+                        TEXT,
+                        (all, row) -> prepared(all, row, RegexSpaces.valueOf(text(all, 3, row)))),
                 ofText("pg_regexp_longest", remembered(pattern -> Patterns.regexp(pattern, true))),
                 ofText("pg_regexp_group", remembered(Patterns::withGroup)),
                 ofText("pg_replacement", Patterns::replacement),
@@ -104,6 +109,11 @@ public final class PostgresFunctions implements ScalarFunction.Library {
                         List.of(TEXT, TEXT),
                         TEXT,
                         (all, row) -> ToChar.number(new BigDecimal(text(all, 0, row)), text(all, 1, row))));
+    }
+
+    private static String prepared(ColumnBatch arguments, int row, RegexSpaces spaces) {
+        return RegexUse.valueOf(text(arguments, 1, row))
+                .prepare(text(arguments, 0, row), text(arguments, 2, row), spaces);
     }
 
     /** The text that DuckDB casts to the value that PostgreSQL reads. */

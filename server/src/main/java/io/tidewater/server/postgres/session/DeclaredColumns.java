@@ -1,15 +1,42 @@
 package io.tidewater.server.postgres.session;
 
 import io.tidewater.server.postgres.statement.Lexeme;
+import io.tidewater.server.postgres.statement.Lexer;
 import io.tidewater.server.postgres.wire.SqlState;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** The types in CREATE TABLE and ALTER TABLE whose columns would hold other values than they do in PostgreSQL. */
+/** The names and types in CREATE and ALTER that would give other columns than they do in PostgreSQL. */
 final class DeclaredColumns {
+    private static final Pattern DEFINITION = Pattern.compile("(?i)create|alter");
+    private static final Pattern CAPITAL = Pattern.compile("[A-Z]");
+
     private DeclaredColumns() {}
+
+    /** With the names that it declares in lower case, unless they have quotes. PostgreSQL folds only ASCII's letters. */
+    static String withFoldedNames(String sql) {
+        if (!DEFINITION.matcher(sql).lookingAt()) {
+            return sql;
+        }
+        List<Lexeme> lexemes = Lexer.all(sql);
+        StringBuilder folded = new StringBuilder(sql);
+        for (int at = 2; at < lexemes.size() && !lexemes.get(at).is("as"); at++) {
+            Lexeme word = lexemes.get(at);
+            if (word.kind() == Lexeme.Kind.WORD
+                    && is(lexemes, at - 1, "(", ",", "table", "view", "index", "exists", "column", "add", "to", ".")
+                    && !is(lexemes, at, "if", "column", "primary", "constraint")) {
+                folded.replace(
+                        word.start(),
+                        word.end(),
+                        CAPITAL.matcher(sql.substring(word.start(), word.end()))
+                                .replaceAll(letter -> letter.group().toLowerCase(Locale.ROOT)));
+            }
+        }
+        return folded.toString();
+    }
 
     /** What stands for the lexeme at this index, if it names such a type. One for which nothing can stand is refused. */
     static Optional<String> respell(List<Lexeme> lexemes, int at) {

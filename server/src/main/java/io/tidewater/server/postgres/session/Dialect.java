@@ -72,6 +72,9 @@ final class Dialect implements CatalogRewriter.Context {
             List<Lexeme> lexemes = Lexer.all(sql);
             sql = respell(statement, lexemes, storedAsTheyAre(lexemes, statement));
         }
+        if (session.variables().dialect() == SqlDialect.POSTGRES) {
+            sql = DeclaredColumns.withFoldedNames(sql);
+        }
         return NEEDS_DIALECT.matcher(sql).find() ? marked(sql) : sql;
     }
 

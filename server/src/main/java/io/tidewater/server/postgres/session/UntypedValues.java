@@ -32,6 +32,7 @@ import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,8 @@ final class UntypedValues {
     /** A time of day that PostgreSQL may carry into the next day. */
     private static final Pattern END_OF_DAY = Pattern.compile("(?i)[ T](24:0|(11|23):59:(60|59\\.999999[5-9]))");
 
+    private static final List<String> ARITHMETIC = List.of("+", "-", "*", "/", "%");
+    private static final Pattern WHOLE_TYPE = Pattern.compile("(SMALL|BIG)INT|INTEGER");
     private static final Pattern IN_UTC = Pattern.compile("[\\d-]++[T ]\\d\\d:\\d\\d:[\\d.]++\\+00(:00)?");
 
     /**
@@ -90,7 +93,8 @@ final class UntypedValues {
         boolean mayHaveAny = statement.sql().contains("'")
                 || statement.sql().contains("$$")
                 || isDescribed
-                || given.stream().anyMatch(value -> textOf(value) != null);
+                || given.stream().anyMatch(value -> textOf(value) != null)
+                || statement.values().stream().anyMatch(this::isFraction);
         lexemes = mayHaveAny ? Lexer.all(statement.sql()) : List.of();
         places = LexicalContext.of(lexemes);
         rows = !lexemes.isEmpty() && lexemes.getFirst().is("insert") ? ValueRows.of(lexemes) : null;
@@ -107,6 +111,9 @@ final class UntypedValues {
                         ? statement.declaredOids().get(index)
                         : BindParameters.UNSPECIFIED;
                 String text = index < given.size() ? textOf(given.get(index)) : null;
+                if (text == null && places[at] != Place.COMPARED && isFractionInArray(index, oid)) {
+                    text = textOf(statement.values().get(index));
+                }
                 if (isDescribed && oid == BindParameters.UNSPECIFIED && columnOf(at) < 0) {
                     uses.add(new Use(at, index, null, LiteralParser.OTHER, false));
                 } else if (text != null && BindParameters.castFor(oid).isEmpty()) {
@@ -116,6 +123,26 @@ final class UntypedValues {
                 }
             }
         }
+    }
+
+    /** DuckDB would round such a text where it casts it to an integer. */
+    private boolean isFraction(@Nullable Object value) {
+        return isPostgres && value instanceof String text && LiteralParser.of(text) == LiteralParser.FRACTION;
+    }
+
+    /** In arithmetic with an integer, a parameter is not cast to its type. */
+    private boolean keepsFraction(Use use) {
+        return use.parameter() >= 0
+                && places[use.at()] != Place.CAST
+                && IntStream.of(use.at() - 1, use.at() + 1)
+                        .filter(at -> at >= 0 && at < lexemes.size())
+                        .anyMatch(at -> ARITHMETIC.stream().anyMatch(lexemes.get(at)::is));
+    }
+
+    private boolean isFractionInArray(int index, int oid) {
+        return oid != PostgresType.NUMERIC.oid()
+                && index < statement.values().size()
+                && isFraction(statement.values().get(index));
     }
 
     /** The statement with values of their types. */
@@ -183,7 +210,9 @@ final class UntypedValues {
             requireSameDayInUtc(use, text);
         }
         boolean needsType;
-        if (place == Place.FIXED
+        if (isPostgres && spelling == LiteralParser.FRACTION) {
+            needsType = place != Place.FIXED;
+        } else if (place == Place.FIXED
                 || (use.isText()
                         && spelling != LiteralParser.BYTES
                         && spelling != LiteralParser.MOMENT
@@ -338,6 +367,14 @@ final class UntypedValues {
     private Optional<Constant> constantFor(Use use, String text, MetType met, String type, boolean isOfEarlierUse) {
         LiteralParser spelling = use.spelling();
         Place place = places[use.at()];
+        boolean isCast = met.how() == How.CAST || met.how() == How.CAST_AS_TEXT;
+        if (isCast && isFraction(text)) {
+            if (WHOLE_TYPE.matcher(type).matches() && !keepsFraction(use)) {
+                throw SqlState.INVALID_TEXT.error(
+                        "The text '%s' is no integer; cast it to numeric first".formatted(text.strip()));
+            }
+            return Optional.empty();
+        }
         Object value = spelling.valueAs(type, text).orElse(null);
         if (value == null) {
             // In a row DuckDB would make text of the other side.
@@ -369,7 +406,6 @@ final class UntypedValues {
             }
             throw ambiguous();
         }
-        boolean isCast = met.how() == How.CAST || met.how() == How.CAST_AS_TEXT;
         if (value instanceof byte[] bytes) {
             return Optional.of(new Constant(
                     met.how() == How.CAST_AS_TEXT

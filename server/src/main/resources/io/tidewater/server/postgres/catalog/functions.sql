@@ -70,7 +70,8 @@ to_regtype = SELECT found_oid FROM (SELECT oid AS found_oid, typname AS found_na
   WHERE $1 IN (found_name, pg_name_of_type(found_oid));
 pg_show_regtype = pg_name_of_type($1);
 format_type = pg_name_of_type($1)
-  || CASE WHEN $1 = 1700 AND $2 >= 4 THEN concat('(', ($2 - 4) >> 16, ',', ($2 - 4) & 65535, ')') ELSE '' END;
+  || CASE WHEN $1 = 1700 AND $2 >= 4 THEN concat('(', ($2 - 4) >> 16, ',', ($2 - 4) & 65535, ')')
+     WHEN $1 = 1043 AND $2 >= 4 THEN concat('(', $2 - 4, ')') ELSE '' END;
 
 -- Only the words that a name cannot be without quotes.
 pg_get_keywords = SELECT unnest(string_split(

@@ -6,12 +6,14 @@ pg_relations = SELECT CAST(16384 + hash(table_id, name) % 2000000000 AS BIGINT) 
   FROM system.tables WHERE kind <> 'index';
 
 pg_fields = SELECT r.oid AS relation_oid, c.table_name, c.column_name, c.ordinal, c.nullable, c.primary_key_ordinal,
-    coalesce(pg_oid_of_type(regexp_replace(c.type, '\(\d+, ?\d+\)$', '')),
+    coalesce(CASE WHEN starts_with(c.type, 'VARCHAR(') THEN 1043 END,
+             pg_oid_of_type(regexp_replace(c.type, '\(\d+, ?\d+\)$', '')),
              CASE WHEN starts_with(c.type, 'BLOB[]') THEN 1001 WHEN starts_with(c.type, 'FLOAT[]') THEN 1021
                   WHEN starts_with(c.type, 'INTERVAL[]') THEN 1187
                   WHEN regexp_matches(c.type, '^(STRUCT|MAP|UNION)|\]$') THEN 114 ELSE 25 END) AS type_oid,
     TRY_CAST(regexp_extract(c.type, '^DECIMAL\((\d+), ?\d+\)$', 1) AS INTEGER) AS digits,
-    TRY_CAST(regexp_extract(c.type, '^DECIMAL\(\d+, ?(\d+)\)$', 1) AS INTEGER) AS fraction_digits
+    TRY_CAST(regexp_extract(c.type, '^DECIMAL\(\d+, ?(\d+)\)$', 1) AS INTEGER) AS fraction_digits,
+    TRY_CAST(regexp_extract(c.type, '^VARCHAR\((\d+)\)$', 1) AS INTEGER) AS max_length
   FROM (SELECT * REPLACE (postgres_dialect_type AS type) FROM system.columns) c JOIN pg_relations r ON r.name = c.table_name;
 
 pg_namespace = SELECT oid, nspname, 10 AS nspowner, CAST(NULL AS TEXT[]) AS nspacl
@@ -40,7 +42,7 @@ pg_types_and_arrays = SELECT oid, typname, typlen, 0 AS typelem, typarray,
   UNION ALL SELECT typarray, '_' || typname, -1, oid, 0, 'array_' FROM pg_known_types;
 
 pg_attribute = SELECT relation_oid AS attrelid, column_name AS attname, type_oid AS atttypid, t.typlen AS attlen,
-    ordinal AS attnum, coalesce(digits * 65536 + fraction_digits + 4, -1) AS atttypmod, 0 AS attndims,
+    ordinal AS attnum, coalesce(digits * 65536 + fraction_digits + 4, max_length + 4, -1) AS atttypmod, 0 AS attndims,
     NOT nullable AS attnotnull, false AS atthasdef, '' AS attidentity, '' AS attgenerated, false AS attisdropped,
     0 AS attcollation, 'p' AS attstorage, '' AS attcompression, -1 AS attstattarget, CAST(NULL AS TEXT[]) AS attacl
   FROM pg_fields JOIN pg_types_and_arrays t ON t.oid = type_oid;
@@ -82,7 +84,7 @@ information_schema.views = SELECT 'tidewater' AS table_catalog, 'public' AS tabl
 information_schema.columns = SELECT 'tidewater' AS table_catalog, 'public' AS table_schema, table_name, column_name,
     ordinal AS ordinal_position, CAST(NULL AS TEXT) AS column_default,
     CASE WHEN nullable THEN 'YES' ELSE 'NO' END AS is_nullable, pg_name_of_type(type_oid) AS data_type,
-    CAST(NULL AS INTEGER) AS character_maximum_length,
+    max_length AS character_maximum_length,
     CASE type_oid WHEN 21 THEN 16 WHEN 23 THEN 32 WHEN 20 THEN 64 WHEN 700 THEN 24 WHEN 701 THEN 53 ELSE digits END AS numeric_precision,
     CASE WHEN type_oid IN (20, 21, 23, 700, 701) THEN 2 WHEN type_oid = 1700 THEN 10 END AS numeric_precision_radix,
     CASE WHEN type_oid IN (20, 21, 23) THEN 0 ELSE fraction_digits END AS numeric_scale,

@@ -1,0 +1,53 @@
+# Failing where PostgreSQL fails
+
+**The problem.** DuckDB answers `sqrt(-1)`, `ln(0)` and an overflow with NaN or infinity, rounds the text `'1.5'` to 2, and gives a null or a year 0 for far times. [A first set of checks](bugs/postgres-answers-outside-domains.md) was undone,
+because `count(*) FILTER (WHERE f > 0 AND ln(f) > 1)` then failed: where an AND is a value, DuckDB computes both sides. The check of times guessed which expressions could be far, and missed subqueries and arithmetic.
+
+The rule now is that a check is always made, and that guards hold. It applies from feature level 7, also in views, so a view fails where its SELECT does. A materialized view of an earlier level keeps its translation.
+
+## Floats
+
+| Option | Result |
+|---|---|
+| `SET SESSION ieee_floating_point_ops = false` | Not built. A setting would have to travel with every fragment and piece, and cannot differ between a statement and a view in the other dialect that it reads |
+| Every operand through a function in Java | The first attempt. Functions took six times as long, and operators were never tried |
+| A `CASE` around each operation | Not built. It names its operands three times, so a formula of ten steps would have 59,000 copies |
+| **One `CASE` around a whole formula** | Chosen |
+
+Infinity and NaN survive `+`, `-`, `*` and most functions, so one test of the result finds them. Only such a row is computed again in Java, step by step, which tells an overflow from an operand that was infinite already.
+A divisor, an exponent and the operand of `exp` can hide one, so they keep a test of their own. So does a group key, since DuckDB matches keys by their expressions.
+A formula with a subquery, a random value or over 1,000 nodes cannot be repeated, and always goes through Java.
+
+On 6 million rows and four shared cores, the best of seven runs took 75 ms for `sum(x * y)` against 58 unchecked, 85 against 58 for `sum(ln(x))`, and 79 against 63 for the year of a time.
+A product with a subquery took 463 against 35, though with only the first of the JVM's compilers. Scans kept their filters, and a lookup of plain columns its mirror. One that computes a product used none before either.
+
+## Guards
+
+| Where the AND or OR stands | What is done |
+|---|---|
+| As a value: a select list, `FILTER`, `NOT`, a sort key | It becomes a `CASE` that first tests the earlier operands, but only if a later one can fail |
+| In `WHERE`, `ON` or `HAVING` | It stays, so that its conditions still move to the scans. Those that cannot fail go first, as PostgreSQL's cheaper ones do |
+| Before an `IN` with a subquery or a long list | DuckDB makes a join of it, and computes the key even inside a `CASE`. So the key gets the guard |
+| In the `ON` of an outer join | DuckDB computes each condition by itself. The second plan, which runs after a failure, puts those that may fail under all the others |
+| An aggregate's `FILTER` | Guards all arguments and sort keys that can fail, where it had guarded a list of four calls |
+
+**Wrong guesses.** `CASE` was taken to be enough. Nine guarded conditions in sixteen places, compared with PostgreSQL, showed the long `IN` and the outer join. `WHERE ln(x) > 1 AND x > 0` passed twice and then failed, which is why conditions are ordered.
+The mark that stands for an untyped string has an `e` in it, so it was taken for a number with an exponent, which hid the type of every string that is cast to an integer.
+
+## The rest
+
+| Difference | Now | Why not otherwise |
+|---|---|---|
+| The year or epoch of a far time | Always tested, and refused | A `numeric` cannot be infinite here |
+| A parameter `'1.5'` cast to an integer | The port refuses it, once it knows the type that it meets | A check in SQL would cost a lookup by `$1::int` its short path |
+| An array's element `'1.5'` | One pattern tests the array's text | A materialized view cannot have a lambda |
+| `extra_float_digits` below 1 | Refused | Casts to text happen in views and on other nodes, which see no connection |
+| A column declared as `F` | The port folds it | The catalog need not know about quotes |
+| A view's `*` | Is spelled out in the stored text | A list of columns beside the text would need a level, and would miss inner stars, as in `count(*)` over `SELECT DISTINCT *` |
+| `\s` | Leaves out the three no-break spaces and U+0085 | PostgreSQL itself differs by locale. The comparison ran under its built-in one, but most databases use the C library's |
+| `ALTER ... TYPE varchar(n)` of `text` | `0A000` | Stored rows may be longer, and the retry of a written batch must still pass |
+
+**What stays.** A result that is too small becomes 0, and a `sum` or `avg` of floats that passes 1e308 is infinite. Telling that from an infinite input needs a second aggregate in every sum, which the paths without DuckDB do not have.
+Views that exist keep their stars, and columns their capitals.
+
+**Test.** `postgres_domains.sql` against PostgreSQL, `PostgresLeniencyTest`, `PostgresLengthsTest` and `TranslatorTest`.

@@ -1,0 +1,150 @@
+package io.tidewater.sql.run;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Identifiers;
+import io.tidewater.sql.statement.SqlTokenizer;
+import io.tidewater.sql.statement.SqlTokenizer.Span;
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Item;
+import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Relation;
+import io.tidewater.sql.tree.Select;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Writes the columns that a view's stars stand for into its text, as PostgreSQL does, so that it takes in none that is added later. A star
+ * over a subquery stays, since the subquery's own are spelled out.
+ *
+ * @param describer gives a query's columns
+ */
+record SpelledStars(Function<String, Query> parser, Function<Query, List<ResultColumn>> describer) {
+    /** The tree has no places in the text, so each star is marked by a column that it excludes. */
+    private static final String MARK = "star ";
+
+    String in(String select) {
+        List<Span> stars = SqlTokenizer.starsIn(select);
+        if (stars.isEmpty()) {
+            return select;
+        }
+        IntFunction<String> written = index ->
+                select.substring(stars.get(index).start(), stars.get(index).end());
+        Map<String, String> spelled = new HashMap<>();
+        parser.apply(replace(
+                        select, stars, index -> "%s EXCLUDE (\"%s%s\")".formatted(written.apply(index), MARK, index)))
+                .rewriteWithCtes(List.of(), (block, outer) -> {
+                    if (block.body() instanceof Select body) {
+                        List<Query.Cte> ctes = Stream.concat(outer.stream(), block.ctes().stream())
+                                .toList();
+                        for (Item item : body.items()) {
+                            if (item.value() instanceof Expr.Star star && isMarked(star)) {
+                                columnsOf(star.relation(), body.from(), ctes)
+                                        .ifPresent(columns -> spelled.put(markOf(star), columns));
+                            }
+                        }
+                        return block.withBody(body.withItems(Item.map(body.items(), SpelledStars::unmarked)));
+                    }
+                    return block;
+                });
+        return replace(select, stars, index -> spelled.getOrDefault(MARK + index, written.apply(index)));
+    }
+
+    /** @param relation empty for a bare star */
+    private Optional<String> columnsOf(String relation, Relation from, List<Query.Cte> ctes) {
+        List<Relation> parts = partsOf(from)
+                .filter(part -> relation.isEmpty() || Identifiers.same(nameOf(part), relation))
+                .toList();
+        if (parts.stream().noneMatch(Relation.Table.class::isInstance)) {
+            return Optional.empty();
+        }
+        boolean listsEachPart = (from instanceof Relation.Join || !relation.isEmpty())
+                && parts.stream().noneMatch(part -> nameOf(part).isEmpty())
+                && (!relation.isEmpty() || from.nodes(Relation.Join.class).allMatch(SpelledStars::keepsAllColumns));
+        if (!listsEachPart) {
+            return names("", from, ctes);
+        }
+        return Optional.of(parts.stream()
+                .map(part -> {
+                    String prefix = Identifiers.quote(nameOf(part)) + ".";
+                    return part instanceof Relation.Table
+                            ? names(prefix, part, ctes).orElse(prefix + "*")
+                            : prefix + "*";
+                })
+                .collect(Collectors.joining(", ")));
+    }
+
+    private static String nameOf(Relation part) {
+        return part instanceof Relation.Table table
+                ? table.alias().orNamed(table.name()).name()
+                : part.aliasName();
+    }
+
+    /** From the left. */
+    private static Stream<Relation> partsOf(Relation from) {
+        return from instanceof Relation.Join join
+                ? Stream.concat(partsOf(join.left()), partsOf(join.right()))
+                : Stream.of(from);
+    }
+
+    private static boolean keepsAllColumns(Relation.Join join) {
+        return join.using().isEmpty()
+                && join.match() != Relation.Join.Match.NATURAL
+                && join.type() != Relation.Join.Type.SEMI
+                && join.type() != Relation.Join.Type.ANTI;
+    }
+
+    /** Empty if no names tell the columns apart, or if the relation means nothing without the query around it. */
+    private Optional<String> names(String prefix, Relation from, List<Query.Cte> ctes) {
+        Query probe = Query.of(Select.of(List.of(Item.of(Expr.Star.ALL)), from, null));
+        for (Query.Cte cte : ctes.reversed()) {
+            // One WITH for each, since an inner one may have an outer one's name.
+            Relation inner = new Relation.Derived(probe, Relation.Alias.of("starred"));
+            probe = (probe.ctes().isEmpty() ? probe : Query.of(Select.of(List.of(Item.of(Expr.Star.ALL)), inner, null)))
+                    .withCtes(List.of(cte));
+        }
+        try {
+            List<String> names =
+                    describer.apply(probe).stream().map(ResultColumn::name).toList();
+            return names.stream().map(Identifiers::fold).distinct().count() < names.size()
+                    ? Optional.empty()
+                    : Optional.of(names.stream()
+                            .map(name -> prefix + Identifiers.quote(name))
+                            .collect(Collectors.joining(", ")));
+        } catch (TidewaterException e) {
+            if (e.code() != ErrorCode.INVALID_SQL) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private static boolean isMarked(Expr.Star star) {
+        return star.exclude().size() == 1 && markOf(star).startsWith(MARK);
+    }
+
+    private static String markOf(Expr.Star star) {
+        return star.exclude().getFirst().path().getLast();
+    }
+
+    private static Expr unmarked(Expr item) {
+        return item instanceof Expr.Star star && isMarked(star) ? star.withExclude(List.of()) : item;
+    }
+
+    private static String replace(String text, List<Span> spans, IntFunction<String> replacements) {
+        StringBuilder result = new StringBuilder();
+        int copied = 0;
+        for (int index = 0; index < spans.size(); index++) {
+            result.append(text, copied, spans.get(index).start()).append(replacements.apply(index));
+            copied = spans.get(index).end();
+        }
+        return result.append(text, copied, text.length()).toString();
+    }
+}
