@@ -106,6 +106,7 @@ class Client:
         follow: str | None = None,
         changes: bool = False,
         without_erased: bool = False,
+        without_expired: bool = False,
         stale_ok: bool = False,
         timeout: float | None = None,
     ) -> Result:
@@ -122,6 +123,7 @@ class Client:
                 # Nodes of 0.4.0 refuse an option that they do not know.
                 **({"changes": True} if changes else {}),
                 **({"without_erased": True} if without_erased else {}),
+                **({"without_expired": True} if without_expired else {}),
             }
         )
         body = b'{"params":%b,%b' % (to_parameter(list(params)).encode(), options[1:])
@@ -149,13 +151,24 @@ class Client:
         since: Tokens | None = None,
         level: str = "replicated",
         changes: bool = False,
+        without_erased: bool = False,
+        without_expired: bool = False,
     ) -> Iterator[Result]:
         """Runs a SELECT on each set of a table's new rows, for ever. To resume, pass the last `cut` as `since`.
 
         With `changes` it also reads the rows that have gone. Their hidden column `_sign` is -1, and that of others 1.
+        It fails with CUT_EXPIRED if an ERASE or retention has taken rows that it owes, unless told to go without them.
         """
         while True:
-            result = self.query(sql, params, since=() if since is None else since, follow=level, changes=changes)
+            result = self.query(
+                sql,
+                params,
+                since=() if since is None else since,
+                follow=level,
+                changes=changes,
+                without_erased=without_erased,
+                without_expired=without_expired,
+            )
             since = result.cut
             if result.arrow.num_rows:
                 yield result

@@ -9,7 +9,10 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.cli.api.Api;
+import io.tidewater.cli.api.ApiException;
 import io.tidewater.cli.api.Http;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.schema.Identifiers;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,6 +36,7 @@ import picocli.CommandLine.Parameters;
         })
 final class FollowCommand extends Subcommand {
     private static final long TIMEOUT_MILLIS = 60_000;
+    private static final long RETRY_MILLIS = 250;
 
     @Parameters(paramLabel = "TABLE", description = "The table's name.")
     private String table;
@@ -54,10 +58,13 @@ final class FollowCommand extends Subcommand {
     private long lines = Long.MAX_VALUE;
 
     @Mixin
+    private RemovedRowOptions removed;
+
+    @Mixin
     private ClusterOptions cluster;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         Api api = cluster.api(TIMEOUT_MILLIS);
         // A row goes before its replacement comes, so changes can be applied in order.
         String select = changes
@@ -70,11 +77,12 @@ final class FollowCommand extends Subcommand {
         if (changes) {
             request.put("changes", true);
         }
+        removed.addTo(request);
         for (long left = lines; left > 0; ) {
             // A line is printed only once it is whole, and may hold more rows than memory does.
             try (FileChannel answer =
                     FileChannel.open(Files.createTempFile("tidewater-", ".json"), READ, WRITE, DELETE_ON_CLOSE)) {
-                try (InputStream body = api.postForStream("/v1/sql", request).body()) {
+                try (InputStream body = ask(api, request)) {
                     body.transferTo(Channels.newOutputStream(answer));
                 }
                 if (advance(request, fromStart(answer))) {
@@ -84,6 +92,21 @@ final class FollowCommand extends Subcommand {
             }
         }
         return 0;
+    }
+
+    /** Retention that overtakes a read asks for another, as a failover does. */
+    private static InputStream ask(Api api, ObjectNode request) throws IOException, InterruptedException {
+        Deadline patience = Deadline.afterMillis(TIMEOUT_MILLIS);
+        while (true) {
+            try {
+                return api.postForStream("/v1/sql", request).body();
+            } catch (ApiException e) {
+                if (!e.code().equals(ErrorCode.UNAVAILABLE.name()) || patience.hasPassed()) {
+                    throw e;
+                }
+                Thread.sleep(RETRY_MILLIS);
+            }
+        }
     }
 
     /** Makes the request go on from the answer's cut, and says whether the answer has rows. */

@@ -40,8 +40,8 @@ final class SqlCommand extends Subcommand {
     @Option(names = "--changes", description = "With --since, also read the rows that have gone, whose _sign is -1.")
     private boolean changes;
 
-    @Option(names = "--without-erased", description = "With --at a cut from before an ERASE, read its other rows.")
-    private boolean withoutErased;
+    @Mixin
+    private RemovedRowOptions removed;
 
     @Option(
             names = "--format",
@@ -73,9 +73,7 @@ final class SqlCommand extends Subcommand {
         after.forEach(options.putArray("after")::add);
         at.forEach(options.putArray("at")::add);
         since.forEach(options.putArray("since")::add);
-        if (withoutErased) {
-            options.put("without_erased", true);
-        }
+        removed.addTo(options);
         if (changes) {
             options.put("changes", true);
         }

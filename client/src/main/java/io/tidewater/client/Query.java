@@ -40,6 +40,7 @@ public final class Query {
     private @Nullable Level follow;
     private boolean changes;
     private boolean withoutErased;
+    private boolean withoutExpired;
     private boolean staleOk;
     private Level level = Level.REPLICATED;
     private @Nullable Duration timeout;
@@ -108,10 +109,17 @@ public final class Query {
         return copy;
     }
 
-    /** A read {@link #at} a cut from before an ERASE gives its other rows, in place of CUT_EXPIRED. */
+    /** A read {@link #at} or {@link #since} a cut from before an ERASE gives its other rows, in place of CUT_EXPIRED. */
     public Query withoutErased() {
         Query copy = copy();
         copy.withoutErased = true;
+        return copy;
+    }
+
+    /** A read {@link #at} or {@link #since} a cut gives the rows that retention has left, in place of CUT_EXPIRED. */
+    public Query withoutExpired() {
+        Query copy = copy();
+        copy.withoutExpired = true;
         return copy;
     }
 
@@ -146,7 +154,18 @@ public final class Query {
 
     QueryRequest toRequest(int timeoutMillis) {
         return new QueryRequest(
-                sql, params, after, at, staleOk, level, timeoutMillis, since, follow, changes, withoutErased);
+                sql,
+                params,
+                after,
+                at,
+                staleOk,
+                level,
+                timeoutMillis,
+                since,
+                follow,
+                changes,
+                withoutErased,
+                withoutExpired);
     }
 
     @Override
@@ -162,6 +181,7 @@ public final class Query {
         copy.follow = follow;
         copy.changes = changes;
         copy.withoutErased = withoutErased;
+        copy.withoutExpired = withoutExpired;
         copy.staleOk = staleOk;
         copy.level = level;
         copy.timeout = timeout;

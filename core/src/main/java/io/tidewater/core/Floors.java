@@ -96,6 +96,11 @@ public record Floors(List<Floor> all) {
         return false;
     }
 
+    /** The part of the ranges in which any row may be removed. */
+    public PositionRanges coveredPartOf(PositionRanges ranges) {
+        return ranges.minus(keepingBefore(NO_TIME, ranges));
+    }
+
     /** The part of the ranges in which rows before this time may be left. */
     public PositionRanges keepingBefore(long time, PositionRanges ranges) {
         PositionRanges left = ranges;

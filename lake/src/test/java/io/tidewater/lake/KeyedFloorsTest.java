@@ -3,6 +3,7 @@ package io.tidewater.lake;
 import static io.tidewater.lake.testing.LakeCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.Level;
 import io.tidewater.core.Position;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,7 +51,8 @@ class KeyedFloorsTest {
 
     @Test
     void aDueFloorIsWithdrawnWhileAPartitionIsStoppedAndEnforcedOnceItIsBack(@TempDir Path directory) {
-        try (LakeCluster cluster = new LakeCluster(directory, 3, TABLE, "compaction.enabled", "false")) {
+        try (LakeCluster cluster =
+                new LakeCluster(directory, 3, TABLE, "compaction.enabled", "false", "retention.grace", "0ms")) {
             AtomicBoolean isBack = new AtomicBoolean();
             // The first count only confirms that the floor is due.
             Cuts cuts = cuts(() -> tableOf(cluster).floorCount() == 0 || isBack.get());
@@ -67,6 +70,33 @@ class KeyedFloorsTest {
 
             isBack.set(true);
             await("the expired row is gone", () -> cluster.currentFiles().isEmpty());
+        }
+    }
+
+    /** A row that comes while the floor is proposed falls under it too, and so needs a grace of its own. */
+    @Test
+    void everyDurableRowHasItsGraceBeforeAFloorTakesIt(@TempDir Path directory) {
+        try (LakeCluster cluster =
+                new LakeCluster(directory, 1, TABLE, "compaction.enabled", "false", "retention.grace", "1s")) {
+            long expired = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()) - 30 * Tables.DAY;
+            AtomicReference<Deadline> lateRowsGrace = new AtomicReference<>();
+            Deadline firstRowsGrace = Deadline.afterMillis(1_000);
+            AtomicBoolean wasAnnouncedEarly = new AtomicBoolean();
+            // The committer first asks for the logs' ends just before it announces the floor.
+            Cuts cuts = cuts(() -> {
+                if (lateRowsGrace.compareAndSet(null, Deadline.afterMillis(1_000))) {
+                    wasAnnouncedEarly.set(!firstRowsGrace.hasPassed());
+                    cluster.writeDurably(0, expired);
+                }
+                return true;
+            });
+            cluster.nodes().forEach(node -> node.lake().useCuts(cuts));
+            cluster.writeDurably(0, expired);
+
+            await("the floor is in force", () -> tableOf(cluster).floorCount() >= 2);
+
+            assertThat(wasAnnouncedEarly).isFalse();
+            assertThat(lateRowsGrace.get().hasPassed()).isTrue();
         }
     }
 

@@ -12,6 +12,7 @@ import io.tidewater.spi.lake.ColumnFilter;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,20 +23,31 @@ public final class CutExpiry {
     /** Fails if the {@code committed} floors remove a row of these ranges that the cut keeps and the filters may pass. */
     public static void check(
             Cut cut, Floors committed, PositionRanges ranges, @Nullable Column time, List<ColumnFilter> filters) {
-        if (time == null) {
-            return;
-        }
-        LongUnaryOperator unit = micros -> RowFilter.floorOf(time.type(), micros);
-        long kept = committed.inUnit(unit).highestBeyond(cut.floors().inUnit(unit), ranges);
-        if (kept != Floors.NO_TIME
-                && filters.stream().noneMatch(filter -> filter.fieldId() == time.fieldId() && startsAt(filter, kept))) {
+        long micros = removedBefore(cut.floors(), committed, ranges, time, filters);
+        if (micros != Floors.NO_TIME) {
             throw new TidewaterException(
                     ErrorCode.CUT_EXPIRED,
-                    "Retention has removed rows of this cut from before %s"
-                            .formatted(Instant.EPOCH.plus(
-                                    kept,
-                                    time.type().kind() == ColumnType.Kind.DATE ? ChronoUnit.DAYS : ChronoUnit.MICROS)));
+                    "Retention has removed rows of this cut from before %s. To read its other rows, ask for 'without_expired'"
+                            .formatted(Instant.EPOCH.plus(micros, ChronoUnit.MICROS)));
         }
+    }
+
+    /**
+     * The time in microseconds before which the later floors remove rows of these ranges that the earlier ones keep and the
+     * filters may pass, or {@link Floors#NO_TIME}.
+     */
+    public static long removedBefore(
+            Floors earlier, Floors later, PositionRanges ranges, @Nullable Column time, List<ColumnFilter> filters) {
+        if (time == null) {
+            return Floors.NO_TIME;
+        }
+        LongUnaryOperator unit = micros -> RowFilter.floorOf(time.type(), micros);
+        long kept = later.inUnit(unit).highestBeyond(earlier.inUnit(unit), ranges);
+        if (kept == Floors.NO_TIME
+                || filters.stream().anyMatch(filter -> filter.fieldId() == time.fieldId() && startsAt(filter, kept))) {
+            return Floors.NO_TIME;
+        }
+        return time.type().kind() == ColumnType.Kind.DATE ? TimeUnit.DAYS.toMicros(kept) : kept;
     }
 
     /** Whether the filter passes no value below this one. */

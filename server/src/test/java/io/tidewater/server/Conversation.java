@@ -162,6 +162,7 @@ record Conversation(String name, int port, List<Step> steps) {
                 List.of(),
                 follow,
                 false,
+                false,
                 false);
     }
 }

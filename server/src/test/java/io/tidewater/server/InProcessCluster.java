@@ -131,6 +131,7 @@ final class InProcessCluster implements AutoCloseable {
             values.put("node.roles", "ingest,query");
         }
         values.put("node.warm_up", "never");
+        values.put("retention.grace", "0ms");
         values.putAll(settings);
         values.putAll(ownSettings);
         nodes[node] = NodeRuns.start(values, interposer);

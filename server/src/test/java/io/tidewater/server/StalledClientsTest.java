@@ -168,6 +168,7 @@ class StalledClientsTest {
                 List.of(),
                 Level.REPLICATED,
                 false,
+                false,
                 false);
         String followers = "SELECT count(*) FROM system.queries WHERE sql = 'SELECT * FROM quiet' AND state = '%s'";
         Socket socket = send(NATIVE, nativeHello(), nativeCall(ClientProtocol.QUERY, 1, follow));

@@ -18,9 +18,11 @@ import java.sql.SQLException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -101,6 +103,8 @@ class ViewChangesTest {
         private final PlainDuck duck;
         private final boolean hasKey;
         private List<Integer> ages = List.of(1, 2, 40);
+        private final Set<Integer> erasedFrom = new HashSet<>();
+        private int cutsBeforeRemoval;
         private int version;
 
         History(PlainDuck duck, boolean hasKey) throws SQLException {
@@ -144,6 +148,11 @@ class ViewChangesTest {
         void erase() throws SQLException {
             String where = " WHERE meter = " + random.nextInt(10);
             run("ERASE FROM r" + where);
+            for (int cut = 0; cut < cuts.size(); cut++) {
+                if (!duck.query("FROM cut" + cut + where).rows().isEmpty()) {
+                    erasedFrom.add(cut);
+                }
+            }
             removeFromEveryCut(where);
         }
 
@@ -159,6 +168,7 @@ class ViewChangesTest {
 
         private void removeFromEveryCut(String where) throws SQLException {
             duck.execute("DELETE FROM live" + where);
+            cutsBeforeRemoval = cuts.size();
             for (int cut = 0; cut < cuts.size(); cut++) {
                 duck.execute("DELETE FROM cut" + cut + where);
             }
@@ -187,9 +197,18 @@ class ViewChangesTest {
                 case 1 -> changes.follow(Level.REPLICATED);
                 default -> changes;
             };
-            assertThat(Answer.of(client.query(query)).differenceFrom(duck.query("FROM " + difference + where), false))
+            assertThat(read(query, start).differenceFrom(duck.query("FROM " + difference + where), false))
                     .as("-Dtidewater.seed=%s, cuts %s to %s: (%s)%s", SEED, start, end, select, where)
                     .isEmpty();
+        }
+
+        /** Only a removal after the start excuses an error, and an ERASE of a row of that cut demands one. */
+        private Answer read(Query query, int start) {
+            if (erasedFrom.contains(start)) {
+                assertRefused(query.withoutExpired(), ErrorCode.CUT_EXPIRED, "without_erased");
+            }
+            return Answer.of(client.query(
+                    start < cutsBeforeRemoval ? query.withoutErased().withoutExpired() : query));
         }
     }
 

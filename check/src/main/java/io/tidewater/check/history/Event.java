@@ -186,6 +186,16 @@ public sealed interface Event {
     record RecentRead(Call call, boolean replay, Span owed, Span table, Span view) implements Exchange {}
 
     /**
+     * The same query with {@code since}.
+     *
+     * @param owed the acknowledged rows after that cut
+     * @param firstNumber that of the first row after it, acknowledged or not
+     * @param mayHaveExpired whether that row was old enough to go when the answer came
+     */
+    record RecentIncrement(Call call, Span owed, long firstNumber, boolean mayHaveExpired, Span table, Span view)
+            implements Exchange {}
+
+    /**
      * A statement that gives a name or takes one away. After one that fails, its tables are used no more.
      *
      * @param column null if it is about the table
@@ -297,6 +307,7 @@ public sealed interface Event {
      * @param since given if it reads changes
      * @param cut the positions of the cut that came with the answer
      * @param erasesAfterCut how many ERASEs have come since {@code at} was given, unless the read asked to do without their rows
+     * @param erasesAfterSince the same for {@code since}
      * @param acrossRestore whether {@code at} is from an earlier era
      * @param hash see {@link ObservedRead#hashOf}
      */
@@ -311,6 +322,7 @@ public sealed interface Event {
             int deletesBeforeSince,
             int deletesBeforeCut,
             int erasesAfterCut,
+            int erasesAfterSince,
             boolean acrossRestore,
             int lines,
             long hash)

@@ -238,6 +238,7 @@ final class Corrector {
                     since == null ? 0 : since.deletes(),
                     at == null ? deletes : at.deletes(),
                     at == null || withoutErased ? 0 : erases - at.erases(),
+                    since == null || withoutErased ? 0 : erases - since.erases(),
                     now != era,
                     lines.size(),
                     ObservedRead.hashOf(lines)));

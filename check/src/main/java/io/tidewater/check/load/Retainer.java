@@ -2,6 +2,8 @@ package io.tidewater.check.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.check.client.Sql;
+import io.tidewater.check.history.Call;
+import io.tidewater.check.history.Event.RecentIncrement;
 import io.tidewater.check.history.Event.RecentRead;
 import io.tidewater.check.history.Event.RecentWrite;
 import io.tidewater.check.history.Span;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the numbers from 0, with the time, to a table that keeps them for seconds. It reads that table with its view,
- * now and at earlier cuts. Each number is durable before the next is sent, so that a restore takes none back.
+ * now, at earlier cuts and since them. Each number is durable before the next is sent, so that a restore takes none back.
  */
 final class Retainer {
     private static final int KEPT_CUTS = 8;
@@ -33,6 +35,10 @@ final class Retainer {
     private final List<Instant> times = new ArrayList<>();
 
     private final Deque<Earlier> cuts = new ArrayDeque<>();
+
+    /** It is read from until retention has overtaken it. */
+    private @Nullable Earlier start;
+
     private int written;
 
     Retainer(CheckSession session, SplittableRandom random) {
@@ -50,7 +56,31 @@ final class Retainer {
             Earlier earlier = List.copyOf(cuts).get(random.nextInt(cuts.size()));
             session.history.record(session.history.era(), () -> read(earlier));
         }
+        if (start == null && !cuts.isEmpty() && cuts.getFirst().rows().rows() > 0) {
+            start = cuts.getFirst();
+        }
+        Earlier since = start;
+        if (since != null) {
+            session.history.record(session.history.era(), () -> readSince(since));
+        }
         session.history.within(session.history.era(), this::lookUp);
+    }
+
+    private RecentIncrement readSince(Earlier since) {
+        Sql.Answer answer =
+                ask(new Sql.Question(CheckSchema.RECENT_SPANS, List.of(), null, null, false, since.cut(), null));
+        if (answer.call().failedWith(Call.CUT_EXPIRED) || answer.call().failedWith(Call.POSITION_LOST)) {
+            start = null;
+        }
+        int first = Math.toIntExact(since.rows().last() + 1);
+        JsonNode row = answer.rows().path(0);
+        return new RecentIncrement(
+                answer.call(),
+                Span.of(Math.max(0, written - first), first, written - 1),
+                first,
+                first < times.size() && !times.get(first).isAfter(Instant.now().minus(CheckSchema.RETENTION)),
+                spanAt(row, 0),
+                spanAt(row, 3));
     }
 
     /** Looks up the last numbers by key, and then scans for them at the cut of that answer. */

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
 
 /**
  * A table with a primary key, its view and its search show each key's highest version at the cut, unless that was deleted. Its changes are the difference
- * between two cuts. An erased row is as if it had never been written, but an earlier cut lacks it only if the read has asked for that.
+ * between two cuts. An erased row is as if it had never been written, but an earlier cut, or the changes since one, lack it only if the read has asked for that.
  */
 final class CorrectionsExact implements Rule {
     private static final Comparator<Row> RANK = Comparator.<Row>comparingInt(row -> row.reading.version())
@@ -105,6 +106,9 @@ final class CorrectionsExact implements Rule {
                 : !within(written, read.at()).equals(within(written, cut))) {
             violations.add("The answer is at another cut than was asked for");
         }
+        if (read.since() != null && !read.acrossRestore() && lacksErasedRows(read, cut)) {
+            violations.add("By %s, changes pass over an ERASE, and do not get CUT_EXPIRED".formatted(read.form()));
+        }
         Set<Row> now = live(read.table(), within(written, cut), read.deletesBeforeCut());
         Set<Row> before = read.since() == null
                 ? Set.of()
@@ -115,6 +119,16 @@ final class CorrectionsExact implements Rule {
             violations.add("By %s, its %s lines are not the %s that the winners give"
                     .formatted(read.form(), read.lines(), owed.size()));
         }
+    }
+
+    /** Whether either cut would show a row that has been erased since the earlier one was given. */
+    private boolean lacksErasedRows(KeyedRead read, long[] cut) {
+        Set<Row> written = unerased(read.table(), read.erasesAfterSince());
+        Set<Row> erased = new HashSet<>(
+                live(read.table(), within(written, Objects.requireNonNull(read.since())), read.deletesBeforeSince()));
+        erased.addAll(live(read.table(), within(written, cut), read.deletesBeforeCut()));
+        erased.removeAll(unerased(read.table(), 0));
+        return linesOf(read, erased, Set.of(), 1).findAny().isPresent();
     }
 
     private List<List<Row>> deletesOf(String table) {

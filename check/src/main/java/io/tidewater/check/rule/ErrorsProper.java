@@ -13,6 +13,7 @@ import io.tidewater.check.history.Event.KeyUse;
 import io.tidewater.check.history.Event.KeyedRead;
 import io.tidewater.check.history.Event.NamedRead;
 import io.tidewater.check.history.Event.NamedWrite;
+import io.tidewater.check.history.Event.RecentIncrement;
 import io.tidewater.check.history.Event.RecentRead;
 import io.tidewater.check.history.Event.Removal;
 import io.tidewater.check.history.Event.Resend;
@@ -68,6 +69,8 @@ final class ErrorsProper implements Rule {
             when definition.verb() != Definition.Verb.CREATE ->
                 definition.foundNothing() ? Set.of(Call.NOT_FOUND, "INVALID_SQL") : Set.of();
             case RecentRead read when read.replay() -> Set.of(Call.POSITION_LOST, Call.CUT_EXPIRED);
+            case RecentIncrement read ->
+                read.mayHaveExpired() ? Set.of(Call.POSITION_LOST, Call.CUT_EXPIRED) : Set.of(Call.POSITION_LOST);
             case NamedWrite _, Resend _ -> NamesFollowed.DENIALS;
             case NamedRead _ -> Set.of(Call.NOT_FOUND, "INVALID_SQL", Call.POSITION_LOST);
             case KeyUse use when use.action() == KeyUse.Action.READ -> Set.of(Call.UNAUTHENTICATED);
@@ -76,7 +79,7 @@ final class ErrorsProper implements Rule {
             case HeldWrite _ -> Set.of(Call.FENCED);
             case GaugeRead read when read.acrossRestore() -> Set.of(Call.POSITION_LOST);
             case KeyedRead read
-            when read.erasesAfterCut() > 0 ->
+            when read.erasesAfterCut() > 0 || read.erasesAfterSince() > 0 ->
                 read.acrossRestore() ? Set.of(Call.POSITION_LOST, Call.CUT_EXPIRED) : Set.of(Call.CUT_EXPIRED);
             case KeyedRead read when read.acrossRestore() -> Set.of(Call.POSITION_LOST);
             case TrialWrite write when write.outdated() -> Set.of("INVALID_ROW");

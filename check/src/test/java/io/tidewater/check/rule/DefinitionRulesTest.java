@@ -24,6 +24,7 @@ class DefinitionRulesTest {
     Stream<DynamicTest> retention() {
         Span older = Span.of(6, 4, 9);
         Span newer = Span.of(3, 7, 9);
+        Failure expired = error(410, Call.CUT_EXPIRED, "not_written");
         Span holed = Span.of(5, 4, 9);
         return Stream.of(
                 allows("rows that stay beyond their time", story -> story.readRecent(false, newer, older, older)),
@@ -39,7 +40,17 @@ class DefinitionRulesTest {
                 catches(
                         "RetentionExact",
                         "a replay with other rows",
-                        story -> story.readRecent(true, newer, older, older)));
+                        story -> story.readRecent(true, newer, older, older)),
+                allows("all rows since a cut", story -> story.readRecentSince(null, false, older, older)),
+                catches(
+                        "RetentionExact",
+                        "since without its expired rows",
+                        story -> story.readRecentSince(null, true, older, newer)),
+                allows("since that has expired", story -> story.readRecentSince(expired, true, older, newer)),
+                catches(
+                        "ErrorsProper",
+                        "since that expires too soon",
+                        story -> story.readRecentSince(expired, false, older, newer)));
     }
 
     @TestFactory

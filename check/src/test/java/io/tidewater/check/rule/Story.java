@@ -105,6 +105,10 @@ final class Story {
         return add(new Event.RecentRead(call(null), replay, owed, table, view));
     }
 
+    Story readRecentSince(Failure failure, boolean mayHaveExpired, Span owed, Span found) {
+        return add(new Event.RecentIncrement(call(failure), owed, owed.first(), mayHaveExpired, found, found));
+    }
+
     Story watermark(String stage, long position) {
         return watermark(call(null), stage, position);
     }

@@ -90,12 +90,33 @@ class ValueRulesTest {
                             .add(new Event.KeyedErase(story.call(null), "t", meter, rows));
                     return resent(story, null, twice, winners, List.of());
                 }),
+                allows("changes without erased rows", story -> changesAcrossErase(story, winners, 0)),
+                catches(rule, "changes that pass over an ERASE", story -> changesAcrossErase(story, winners, 1)),
                 catches(rule, "an old cut", story -> resent(story, null, once, winners, List.of())));
+    }
+
+    private static Story changesAcrossErase(Story story, List<ObservedRead> winners, int erasesAfterSince) {
+        List<ObservedRead> sent = ObservedRead.ofBatch(0);
+        long[] cut = {sent.size(), sent.size()};
+        int meter = sent.getFirst().meter();
+        long rows = 2 * sent.stream().filter(row -> row.meter() == meter).count();
+        resent(story, null, cut, winners, List.of()).add(new Event.KeyedErase(story.call(null), "t", meter, rows));
+        return resent(story, cut, cut, List.of(), List.of(), erasesAfterSince);
     }
 
     /** One batch is written to two partitions, and then read. */
     private static Story resent(
             Story story, long[] since, long[] cut, List<ObservedRead> come, List<ObservedRead> gone) {
+        return resent(story, since, cut, come, gone, 0);
+    }
+
+    private static Story resent(
+            Story story,
+            long[] since,
+            long[] cut,
+            List<ObservedRead> come,
+            List<ObservedRead> gone,
+            int erasesAfterSince) {
         List<List<Long>> lines = new ArrayList<>();
         come.forEach(row -> lines.add(List.of((long) row.meter(), (long) row.slot(), (long) row.wh(), 1L)));
         gone.forEach(row -> lines.add(List.of((long) row.meter(), (long) row.slot(), (long) row.wh(), -1L)));
@@ -114,6 +135,7 @@ class ValueRulesTest {
                 0,
                 0,
                 0,
+                erasesAfterSince,
                 false,
                 lines.size(),
                 ObservedRead.hashOf(lines)));

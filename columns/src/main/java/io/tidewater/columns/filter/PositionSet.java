@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
 import org.roaringbitmap.buffer.MutableRoaringBitmap;
@@ -56,6 +57,13 @@ public final class PositionSet {
 
     public boolean isEmpty() {
         return count == 0;
+    }
+
+    /** How many rows it has. */
+    public long count() {
+        return IntStream.range(0, count)
+                .mapToLong(index -> bitmapAt(index).getLongCardinality())
+                .sum();
     }
 
     public boolean containsAll(PositionSet others) {

@@ -3,6 +3,7 @@ package io.tidewater.core.protocol;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.core.Level;
+import io.tidewater.core.Since;
 import io.tidewater.core.Token;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param since the tables of these cuts are read only from there on
  * @param follow if given, the result is read at this stage's watermark, once that has passed {@code since}
  * @param changes whether it also reads the rows that have gone since then, and each row has a {@code _sign}
- * @param withoutErased whether a cut from before an ERASE gives its other rows, in place of CUT_EXPIRED
+ * @param withoutErased whether a read that an ERASE has taken rows from gives its other rows, in place of CUT_EXPIRED
+ * @param withoutExpired the same for retention
  */
 public record QueryRequest(
         String sql,
@@ -35,7 +37,8 @@ public record QueryRequest(
         List<Token> since,
         @Nullable Level follow,
         boolean changes,
-        boolean withoutErased) {
+        boolean withoutErased,
+        @Since(7) boolean withoutExpired) {
     private static final int MAX_DECIMAL_DIGITS = 38;
 
     public QueryRequest {
@@ -55,7 +58,7 @@ public record QueryRequest(
             boolean staleOk,
             Level level,
             int timeoutMillis) {
-        this(sql, params, after, at, staleOk, level, timeoutMillis, List.of(), null, false, false);
+        this(sql, params, after, at, staleOk, level, timeoutMillis, List.of(), null, false, false, false);
     }
 
     /** The same with what is left of its time, for a request that began at this reading of the monotonic clock. */
@@ -72,7 +75,8 @@ public record QueryRequest(
                 since,
                 follow,
                 changes,
-                withoutErased);
+                withoutErased,
+                withoutExpired);
     }
 
     /** Whether it reads all rows up to a fresh cut, and asks for nothing else of its cut but its tokens. */
@@ -88,7 +92,18 @@ public record QueryRequest(
 
     public QueryRequest withStatement(String text, List<@Nullable Object> values) {
         return new QueryRequest(
-                text, values, after, at, staleOk, level, timeoutMillis, since, follow, changes, withoutErased);
+                text,
+                values,
+                after,
+                at,
+                staleOk,
+                level,
+                timeoutMillis,
+                since,
+                follow,
+                changes,
+                withoutErased,
+                withoutExpired);
     }
 
     /**

@@ -31,8 +31,12 @@ final class RequestCodec implements Codec<QueryRequest> {
         WireFields.writeList(out, request.since(), RequestCodec::writeToken);
         out.writeByte(request.follow() == null ? NO_LEVEL : request.follow().ordinal());
         // Clients of 0.4.0 end here.
-        if (request.changes() || request.withoutErased()) {
+        if (request.changes() || request.withoutErased() || request.withoutExpired()) {
             out.writeBoolean(request.changes()).writeBoolean(request.withoutErased());
+        }
+        // Those of 0.5.0 end here. Its nodes pass over what follows.
+        if (request.withoutExpired()) {
+            out.writeBoolean(true);
         }
     }
 
@@ -48,6 +52,7 @@ final class RequestCodec implements Codec<QueryRequest> {
                 in.readInt(),
                 WireFields.readList(in, RequestCodec::readToken),
                 levelOrNull(in.readByte()),
+                in.isReadable() && in.readBoolean(),
                 in.isReadable() && in.readBoolean(),
                 in.isReadable() && in.readBoolean());
     }

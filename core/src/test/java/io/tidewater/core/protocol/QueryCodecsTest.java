@@ -38,6 +38,7 @@ class QueryCodecsTest {
                 List.of(cut(4)),
                 Level.REPLICATED,
                 true,
+                true,
                 true);
         Codec<QueryRequest> binary = ClientProtocol.QUERY.request();
 

@@ -17,7 +17,8 @@ public record LakeSettings(
         long maxSplitBytes,
         long graceMillis,
         long sweepIntervalMillis,
-        long downNodeGraceMillis) {
+        long downNodeGraceMillis,
+        long retentionGraceMillis) {
     private static final long MIN_TARGET_BYTES = 1 << 20;
     private static final long MAX_TRICKLE_BYTES = 256 << 10;
 
@@ -67,6 +68,11 @@ public record LakeSettings(
     private static final Setting<Long> DOWN_NODE_GRACE = Setting.millis(
             "gc.down_node_grace", "1h", "How long files are kept for the queries of a node that is down.");
 
+    private static final Setting<Long> RETENTION_GRACE = Setting.millis(
+            "retention.grace",
+            "5s",
+            "How long a durable row stays for followers to read, even if it came too old. At most an eighth of its table's retention.");
+
     public static final List<Setting<?>> ALL = List.of(
             SEAL_MAX_BYTES,
             SEAL_INTERVAL,
@@ -78,7 +84,8 @@ public record LakeSettings(
             TARGET_FILE_BYTES,
             GRACE,
             SWEEP_INTERVAL,
-            DOWN_NODE_GRACE);
+            DOWN_NODE_GRACE,
+            RETENTION_GRACE);
 
     public LakeSettings {
         require(fanIn >= 3 && fanIn <= 32, FAN_IN, "from 3 to 32");
@@ -102,7 +109,8 @@ public record LakeSettings(
                 Math.min(MAX_SPLIT_TARGETS * settings.get(TARGET_FILE_BYTES), cacheBytes / 3),
                 settings.get(GRACE),
                 settings.get(SWEEP_INTERVAL),
-                settings.get(DOWN_NODE_GRACE));
+                settings.get(DOWN_NODE_GRACE),
+                settings.get(RETENTION_GRACE));
     }
 
     /** A node whose waiting rows of a table take less than this has a trickle. */

@@ -4,25 +4,37 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.Level;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Watermarks;
+import io.tidewater.core.schema.Column;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.commit.TableUpdate;
+import io.tidewater.lake.format.FileBounds;
 import io.tidewater.lake.format.Root;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Task;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Takes one table's {@link FloorStep}s. It has a task of its own, since a step waits for a lease while a node is down. */
 final class FloorKeeper implements AutoCloseable {
     private static final long POLL_MILLIS = 50;
     private static final long RETRY_MILLIS = 500;
 
+    /** A short retention takes a step every quarter of its length, and must not fall behind. */
+    private static final int GRACES_PER_RETENTION = 8;
+
+    /** The time that followers have to read a proposal's rows before this step. */
+    private record Grace(long basis, FloorStep step, Deadline end) {}
+
     private final CommitterTerm duty;
     private final Task task;
+    private @Nullable Grace grace;
 
     FloorKeeper(CommitterTerm duty) {
         this.duty = duty;
@@ -51,6 +63,9 @@ final class FloorKeeper implements AutoCloseable {
             case ADOPT ->
                 duty.committer().commit(new TableUpdate.AdoptFloor(root.table().floorCount()));
             case ANNOUNCE, CONFIRM, ENFORCE, WITHDRAW -> {
+                if (step == FloorStep.ANNOUNCE && !hasHadGrace(root, step)) {
+                    return POLL_MILLIS;
+                }
                 if (root.table().primaryKey() != null && !prepareWithKey(step, root.table(), deadline)) {
                     return RETRY_MILLIS;
                 }
@@ -66,7 +81,7 @@ final class FloorKeeper implements AutoCloseable {
             case ANNOUNCE -> makeAllDurable(table, deadline);
             case ENFORCE -> {
                 if (!duty.cluster().isFloorWaived(table) && makeAllDurable(table, deadline)) {
-                    yield extend(deadline);
+                    yield haveLateRowsHadGrace(deadline) && extend(deadline);
                 }
                 // While it stays due, the partitions that do answer refuse expired rows.
                 duty.committer().commit(new TableUpdate.DropFloor());
@@ -74,6 +89,33 @@ final class FloorKeeper implements AutoCloseable {
             }
             default -> true;
         };
+    }
+
+    /** The first call for a proposal and a step begins the wait. */
+    private boolean hasHadGrace(Root root, FloorStep step) {
+        long basis = Objects.requireNonNull(root.proposal()).basis();
+        if (grace == null || grace.basis != basis || grace.step != step) {
+            long millis = Math.min(
+                    duty.settings().retentionGraceMillis(), root.table().retentionMillis() / GRACES_PER_RETENTION);
+            grace = new Grace(basis, step, Deadline.afterMillis(millis));
+        }
+        return grace.end.hasPassed();
+    }
+
+    /** Extending a floor adds the rows of its times that have come since it was proposed. Seldom are there any. */
+    private boolean haveLateRowsHadGrace(Deadline deadline) {
+        try (PinnedVersion current = duty.catalog().pinCurrent(duty.tableId(), deadline)) {
+            Root root = current.root();
+            Root.Proposal proposal = root.proposal();
+            if (proposal == null) {
+                return false;
+            }
+            Column time = root.table().timeColumn().orElseThrow();
+            try (Stream<DataFile> later = current.files(List.of(), proposal.through(), deadline)) {
+                return later.noneMatch(file -> FileBounds.times(file, time).lower() < proposal.micros())
+                        || hasHadGrace(root, FloorStep.ENFORCE);
+            }
+        }
     }
 
     /** False if some leader cannot tell the end of its log. */

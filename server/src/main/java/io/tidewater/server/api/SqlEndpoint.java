@@ -56,6 +56,7 @@ public final class SqlEndpoint {
                 "follow",
                 "changes",
                 "without_erased",
+                "without_expired",
                 "stale_ok",
                 "level",
                 "format");
@@ -72,7 +73,8 @@ public final class SqlEndpoint {
                 arguments.tokens("since"),
                 arguments.has("follow") ? Level.parse(arguments.text("follow")) : null,
                 arguments.flag("changes"),
-                arguments.flag("without_erased")));
+                arguments.flag("without_erased"),
+                arguments.flag("without_expired")));
         long beganNanos = System.nanoTime();
         String ticket = exchange.header(StatementTickets.HEADER);
         return ticket == null

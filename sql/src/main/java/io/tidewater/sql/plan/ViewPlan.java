@@ -12,6 +12,7 @@ import io.tidewater.sql.tree.Select;
 import io.tidewater.sql.tree.SqlPrinter;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,6 +93,24 @@ public final class ViewPlan {
         return Conditions.truncated(aggregation.partials().keyOverRows(key))
                 .flatMap(this::column)
                 .filter(column -> column.type().equals(partialColumns.get(key).type()));
+    }
+
+    /** The keys that are a time no later than that of any row of their group. There are none if groups depend on each other. */
+    public List<Integer> timeKeys(int timeFieldId) {
+        return IntStream.range(0, keepsGroupsApart() ? groupKeyCount() : 0)
+                .filter(key -> roundsDown(aggregation.partials().keyOverRows(key), timeFieldId))
+                .boxed()
+                .toList();
+    }
+
+    private boolean roundsDown(Expr key, int timeFieldId) {
+        if (key instanceof Expr.Cast cast) {
+            return cast.type().equalsIgnoreCase("DATE") && roundsDown(cast.value(), timeFieldId);
+        }
+        return (key instanceof Expr.Name name ? Optional.of(name) : Conditions.truncated(key))
+                .flatMap(this::column)
+                .filter(column -> column.fieldId() == timeFieldId)
+                .isPresent();
     }
 
     /** What makes its partial rows, if a {@link Step.Group} can do that once each key has been rounded. */

@@ -1,5 +1,6 @@
 package io.tidewater.sql.resolve;
 
+import io.tidewater.columns.filter.PositionSet;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -51,7 +52,7 @@ public final class LiveScans implements Scans {
     }
 
     /** A mask of positions that are not in the store travels with each task. */
-    private static final long MAX_MASK_BYTES = 4 << 20;
+    static final long MAX_MASK_BYTES = 4 << 20;
 
     private final Scans stored;
     private final ResolveTools tools;
@@ -322,11 +323,11 @@ public final class LiveScans implements Scans {
 
     /** For a scan that wants only rows which meet one of the conditions. Null unless their positions are known and few. */
     private static @Nullable RowMask maskOf(TableDefinition table, StoredConditions conditions) {
-        return conditions
-                .union(MAX_MASK_BYTES)
-                .map(rows ->
-                        RowMask.only(table.timeFieldId(), List.of(RowList.of(rows, Long.MIN_VALUE, Long.MAX_VALUE))))
-                .orElse(null);
+        return conditions.union(MAX_MASK_BYTES).map(rows -> maskOf(table, rows)).orElse(null);
+    }
+
+    static RowMask maskOf(TableDefinition table, PositionSet rows) {
+        return RowMask.only(table.timeFieldId(), List.of(RowList.of(rows, Long.MIN_VALUE, Long.MAX_VALUE)));
     }
 
     private static Result lazily(ScanRequest request, Function<LazyScan, BatchStream> start) {

@@ -257,19 +257,19 @@ public final class UnerasedReaders implements Scans, Views, Searches {
         };
     }
 
-    /** Fails if a read at these tokens could have given rows that have been erased since. */
-    public void requireNoneSince(List<Token> at, Cut cut, PositionRanges wanted, List<ColumnFilter> filters) {
-        TableDefinition table = tableOf(cut).newest;
-        int known = latestKnownBy(at, table);
-        if (table.erasures()
+    /** Whether an ERASE that came after the tokens may have taken a wanted row. Without tokens, every ERASE counts. */
+    public boolean mayHaveErased(List<Token> tokens, long tableId, PositionRanges wanted, List<ColumnFilter> filters) {
+        TableDefinition table = newest(tableId);
+        int known = latestKnownBy(tokens, table);
+        return table.erasures()
                 .allFootprints()
-                .anyMatch(erased ->
-                        erased.schemaVersion() > known && Footprints.mayMeet(erased, table, wanted, filters))) {
-            throw new TidewaterException(
-                    ErrorCode.CUT_EXPIRED,
-                    "Rows of %s that this cut had may have been erased since. To read its other rows, ask for 'without_erased'"
-                            .formatted(table.name()));
-        }
+                .anyMatch(
+                        erased -> erased.schemaVersion() > known && Footprints.mayMeet(erased, table, wanted, filters));
+    }
+
+    /** The latest of the table's definitions that the statement has seen. */
+    public TableDefinition newest(long tableId) {
+        return Objects.requireNonNull(tables.get(tableId)).newest;
     }
 
     /** A write's token names no schema, so its position tells which ERASEs came before it. */

@@ -20,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class ChangedGroups implements BatchStream {
 
     private final Function<Views.Read, BatchStream> views;
     private final Views.Read changes;
+    private final Consumer<ColumnBatch> guard;
     private final Cut earlier;
     private final List<Column> columns;
     private final List<ValueBounds> keys;
@@ -38,9 +40,17 @@ final class ChangedGroups implements BatchStream {
     private volatile @Nullable BatchStream current;
     private volatile boolean isClosed;
 
-    /** @param changes has the rows that only the later cut has as its {@code only} */
-    ChangedGroups(Function<Views.Read, BatchStream> views, Views.Read changes, LiveScans.Start start) {
+    /**
+     * @param changes has the rows that only the later cut has as its {@code only}
+     * @param guard sees the partial rows of those, and throws if their groups cannot be compared
+     */
+    ChangedGroups(
+            Function<Views.Read, BatchStream> views,
+            Views.Read changes,
+            LiveScans.Start start,
+            Consumer<ColumnBatch> guard) {
         this.views = views;
+        this.guard = guard;
         this.changes = changes;
         this.earlier = earlierCut(changes.cut(), Objects.requireNonNull(changes.only()), start);
         this.columns = ViewDifference.inputColumns(changes.plan());
@@ -95,6 +105,7 @@ final class ChangedGroups implements BatchStream {
     }
 
     private void noteTouched(ColumnBatch batch) {
+        guard.accept(batch);
         if (sides.size() == 1) {
             sides.addAll(List.of(ViewDifference.WAS, ViewDifference.IS));
         }

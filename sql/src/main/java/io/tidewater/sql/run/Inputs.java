@@ -1,12 +1,9 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
-import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
-import io.tidewater.scan.CutExpiry;
 import io.tidewater.scan.QueryWait;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.ScanStatistics;
@@ -22,7 +19,6 @@ import io.tidewater.scan.task.TableRead;
 import io.tidewater.scan.worker.LocalInputs;
 import io.tidewater.scan.worker.LocalTables;
 import io.tidewater.spi.lake.ColumnFilter;
-import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.extension.Views;
 import io.tidewater.sql.plan.AlternativePlans;
 import io.tidewater.sql.plan.Arguments;
@@ -74,6 +70,7 @@ final class Inputs {
     private final Arguments arguments;
     private final QueryReaders readers;
     private final UnerasedReaders unerased;
+    private final ReadExpiry expiry;
     private final SystemTables systemTables;
     private final RunningQuery query;
     private final StatementSnapshot snapshot;
@@ -90,6 +87,7 @@ final class Inputs {
             Engine engine,
             QueryReaders readers,
             UnerasedReaders unerased,
+            ReadExpiry expiry,
             SystemTables systemTables,
             RunningQuery query,
             StatementSnapshot snapshot,
@@ -98,6 +96,7 @@ final class Inputs {
         this.arguments = arguments;
         this.readers = readers;
         this.unerased = unerased;
+        this.expiry = expiry;
         this.systemTables = systemTables;
         this.query = query;
         this.snapshot = snapshot;
@@ -108,7 +107,7 @@ final class Inputs {
     /** Ends the reads so far, and gives the inputs for another plan of the statement. */
     Inputs anew() {
         opened.values().forEach(BatchStream::close);
-        Inputs fresh = new Inputs(engine, readers, unerased, systemTables, query, snapshot, arguments);
+        Inputs fresh = new Inputs(engine, readers, unerased, expiry, systemTables, query, snapshot, arguments);
         fresh.whenFetching(onFetching);
         return fresh;
     }
@@ -367,42 +366,24 @@ final class Inputs {
         };
     }
 
-    /**
-     * Pieces, caches and the hot tier can keep removed rows for long. They would give them to a cut that has lost its floors, as
-     * in a client of 0.2.0, so a cut expires in the same way whichever tier would serve it.
-     */
     private void requireUnexpired(Read read, Pruning.Result pruned) {
-        if (query.request().at().isEmpty() && query.request().follow() == null) {
+        if (!expiry.isPossible()) {
             return;
         }
         switch (read) {
-            case Read.Scan scan -> requireUnexpired(scan.table(), pruned.filters(), false);
-            case Read.Search search -> requireUnexpired(search.table(), pruned.filters(), false);
-            case Read.View view -> {
-                TableDefinition table = view.view().table();
-                requireUnexpired(
-                        table,
-                        requests.view(view, pruned, snapshot.cut(table.id()), null)
-                                .rowFilters(),
-                        view.view().comparesCuts() && query.request().follow() == null);
-            }
+            case Read.Scan scan -> expiry.check(scan.table(), pruned.filters());
+            case Read.Search search -> expiry.check(search.table(), pruned.filters());
+            case Read.View view ->
+                expiry.check(
+                        view.view(),
+                        requests.view(
+                                        view,
+                                        pruned,
+                                        snapshot.cut(view.view().table().id()),
+                                        null)
+                                .rowFilters());
             case Read.Internal _ -> {}
         }
-    }
-
-    /** @param isWhole whether rows before the {@code since} cut count too */
-    private void requireUnexpired(TableDefinition table, List<ColumnFilter> filters, boolean isWhole) {
-        Cut cut = snapshot.cut(table.id());
-        PositionRanges wanted = isWhole ? PositionRanges.upTo(cut.positions()) : snapshot.reach(table);
-        if (!query.request().at().isEmpty() && !query.request().withoutErased()) {
-            unerased.requireNoneSince(query.request().at(), cut, wanted, filters);
-        }
-        CutExpiry.check(
-                cut,
-                query.await(readers.cuts().get().floors(table.id(), query.deadline())),
-                wanted,
-                table.timeColumn().orElse(null),
-                filters);
     }
 
     private void close(Read read, MeteredStream stream) {
@@ -451,7 +432,8 @@ final class Inputs {
             return new ChangedGroups(
                     some -> mayWait(readers.views().partials(some, query.deadline())),
                     read,
-                    ((LiveScans) readers.scans()).startOf(read.cut()));
+                    ((LiveScans) readers.scans()).startOf(read.cut()),
+                    expiry.guardOfChangedGroups(planned.view(), read.rowFilters()));
         }
         int groups = requests.groupsWanted(planned, pruned);
         return groups > 0

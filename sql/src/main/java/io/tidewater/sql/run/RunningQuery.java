@@ -55,6 +55,7 @@ final class RunningQuery {
     private boolean keepsPlace;
     private @Nullable Runnable beforeLongWait;
     private volatile boolean isLong;
+    private volatile boolean hasExpired;
     private QueryWait.Cause step = QueryWait.Cause.OTHER;
     private long stepStartMicros;
     private QueryWait longest = QueryWait.NONE;
@@ -340,8 +341,14 @@ final class RunningQuery {
         releases.forEach(Runnable::run);
     }
 
+    /** The error for a statement that would fail in the same way if it ran again, since rows of its tokens are gone. */
+    TidewaterException expire(String message) {
+        hasExpired = true;
+        return new TidewaterException(ErrorCode.CUT_EXPIRED, message);
+    }
+
     /**
-     * A statement that named no cut has done nothing to earn CUT_EXPIRED, and would get a newer one if it ran again. Nor has a lookup
+     * A statement that takes the floors in force has not earned a scan's CUT_EXPIRED, and would get newer ones if it ran again. Nor has a lookup
      * earned TIMEOUT. All that it waits for has its deadline, so chance would decide whether it hears that or their UNAVAILABLE.
      */
     TidewaterException blameless(TidewaterException reason) {
@@ -351,8 +358,8 @@ final class RunningQuery {
                     reason.problem().withCode(ErrorCode.UNAVAILABLE, message).withRetryHint(), reason);
         }
         if (reason.code() != ErrorCode.CUT_EXPIRED
-                || !request.at().isEmpty()
-                || tables().stream().anyMatch(table -> SinceCuts.precedeMend(request.since(), table))) {
+                || hasExpired
+                || (!request.at().isEmpty() && !request.withoutExpired())) {
             return reason;
         }
         return new TidewaterException(

@@ -43,6 +43,7 @@ import io.tidewater.sql.plan.TextParameters;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.resolve.DeadLists;
 import io.tidewater.sql.resolve.DeadRows;
+import io.tidewater.sql.resolve.ExpiredRows;
 import io.tidewater.sql.resolve.LiveScans;
 import io.tidewater.sql.resolve.LiveSearches;
 import io.tidewater.sql.resolve.LiveViews;
@@ -181,7 +182,13 @@ final class Selects {
             if (!query.request().since().isEmpty() || query.request().follow() != null) {
                 PlainViewChanges.check(parsed, sources, table -> scans.mayLoseRows(snapshot.cut(table.id())));
             }
-            inputs = new Inputs(engine, ofLiveRows(), unerased, systemTables, query, snapshot, arguments);
+            ReadExpiry expiry = new ReadExpiry(
+                    query,
+                    snapshot,
+                    readers.cuts(),
+                    unerased,
+                    new ExpiredRows(readers.scans(), readers.cuts(), new ResolveTools(engine, readers.catalog())));
+            inputs = new Inputs(engine, ofLiveRows(), unerased, expiry, systemTables, query, snapshot, arguments);
             plan = planner.plan(
                     statement, sources, statement.hasJoins() ? snapshot.smallTables() : Set.of(), arguments, deadline);
         }
@@ -193,7 +200,7 @@ final class Selects {
                     tables.stream()
                             .map(table -> withDeleted.contains(table.id())
                                     ? new LiveScans.Start(table, 0, true)
-                                    : SinceCuts.startOf(query.request(), table, snapshot.cut(table.id())))
+                                    : SinceCuts.startOf(query, table, snapshot.cut(table.id())))
                             .toList(),
                     withDeleted.isEmpty() ? readers.deadLists() : null);
         }

@@ -66,11 +66,11 @@ final class SinceCuts {
     }
 
     /** Fails if rows were deleted between the start and this cut, and the request would not hear of it. */
-    static LiveScans.Start startOf(QueryRequest request, TableDefinition table, Cut end) {
+    static LiveScans.Start startOf(RunningQuery query, TableDefinition table, Cut end) {
+        QueryRequest request = query.request();
         Cut start = findStart(request, table).orElse(null);
         if (precedeMend(request.since(), table) || precedeMend(request.at(), table)) {
-            throw new TidewaterException(
-                    ErrorCode.CUT_EXPIRED,
+            throw query.expire(
                     "At this cut a DELETE hid the wrong rows of %s, which raising the feature level has mended. Read the table again"
                             .formatted(table.name()));
         }
@@ -85,7 +85,7 @@ final class SinceCuts {
     }
 
     /** Whether their cut had a DELETE that took other rows than it does now. */
-    static boolean precedeMend(List<Token> tokens, TableDefinition table) {
+    private static boolean precedeMend(List<Token> tokens, TableDefinition table) {
         return !tokens.isEmpty()
                 && tokens.stream()
                         .flatMap(token -> token.cuts().stream())

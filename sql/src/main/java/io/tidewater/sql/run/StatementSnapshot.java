@@ -3,6 +3,7 @@ package io.tidewater.sql.run;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Floors;
 import io.tidewater.core.Level;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
@@ -56,6 +57,16 @@ final class StatementSnapshot {
             query.pauseFor(choice);
             chosen.put(tableId, query.await(choice));
         });
+        // A watermark may lack the last floor.
+        if (request.follow() != null || (request.withoutExpired() && !at.isEmpty())) {
+            chosen.replaceAll((_, given) -> underFloorsInForce(given));
+        }
+    }
+
+    private Cuts.Chosen underFloorsInForce(Cuts.Chosen given) {
+        Cut cut = given.cut();
+        Floors inForce = query.await(readers.cuts().get().floors(cut.tableId(), query.deadline()));
+        return new Cuts.Chosen(cut.withFloors(inForce.plus(cut.floors())), given.behind(), given.lostStarts());
     }
 
     private Token awaitNewRows(Level level, Set<Long> tableIds) {
@@ -111,6 +122,12 @@ final class StatementSnapshot {
 
     Cut cut(long tableId) {
         return Objects.requireNonNull(chosen.get(tableId)).cut();
+    }
+
+    /** The table's {@code since} cut, if it has one. */
+    @Nullable
+    Cut start(long tableId) {
+        return since.cutOf(tableId);
     }
 
     /** The rows to read, or null for all up to the cut. */

@@ -446,7 +446,8 @@ final class Backend {
                 variables.since(),
                 null,
                 variables.changes(),
-                variables.withoutErased());
+                variables.withoutErased(),
+                variables.withoutExpired());
     }
 
     private SqlResult execute(QueryRequest request, Access access, CompletableFuture<Void> cancel) {

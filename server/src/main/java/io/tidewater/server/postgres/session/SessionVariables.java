@@ -51,6 +51,7 @@ final class SessionVariables {
     private static final String SINCE = "tidewater.since";
     private static final String CHANGES = "tidewater.changes";
     private static final String WITHOUT_ERASED = "tidewater.without_erased";
+    private static final String WITHOUT_EXPIRED = "tidewater.without_expired";
     private static final String LEVEL = "tidewater.level";
     private static final String DIALECT = "tidewater.dialect";
     private static final String TIMEOUT = "statement_timeout";
@@ -71,6 +72,7 @@ final class SessionVariables {
             Map.entry(AT, new Variable("", SessionVariables::joinTokens)),
             Map.entry(SINCE, new Variable("", SessionVariables::joinTokens)),
             Map.entry(CHANGES, new Variable("off", SessionVariables::checkSwitch)),
+            Map.entry(WITHOUT_EXPIRED, new Variable("off", SessionVariables::checkSwitch)),
             Map.entry(WITHOUT_ERASED, new Variable("off", SessionVariables::checkSwitch)),
             Map.entry(
                     LEVEL, new Variable("replicated", text -> Level.parse(text).label())),
@@ -117,6 +119,7 @@ final class SessionVariables {
     private final List<Token> since;
     private final boolean changes;
     private final boolean withoutErased;
+    private final boolean withoutExpired;
     private final Level level;
     private final int timeoutMillis;
 
@@ -129,6 +132,7 @@ final class SessionVariables {
         since = read(SINCE, SessionVariables::tokens, before, SessionVariables::since);
         changes = read(CHANGES, "on"::equals, before, SessionVariables::changes);
         withoutErased = read(WITHOUT_ERASED, "on"::equals, before, SessionVariables::withoutErased);
+        withoutExpired = read(WITHOUT_EXPIRED, "on"::equals, before, SessionVariables::withoutExpired);
         level = read(LEVEL, Level::parse, before, SessionVariables::level);
         timeoutMillis = read(TIMEOUT, SessionVariables::limitMillis, before, SessionVariables::timeoutMillis);
     }
@@ -211,6 +215,10 @@ final class SessionVariables {
 
     boolean withoutErased() {
         return withoutErased;
+    }
+
+    boolean withoutExpired() {
+        return withoutExpired;
     }
 
     boolean changes() {
