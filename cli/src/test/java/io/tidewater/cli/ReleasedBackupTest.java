@@ -92,12 +92,16 @@ class ReleasedBackupTest {
     }
 
     private static int countAt(TestCluster cluster, Cut cut) throws IOException {
+        String adopted = cluster.api()
+                .post("/v1/tokens/adopt", Api.object().put("token", Token.of(List.of(cut)).toString()))
+                .path("token")
+                .asText();
         return cluster.api()
                 .post(
                         "/v1/sql",
                         Api.object()
                                 .put("sql", "SELECT count(*) FROM t")
-                                .put("at", Token.of(List.of(cut)).toString()))
+                                .put("at", adopted))
                 .at("/rows/0/0")
                 .asInt();
     }

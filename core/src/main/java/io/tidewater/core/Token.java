@@ -194,6 +194,28 @@ public final class Token {
                 old.deleteCounts));
     }
 
+    /** The same, with this history for the parts that name none. */
+    public Token adoptedBy(long historyId) {
+        List<Long> histories = content().histories;
+        return histories.isEmpty()
+                ? inHistory(historyId)
+                : inHistories(histories.stream()
+                        .map(named -> named == NO_HISTORY ? historyId : named)
+                        .toList());
+    }
+
+    /** Refuses a client's token that could be of any cluster. Nodes make such tokens for their own use. */
+    public void requireHistory() {
+        List<Long> histories = content().histories;
+        if (histories.isEmpty() ? !marks().isEmpty() || !cuts().isEmpty() : histories.contains(NO_HISTORY)) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_TOKEN,
+                    "The token does not say which cluster it is from, since release 0.4.0 or earlier made it, or its Java client"
+                            + " passed it on. Upgrade that client. If a saved token is from this cluster, 'tidewater token adopt TOKEN'"
+                            + " prints one to use in its place");
+        }
+    }
+
     /** Whether it names no history but this one. */
     public boolean isOfHistory(long historyId) {
         for (long named : content().histories) {

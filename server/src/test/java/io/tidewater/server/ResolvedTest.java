@@ -362,7 +362,7 @@ class ResolvedTest {
     }
 
     private static Token tokenOf(Cut cut) {
-        return Token.of(List.of(cut));
+        return Token.parse(cluster.adopt(Token.of(List.of(cut)).toString()));
     }
 
     private static long metric(String name) {

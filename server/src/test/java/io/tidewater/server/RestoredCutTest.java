@@ -1,5 +1,12 @@
 package io.tidewater.server;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.tidewater.client.Query;
+import io.tidewater.client.TidewaterClient;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.sql.SQLException;
+import java.sql.DriverManager;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.client.TokenSet;
@@ -27,6 +34,7 @@ class RestoredCutTest {
     private static InProcessCluster cluster;
     private static List<String> cuts;
     private static String cutOfLostRows;
+    private static String adoptedBefore;
     private static String original;
     /** It has a row in one partition, and stands at a start record in the others. */
     private static String durableCut;
@@ -49,6 +57,7 @@ class RestoredCutTest {
         }
         cutOfLostRows = atStartRecords(1, () -> cutOf("FROM lost"));
         cuts = List.of(atStartRecords(3, () -> cutOf(COUNT)), atStartRecords(3, RestoredCutTest::replicatedWatermark));
+        adoptedBefore = cluster.adopt(withPositionsAlone(cuts.getFirst()));
         IntStream.range(0, InProcessCluster.NODES).forEach(cluster::stop);
         for (String node : List.of("n1", "n2", "n3")) {
             PathUtils.deleteDirectory(directory.resolve(node));
@@ -87,7 +96,7 @@ class RestoredCutTest {
                 .get("cut")
                 .asText();
 
-        for (String from : List.of(durableCut, Token.of(start.cuts()).toString())) {
+        for (String from : List.of(durableCut, Token.of(start.cuts()).inHistory(firstHistory()).toString())) {
             for (String end : List.of(result, cuts.getFirst())) {
                 assertThat(count(Map.of("since", List.of(from), "at", List.of(end))))
                         .isZero();
@@ -100,21 +109,41 @@ class RestoredCutTest {
     @Test
     void aStartRecordWithRowsBeforeItThatTheCutLacksIsBeyondIt() {
         Cut start = Token.parse(cuts.getFirst()).cuts().getFirst();
-        Token empty = Token.of(List.of(start.withPositions(new long[3])));
+        Token empty = Token.of(List.of(start.withPositions(new long[3]))).inHistory(firstHistory());
 
         post("/v1/sql", Map.of("sql", COUNT, "since", List.of(cuts.getFirst()), "at", List.of(empty.toString())))
                 .error(400, "INVALID_REQUEST");
     }
 
-    /** Releases before 0.4.0 gave such tokens. Nothing in one, or in the store, shows that no row lay before its start record. */
+    /** Releases before 0.4.0 gave such tokens. Nothing in one, or in the store, shows whether a row lay before its start record. */
     @Test
-    void expectedFailureOfASurvivingCutWithoutItsLastRows() {
-        Token bare = Token.of(Token.parse(cuts.getFirst()).cuts());
-        assertThat(bare.lastRows()).isEmpty();
+    void aCutWithoutItsLastRowsIsAdoptedAfterARestoreOnItsHoldersWord() {
+        String bare = withPositionsAlone(cuts.getFirst());
+        assertThat(post("/v1/tokens/adopt", Map.of("token", bare)).error(400, "INVALID_TOKEN").toString())
+                .contains("--surviving-rows");
 
-        for (String use : List.of("at", "after", "since")) {
-            post("/v1/sql", Map.of("sql", COUNT, use, List.of(bare.toString()))).error(410, "POSITION_LOST");
-        }
+        String adopted = post("/v1/tokens/adopt", Map.of("token", bare, "surviving_rows", true))
+                .ok()
+                .get("token")
+                .asText();
+
+        assertThat(Token.parse(adopted).lastRows()).isEqualTo(Token.parse(cuts.getFirst()).lastRows());
+        assertStandsForTheFirstRow(adopted);
+    }
+
+    @Test
+    void oneThatWasAdoptedBeforeTheRestoreOutlastsIt() {
+        assertStandsForTheFirstRow(adoptedBefore);
+    }
+
+    private static void assertStandsForTheFirstRow(String cut) {
+        assertThat(count(Map.of("at", cut))).isEqualTo(1);
+        assertThat(count(Map.of("after", cut))).isEqualTo(3);
+        assertThat(count(Map.of("since", cut))).isEqualTo(2);
+    }
+
+    private static String withPositionsAlone(String cut) {
+        return Token.of(Token.parse(cut).cuts()).toString();
     }
 
     @Test
@@ -165,12 +194,39 @@ class RestoredCutTest {
 
     /** Release 0.4.0 gave such tokens. Nothing tells another cluster's from this one's. */
     @Test
-    void expectedFailureOfAnotherHistorysTokenThatNamesNoHistory() {
-        Token foreign = Token.parse(cutOf(COUNT)).inHistory(7);
+    void aTokenThatNamesNoHistoryIsRefusedOnEveryWayInUntilItIsAdopted() throws SQLException {
+        Token own = Token.parse(cutOf(COUNT));
+        Token unnamed = own.inHistory(Token.NO_HISTORY);
+        TokenSet merged = new TokenSet();
+        merged.add(own);
+        merged.add(unnamed);
+        String advice = "tidewater token adopt TOKEN";
 
-        assertThat(count(
-                        Map.of("at", List.of(foreign.inHistory(Token.NO_HISTORY).toString()))))
-                .isEqualTo(3);
+        try (TidewaterClient client = cluster.client().build();
+                Connection postgres = DriverManager.getConnection(
+                        "jdbc:postgresql://127.0.0.1:%d/tidewater?user=tidewater".formatted(cluster.port(0) + 2));
+                Statement session = postgres.createStatement()) {
+            for (Token token : List.of(unnamed, merged.token())) {
+                for (String use : List.of("at", "after", "since")) {
+                    post("/v1/sql", Map.of("sql", COUNT, use, token)).error(400, "INVALID_TOKEN");
+                    assertThatThrownBy(() -> session.execute("SET tidewater.%s = '%s'".formatted(use, token)))
+                            .hasMessageContaining(advice);
+                }
+                post("/v1/wait", Map.of("tokens", token, "stage", "durable")).error(400, "INVALID_TOKEN");
+                post("/v1/progress", Map.of("tokens", token)).error(400, "INVALID_TOKEN");
+                assertThatThrownBy(() -> client.query(Query.of(COUNT).after(token))).hasMessageContaining(advice);
+                assertThatThrownBy(client.whenReached("durable", List.of(token))::join).hasMessageContaining(advice);
+                assertThat(count(Map.of("at", cluster.adopt(token.toString())))).isEqualTo(3);
+            }
+        }
+    }
+
+    @Test
+    void adoptionPassesNeitherLostRowsNorAnotherHistory() {
+        Token lostRows = Token.parse(cutOfLostRows).inHistory(Token.NO_HISTORY);
+        for (Token token : List.of(lostRows, Token.parse(cutOf(COUNT)).inHistory(7))) {
+            post("/v1/tokens/adopt", Map.of("token", token, "surviving_rows", true)).error(410, "POSITION_LOST");
+        }
     }
 
     @Test

@@ -49,6 +49,7 @@ class RetentionCutsTest {
             String stripped = Token.of(
                             List.of(Token.parse(cut).cuts().getFirst().withFloors(Floors.NONE)))
                     .toString();
+            stripped = cluster.adopt(stripped);
 
             for (String count : COUNTS) {
                 String ofAll = count.formatted(today.minusDays(100));

@@ -131,9 +131,9 @@ class TokenUsesTest {
 
         Cut now = cutOf("t_alter").cuts().getFirst();
         Token withoutHistory = Token.of(List.of(new Cut(now.tableId(), now.positions(), 900, now.floors())));
-        for (Token token : List.of(UNDONE.get(Event.ALTER), withoutHistory)) {
-            post("/v1/sql", Map.of("sql", lookup, "after", token)).error(410, "POSITION_LOST");
-        }
+        post("/v1/sql", Map.of("sql", lookup, "after", UNDONE.get(Event.ALTER))).error(410, "POSITION_LOST");
+        post("/v1/sql", Map.of("sql", lookup, "after", withoutHistory)).error(400, "INVALID_TOKEN");
+        post("/v1/tokens/adopt", Map.of("token", withoutHistory)).error(410, "POSITION_LOST");
     }
 
     @Test

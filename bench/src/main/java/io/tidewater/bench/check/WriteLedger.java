@@ -47,6 +47,7 @@ public final class WriteLedger {
     private final Positions durable;
     private final AtomicLong lastTicket = new AtomicLong();
     private final NavigableSet<Long> unacknowledged = new ConcurrentSkipListSet<>();
+    private volatile long historyId;
     private volatile boolean complete = true;
 
     public WriteLedger(long tableId, TableSpec table, Shard shard, AuditVerdict verdict) {
@@ -86,6 +87,7 @@ public final class WriteLedger {
                 questions.get(index).tally().add(ack.partition(), ack.position(), receipt.cells[index]);
             }
         }
+        historyId = ack.historyId();
         acknowledged.raise(ack.partition(), ack.position());
         unacknowledged.remove(receipt.ticket);
     }
@@ -124,7 +126,7 @@ public final class WriteLedger {
                         .filter(partition -> positions[partition] != Position.NONE)
                         .mapToObj(partition -> new Token.Mark(tableId, partition, positions[partition]))
                         .toList(),
-                List.of());
+                List.of()).inHistory(historyId);
     }
 
     /** Waits until every batch recorded so far has been acknowledged or has failed. False if any has ever failed. */

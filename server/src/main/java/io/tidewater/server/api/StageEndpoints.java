@@ -1,5 +1,6 @@
 package io.tidewater.server.api;
 
+import io.tidewater.server.service.TokenAdoption;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
@@ -52,6 +53,7 @@ public final class StageEndpoints {
         routes.add("GET", "/v1/tables/*/watermarks/stream", this::follow);
         routes.add("POST", "/v1/wait", (exchange, _) -> await(exchange));
         routes.add("POST", "/v1/progress", (exchange, _) -> progress(exchange));
+        routes.add("POST", "/v1/tokens/adopt", (exchange, _) -> adopt(exchange));
         routes.add("POST", "/v1/tables/*/kafka-token", this::kafkaToken);
     }
 
@@ -75,11 +77,24 @@ public final class StageEndpoints {
                 Json.object().put("token", found.token().toString()).put("topic_id", found.topicId()));
     }
 
+    private void adopt(Exchange exchange) throws IOException {
+        RequestArguments arguments = RequestArguments.ofBody(exchange, "token", "surviving_rows");
+        Token adopted = new TokenAdoption(
+                        services.stages(),
+                        services.cluster().state().history().id(),
+                        arguments.flag("surviving_rows"),
+                        exchange.access(),
+                        arguments.deadline())
+                .adopt(Token.parse(arguments.text("token")));
+        Json.send(exchange, 200, Json.object().put("token", adopted.toString()));
+    }
+
     private void progress(Exchange exchange) throws IOException {
         RequestArguments arguments = RequestArguments.ofBody(exchange, "tokens");
         ObjectNode body = Json.object();
         var tables = body.putArray("tables");
         List<Token> tokens = arguments.tokens("tokens");
+        tokens.forEach(Token::requireHistory);
         for (var asked : services.stages().progressOf(tokens, exchange.access(), arguments.deadline())) {
             TokenProgress progress = asked.join();
             Map<String, TokenProgress.OfStage> stages = new LinkedHashMap<>(progress.stages());

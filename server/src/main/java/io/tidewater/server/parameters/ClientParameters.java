@@ -1,5 +1,6 @@
 package io.tidewater.server.parameters;
 
+import io.tidewater.core.Token;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryRequest;
@@ -28,6 +29,9 @@ public final class ClientParameters {
     private ClientParameters() {}
 
     public static QueryRequest bind(QueryRequest given) {
+        given.after().forEach(Token::requireHistory);
+        given.at().forEach(Token::requireHistory);
+        given.since().forEach(Token::requireHistory);
         QueryRequest request = given.mapParams(ClientParameters::marked);
         try {
             if (!UnrolledStatement.isFlat(List.of(), request.params())) {

@@ -75,6 +75,7 @@ public record Services(
     /** Waits for tokens to reach a stage, but not for long after the caller has gone. */
     public CompletableFuture<Void> await(
             List<Token> tokens, String stage, Access access, Deadline deadline, CompletableFuture<?> abandoned) {
+        tokens.forEach(Token::requireHistory);
         CompletableFuture<Void> passed = awaitInTurns(tokens, stage, access, deadline, abandoned);
         return stage.equalsIgnoreCase(Stage.PUBLISHED.name())
                 ? passed.thenCompose(_ -> publish(tokens, deadline, abandoned))

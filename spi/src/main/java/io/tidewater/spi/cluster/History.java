@@ -65,7 +65,8 @@ public record History(long id, List<Ancestor> ancestors) {
     public long idAt(long tableId, long position) {
         for (Ancestor ancestor : ancestors) {
             // A table starts at epoch 1 whenever it is created.
-            if (Position.epoch(position) <= ancestor.lastEpoch()
+            if (ancestor.id() != Token.NO_HISTORY
+                    && Position.epoch(position) <= ancestor.lastEpoch()
                     && ancestor.schemaVersions().containsKey(tableId)) {
                 return ancestor.id();
             }

@@ -1,5 +1,8 @@
 package io.tidewater.spi.stage;
 
+import java.util.Optional;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
@@ -43,6 +46,19 @@ public interface Cuts {
     /** The token as a client gets it, with its history and {@linkplain Token#lastRows last rows}. It does not fail, and seldom waits. */
     default CompletableFuture<Token> forClient(Token token) {
         return CompletableFuture.completedFuture(token);
+    }
+
+    /** The position of the last row before each of these start records. It fails with UNAVAILABLE if nobody can name one now. */
+    default CompletableFuture<List<Long>> lastRowsBefore(List<Token.Mark> starts) {
+        return forClient(new Token(starts, List.of()))
+                .thenApply(Token::lastRows)
+                .thenApply(known -> starts.stream()
+                        .map(start -> Optional.ofNullable(known.get(start))
+                                .orElseThrow(() -> new TidewaterException(
+                                        ErrorCode.UNAVAILABLE,
+                                        "Neither the replicas of partition %s nor the store can tell now which rows it has had"
+                                                .formatted(start.partition()))))
+                        .toList());
     }
 
     /**

@@ -87,16 +87,10 @@ public final class ExpiredRows {
                     afters.add(left.after(range));
                 }
             }
-            Map<Token.Mark, Long> lastRows = lastRowsBefore(starts, deadline);
+            List<Long> lastRows = deadline.await(cuts.get().lastRowsBefore(starts));
             PositionRanges.Builder earlier = new PositionRanges.Builder();
             for (int index = 0; index < starts.size(); index++) {
-                Long lastRow = lastRows.get(starts.get(index));
-                if (lastRow == null) {
-                    throw new TidewaterException(
-                            ErrorCode.UNAVAILABLE,
-                            "Neither the replicas of partition %s nor the store can tell now which rows it has had"
-                                    .formatted(starts.get(index).partition()));
-                }
+                long lastRow = lastRows.get(index);
                 if (lastRow > afters.get(index)) {
                     earlier.add(starts.get(index).partition(), afters.get(index), lastRow);
                 }
@@ -104,12 +98,5 @@ public final class ExpiredRows {
             left = earlier.build();
         }
         return count;
-    }
-
-    private Map<Token.Mark, Long> lastRowsBefore(List<Token.Mark> starts, Deadline deadline) {
-        return starts.isEmpty()
-                ? Map.of()
-                : deadline.await(cuts.get().forClient(new Token(starts, List.of())))
-                        .lastRows();
     }
 }

@@ -284,6 +284,7 @@ final class SessionVariables {
         while (parts.hasMoreTokens()) {
             tokens.add(Token.parse(parts.nextToken()));
         }
+        tokens.forEach(Token::requireHistory);
         return List.copyOf(tokens);
     }
 
