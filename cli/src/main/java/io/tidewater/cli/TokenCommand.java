@@ -7,7 +7,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "token", description = "Bring a token from an old release up to date.", subcommands = TokenCommand.Adopt.class)
+@Command(
+        name = "token",
+        description = "Bring a token from an old release up to date.",
+        subcommands = TokenCommand.Adopt.class)
 final class TokenCommand {
     private static final long TIMEOUT_MILLIS = 60_000;
 

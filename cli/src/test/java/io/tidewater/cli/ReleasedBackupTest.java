@@ -93,15 +93,15 @@ class ReleasedBackupTest {
 
     private static int countAt(TestCluster cluster, Cut cut) throws IOException {
         String adopted = cluster.api()
-                .post("/v1/tokens/adopt", Api.object().put("token", Token.of(List.of(cut)).toString()))
+                .post(
+                        "/v1/tokens/adopt",
+                        Api.object().put("token", Token.of(List.of(cut)).toString()))
                 .path("token")
                 .asText();
         return cluster.api()
                 .post(
                         "/v1/sql",
-                        Api.object()
-                                .put("sql", "SELECT count(*) FROM t")
-                                .put("at", adopted))
+                        Api.object().put("sql", "SELECT count(*) FROM t").put("at", adopted))
                 .at("/rows/0/0")
                 .asInt();
     }

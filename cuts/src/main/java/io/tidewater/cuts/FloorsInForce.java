@@ -60,11 +60,9 @@ final class FloorsInForce {
                                         .orElseThrow(() -> new TidewaterException(
                                                 ErrorCode.UNAVAILABLE, "The catalog lacks the last retention floor")))))
                 .exceptionally(failure -> {
-                    if (table.floorCount() > 0) {
-                        throw unknown("the catalog", failure);
-                    }
-                    // Only a floor of a release before 0.4.0 is not counted in the definition.
-                    return Floors.NONE;
+                    // The definition cannot show that there are none, since it counts no floor from before release
+                    // 0.4.0.
+                    throw unknown("the catalog", failure);
                 });
     }
 

@@ -42,6 +42,17 @@ class FloorsInForceTest {
         assertThatThrownBy(() -> floors(ENFORCED, cutOff(), cutOff())).hasMessageContaining("from the catalog");
     }
 
+    /** Releases before 0.4.0 did not count their floors in the definition. */
+    @Test
+    void aTableThatCountsNoFloorIsNotTakenToHaveNoneWhileItsCatalogCannotBeRead() {
+        Cluster cluster =
+                answering(Cluster.class, Map.of("state", stateWith(BEFORE).join()));
+        Catalog catalog = answering(Catalog.class, Map.of("pin", cutOff()));
+
+        assertThatThrownBy(new FloorsInForce(cluster, catalog).of(1, Deadline.afterMillis(60_000))::join)
+                .hasMessageContaining("from the catalog");
+    }
+
     @Test
     void aWatermarkHasFloorsEvenWhileNobodyAnswers() {
         Cluster cluster =

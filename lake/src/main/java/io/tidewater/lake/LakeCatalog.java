@@ -165,7 +165,11 @@ final class LakeCatalog implements Catalog {
     public OptionalLong dueFloorMicros(TableDefinition table) {
         KnownVersion known = versions.newest(table.id());
         Root.Proposal proposal = known == null ? null : known.root().proposal();
-        return proposal == null || proposal.isInForceUnder(table)
+        return known == null
+                        || proposal == null
+                        || proposal.isInForceUnder(table)
+                        || (table.floorIsDue()
+                                && !proposal.isDueUnder(known.root().table(), table))
                 ? OptionalLong.empty()
                 : OptionalLong.of(proposal.micros());
     }

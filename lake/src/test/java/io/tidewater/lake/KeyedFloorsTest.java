@@ -9,6 +9,7 @@ import io.tidewater.core.Level;
 import io.tidewater.core.Position;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Watermarks;
+import io.tidewater.lake.format.Root;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.lake.TableVersion;
@@ -97,6 +98,25 @@ class KeyedFloorsTest {
 
             assertThat(wasAnnouncedEarly).isFalse();
             assertThat(lateRowsGrace.get().hasPassed()).isTrue();
+        }
+    }
+
+    /** A leader whose catalog is behind holds rows back by the time of the proposal that it has heard of. */
+    @Test
+    void aProposalThatMayHaveBeenReplacedIsNotTakenForTheDueFloor() {
+        Root.Proposal heard = new Root.Proposal(2, 0, new long[3], 1);
+        TableDefinition announced = TABLE.withFloors(0, true);
+        TableDefinition confirmed = announced.withFloors(1, true);
+        assertThat(heard.isDueUnder(TABLE, announced)).isTrue();
+        assertThat(heard.isDueUnder(TABLE, confirmed)).isTrue();
+        assertThat(heard.isDueUnder(announced, confirmed)).isTrue();
+        assertThat(heard.isDueUnder(confirmed, announced)).isTrue();
+
+        for (TableDefinition withdrawn : List.of(announced.withFloors(0, false), confirmed.withFloors(1, false))) {
+            TableDefinition dueAgain = withdrawn.withFloors(withdrawn.floorCount(), true);
+            for (TableDefinition stored : List.of(TABLE, announced)) {
+                assertThat(heard.isDueUnder(stored, dueAgain)).isFalse();
+            }
         }
     }
 

@@ -116,7 +116,7 @@ class ErasureTest {
                 for (BiFunction<Query, Token, Query> how : List.<BiFunction<Query, Token, Query>>of(
                         (query, _) -> query,
                         (query, cut) -> query.at(cut).withoutErased(),
-                        (query, cut) -> query.since(cut).changes())) {
+                        (query, cut) -> query.since(cut).changes().withoutErased())) {
                     Function<String, Answer> answer = name ->
                             Answer.of(client.query(how.apply(Query.of(sql.replace("@", name)), early.get(name))));
                     assertThat(answer.apply(table).differenceFrom(answer.apply(twin), false))
@@ -124,6 +124,9 @@ class ErasureTest {
                             .isEmpty();
                 }
                 assertExpired(Query.of(sql.replace("@", table)).at(early.get(table)));
+                assertExpired(Query.of(sql.replace("@", table))
+                        .since(early.get(table))
+                        .changes());
             }
         };
 

@@ -251,7 +251,10 @@ final class InProcessCluster implements AutoCloseable {
 
     /** The token with this cluster's history. */
     String adopt(String token) {
-        return post(0, "/v1/tokens/adopt", Map.of("token", token)).ok().get("token").asText();
+        return post(0, "/v1/tokens/adopt", Map.of("token", token))
+                .ok()
+                .get("token")
+                .asText();
     }
 
     long metric(int node, String name) {

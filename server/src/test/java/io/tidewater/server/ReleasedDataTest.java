@@ -74,7 +74,14 @@ class ReleasedDataTest {
             assertThat(rowsOf(cluster, "SELECT sum(n) FROM daily")).isEqualTo("[[" + rows + "]]");
             assertThat(rowsOf(cluster, "SELECT id FROM t WHERE matches(label, 'word7')"))
                     .isEqualTo("[[7]]");
-            assertThat(cluster.post(1, "/v1/sql", Map.of("sql", "SELECT count(note) FROM t", "at", List.of(cluster.adopt(durableCut))))
+            assertThat(cluster.post(
+                                    1,
+                                    "/v1/sql",
+                                    Map.of(
+                                            "sql",
+                                            "SELECT count(note) FROM t",
+                                            "at",
+                                            List.of(cluster.adopt(durableCut))))
                             .ok()
                             .get("rows")
                             .toString())

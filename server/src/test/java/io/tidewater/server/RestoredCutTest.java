@@ -1,20 +1,20 @@
 package io.tidewater.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tidewater.client.Query;
 import io.tidewater.client.TidewaterClient;
-import java.sql.Connection;
-import java.sql.Statement;
-import java.sql.SQLException;
-import java.sql.DriverManager;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.tidewater.client.TokenSet;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Position;
 import io.tidewater.core.Token;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -96,7 +96,8 @@ class RestoredCutTest {
                 .get("cut")
                 .asText();
 
-        for (String from : List.of(durableCut, Token.of(start.cuts()).inHistory(firstHistory()).toString())) {
+        for (String from : List.of(
+                durableCut, Token.of(start.cuts()).inHistory(firstHistory()).toString())) {
             for (String end : List.of(result, cuts.getFirst())) {
                 assertThat(count(Map.of("since", List.of(from), "at", List.of(end))))
                         .isZero();
@@ -119,7 +120,9 @@ class RestoredCutTest {
     @Test
     void aCutWithoutItsLastRowsIsAdoptedAfterARestoreOnItsHoldersWord() {
         String bare = withPositionsAlone(cuts.getFirst());
-        assertThat(post("/v1/tokens/adopt", Map.of("token", bare)).error(400, "INVALID_TOKEN").toString())
+        assertThat(post("/v1/tokens/adopt", Map.of("token", bare))
+                        .error(400, "INVALID_TOKEN")
+                        .toString())
                 .contains("--surviving-rows");
 
         String adopted = post("/v1/tokens/adopt", Map.of("token", bare, "surviving_rows", true))
@@ -127,7 +130,8 @@ class RestoredCutTest {
                 .get("token")
                 .asText();
 
-        assertThat(Token.parse(adopted).lastRows()).isEqualTo(Token.parse(cuts.getFirst()).lastRows());
+        assertThat(Token.parse(adopted).lastRows())
+                .isEqualTo(Token.parse(cuts.getFirst()).lastRows());
         assertStandsForTheFirstRow(adopted);
     }
 
@@ -214,8 +218,10 @@ class RestoredCutTest {
                 }
                 post("/v1/wait", Map.of("tokens", token, "stage", "durable")).error(400, "INVALID_TOKEN");
                 post("/v1/progress", Map.of("tokens", token)).error(400, "INVALID_TOKEN");
-                assertThatThrownBy(() -> client.query(Query.of(COUNT).after(token))).hasMessageContaining(advice);
-                assertThatThrownBy(client.whenReached("durable", List.of(token))::join).hasMessageContaining(advice);
+                assertThatThrownBy(() -> client.query(Query.of(COUNT).after(token)))
+                        .hasMessageContaining(advice);
+                assertThatThrownBy(client.whenReached("durable", List.of(token))::join)
+                        .hasMessageContaining(advice);
                 assertThat(count(Map.of("at", cluster.adopt(token.toString())))).isEqualTo(3);
             }
         }
@@ -225,7 +231,8 @@ class RestoredCutTest {
     void adoptionPassesNeitherLostRowsNorAnotherHistory() {
         Token lostRows = Token.parse(cutOfLostRows).inHistory(Token.NO_HISTORY);
         for (Token token : List.of(lostRows, Token.parse(cutOf(COUNT)).inHistory(7))) {
-            post("/v1/tokens/adopt", Map.of("token", token, "surviving_rows", true)).error(410, "POSITION_LOST");
+            post("/v1/tokens/adopt", Map.of("token", token, "surviving_rows", true))
+                    .error(410, "POSITION_LOST");
         }
     }
 

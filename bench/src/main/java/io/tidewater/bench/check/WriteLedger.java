@@ -122,11 +122,12 @@ public final class WriteLedger {
     public Token token() {
         long[] positions = acknowledged.snapshot();
         return new Token(
-                IntStream.range(0, positions.length)
-                        .filter(partition -> positions[partition] != Position.NONE)
-                        .mapToObj(partition -> new Token.Mark(tableId, partition, positions[partition]))
-                        .toList(),
-                List.of()).inHistory(historyId);
+                        IntStream.range(0, positions.length)
+                                .filter(partition -> positions[partition] != Position.NONE)
+                                .mapToObj(partition -> new Token.Mark(tableId, partition, positions[partition]))
+                                .toList(),
+                        List.of())
+                .inHistory(historyId);
     }
 
     /** Waits until every batch recorded so far has been acknowledged or has failed. False if any has ever failed. */

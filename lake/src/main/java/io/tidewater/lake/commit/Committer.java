@@ -312,7 +312,8 @@ public final class Committer implements AutoCloseable {
         if (mustFence && !hasFenced) {
             hasFenced = writer.fencePredecessors(Deadline.afterMillis(timeoutMillis));
             if (!hasFenced) {
-                submit(new TableUpdate.Define(table));
+                // It changes no row, but always makes a version.
+                submit(new TableUpdate.RotateSnapshots());
             }
         }
     }

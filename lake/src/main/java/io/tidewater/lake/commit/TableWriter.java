@@ -91,6 +91,8 @@ public final class TableWriter {
     /** As this writer last left it, or null if it must be read. */
     private TableStore.@Nullable Head lastHead;
 
+    private boolean hasCommitted;
+
     public TableWriter(long tableId, NodeCatalog catalog, LakeSettings settings, long incarnation, long term) {
         this(tableId, catalog, settings, incarnation, term, _ -> Seen.NOTHING);
     }
@@ -298,22 +300,25 @@ public final class TableWriter {
             return null;
         }
         lastHead = after;
+        hasCommitted = true;
         catalog.adopt(next.root(), next.manifests());
         return new Result(next.root().version(), taken, next.retired(), Set.of());
     }
 
     /**
      * Puts this writer's term into the pointer as its last commit left it, so that no earlier committer's PUT can land any more. Returns
-     * false if the table has moved on, so that another commit must come first.
+     * false if a new version must come first: the table has moved on, or the pointer has this term from an earlier run of this node.
+     * Writing the same bytes again would leave its ETag as it is.
      */
     boolean fencePredecessors(Deadline deadline) {
         TableStore.Head head = Objects.requireNonNull(lastHead);
         Pointer own = pointerTo(head.pointer().commit(), head);
-        if (!own.equals(head.pointer())) {
-            lastHead = null;
-            TableStore.Head after = store.swap(tableId, head, own, deadline);
-            lastHead = after.pointer().equals(own) ? after : null;
+        if (own.equals(head.pointer())) {
+            return hasCommitted;
         }
+        lastHead = null;
+        TableStore.Head after = store.swap(tableId, head, own, deadline);
+        lastHead = after.pointer().equals(own) ? after : null;
         return lastHead != null;
     }
 

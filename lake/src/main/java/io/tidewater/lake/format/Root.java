@@ -64,6 +64,19 @@ public record Root(
         public boolean isInForceUnder(TableDefinition table) {
             return number <= table.floorCount();
         }
+
+        /**
+         * For one that a version with the {@code stored} definition has, of a table with a primary key: whether it must be the floor
+         * that is due in the {@code published} one. It takes a revision to replace a proposal, so it is if its own steps explain them all.
+         */
+        public boolean isDueUnder(TableDefinition stored, TableDefinition published) {
+            return published.revision() - stored.revision() <= Math.max(0, stepsIn(published) - stepsIn(stored));
+        }
+
+        /** Announcing is the first, and confirming the second. */
+        private long stepsIn(TableDefinition table) {
+            return table.floorIsDue() ? table.floorCount() - (number - 2) + 1 : 0;
+        }
     }
 
     /** Releases before 0.3.0 stored one floor without positions, and applied it to every row. */

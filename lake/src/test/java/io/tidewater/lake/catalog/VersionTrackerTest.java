@@ -111,6 +111,24 @@ class VersionTrackerTest {
         }
     }
 
+    @Test
+    void norCanThatOfItsOwnEarlierRunInTheSameTerm(@TempDir Path directory) {
+        try (LakeCluster cluster = new LakeCluster(directory, 2, Tables.readings(1))) {
+            cluster.writeDurably(0, 1);
+            String key = ObjectKeys.pointer(Tables.ID);
+            ObjectStore.Versioned before =
+                    cluster.store.get(key, LakeCluster.deadline()).orElseThrow();
+            cluster.restartInIncarnation(cluster.state().incarnation());
+            cluster.nodes().forEach(node -> node.cluster().featureLevel = 6);
+            cluster.publish();
+
+            awaitVouch(cluster, 0);
+
+            assertThat(cluster.store.putIf(key, before.bytes(), before.etag(), LakeCluster.deadline()))
+                    .isEmpty();
+        }
+    }
+
     private static void awaitVouch(LakeCluster cluster, int committer) {
         LakeCluster.await(
                 "it vouches",

@@ -1,6 +1,5 @@
 package io.tidewater.server.api;
 
-import io.tidewater.server.service.TokenAdoption;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
@@ -21,6 +20,7 @@ import io.tidewater.server.http.Json;
 import io.tidewater.server.http.RequestArguments;
 import io.tidewater.server.service.KafkaTokens;
 import io.tidewater.server.service.Services;
+import io.tidewater.server.service.TokenAdoption;
 import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;

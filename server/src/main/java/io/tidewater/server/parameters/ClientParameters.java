@@ -1,8 +1,8 @@
 package io.tidewater.server.parameters;
 
-import io.tidewater.core.Token;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.server.format.TextValues;
 import io.tidewater.server.postgres.session.UnrolledStatement;

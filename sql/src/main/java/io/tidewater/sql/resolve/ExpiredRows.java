@@ -3,10 +3,8 @@ package io.tidewater.sql.resolve;
 import io.tidewater.columns.filter.PositionSet;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
-import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
@@ -20,7 +18,6 @@ import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
