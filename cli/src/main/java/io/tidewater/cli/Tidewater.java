@@ -53,6 +53,7 @@ public final class Tidewater {
             FollowCommand.class,
             WatermarksCommand.class,
             WaitCommand.class,
+            TokenCommand.class,
             Bench.class,
             BenchHistory.class,
             BenchReads.class,

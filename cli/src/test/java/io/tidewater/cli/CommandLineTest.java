@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.cli.TestCluster.Result;
 import io.tidewater.cli.api.Http;
+import io.tidewater.core.Token;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,6 +34,8 @@ class CommandLineTest {
                     .isEqualTo(rows);
             assertThat(succeed(cluster, "sql", select)).contains("a; b", "NULL");
             assertThat(succeed(cluster, "wait", token, "--stage", "durable")).contains("true");
+            String unnamed = Token.parse(token).inHistory(Token.NO_HISTORY).toString();
+            assertThat(succeed(cluster, "token", "adopt", unnamed).strip()).isEqualTo(token);
             assertThat(succeed(cluster, "watermarks", "notes", "--format", "table"))
                     .contains("replicated", "durable");
             assertThat(succeed(cluster, "status")).contains("n3", "serving", "headroom_s", "notes");

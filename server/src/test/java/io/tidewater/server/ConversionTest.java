@@ -150,7 +150,8 @@ class ConversionTest {
         }
         assertThat(rows(Query.of("SELECT id, _sign FROM " + old.table())
                         .since(BEFORE.get(old))
-                        .changes()))
+                        .changes()
+                        .withoutErased()))
                 .isEqualTo(old.kind == Kind.ERASE ? "[]" : "[[" + old.taken + ", -1]]");
     }
 

@@ -38,14 +38,15 @@ class SinceExpiryTest {
             "SELECT sum(wh)::INTEGER FROM r",
             "SELECT sum(wh)::INTEGER FROM daily",
             "SELECT sum(wh)::INTEGER FROM r WHERE matches(note, 'fuse')");
-    private static final LocalDate TODAY = LocalDate.now(ZoneOffset.UTC);
     private static final int EXPIRED_AGE = 40;
 
     private static InProcessCluster cluster;
     private static TidewaterClient client;
+    private static LocalDate today;
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
+        today = LocalDate.now(ZoneOffset.UTC);
         cluster = new InProcessCluster(directory, Map.of());
         client = cluster.client().build();
     }
@@ -78,7 +79,7 @@ class SinceExpiryTest {
                 assertThat(rows(read.withoutExpired())).isEqualTo("[[5]]");
             }
         }
-        String recent = "SELECT wh FROM r WHERE ts >= '%s'".formatted(TODAY.minusDays(5));
+        String recent = "SELECT wh FROM r WHERE ts >= '%s'".formatted(today.minusDays(5));
         assertThat(rows(Query.of(recent).since(start).changes())).isEqualTo("[[5]]");
 
         Map<String, Object> request = Map.of("sql", SUMS.getFirst(), "since", start.toString(), "changes", true);
@@ -226,7 +227,7 @@ class SinceExpiryTest {
     }
 
     private static void insert(int id, int ageDays, int wh) {
-        run("INSERT INTO r VALUES (%s, '%s', %s, 'fuse')".formatted(id, TODAY.minusDays(ageDays), wh));
+        run("INSERT INTO r VALUES (%s, '%s', %s, 'fuse')".formatted(id, today.minusDays(ageDays), wh));
     }
 
     /** The floor covers every position so far. */
