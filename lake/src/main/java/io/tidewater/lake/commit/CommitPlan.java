@@ -98,6 +98,7 @@ public final class CommitPlan {
             case TableUpdate.Relist(String manifest) -> layout.rewrite(manifest);
             case TableUpdate.Fold fold -> fold(fold);
             case TableUpdate.Condemn(long belowVersion) -> condemn(belowVersion);
+            case TableUpdate.Fence() -> true;
             case TableUpdate.RotateSnapshots rotate -> {
                 rotation = rotate;
                 yield true;

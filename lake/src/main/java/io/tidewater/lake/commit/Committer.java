@@ -312,8 +312,7 @@ public final class Committer implements AutoCloseable {
         if (mustFence && !hasFenced) {
             hasFenced = writer.fencePredecessors(Deadline.afterMillis(timeoutMillis));
             if (!hasFenced) {
-                // It changes no row, but always makes a version.
-                submit(new TableUpdate.RotateSnapshots());
+                submit(new TableUpdate.Fence());
             }
         }
     }

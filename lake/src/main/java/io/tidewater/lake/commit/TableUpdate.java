@@ -25,6 +25,7 @@ public sealed interface TableUpdate {
                     Expire _,
                     Relist _,
                     Condemn _,
+                    Fence _,
                     RotateSnapshots _,
                     EndSnapshots _ -> List.of();
         };
@@ -78,6 +79,9 @@ public sealed interface TableUpdate {
 
     /** Swaps a run of state files for others that add up to the same. */
     record Fold(List<Root.StateFile> folded, List<Root.StateFile> replacement) implements TableUpdate {}
+
+    /** Makes a version without changes, so that no PUT of the pointer that is under way can land. */
+    record Fence() implements TableUpdate {}
 
     /** Closes the table to objects whose basis is below this version, so that those it lacks can be deleted. */
     record Condemn(long belowVersion) implements TableUpdate {}
