@@ -75,6 +75,21 @@ class DuckEngineTest {
         }
     }
 
+    /** Below the join, each key's product would overflow before it meets a zero. */
+    @Test
+    void anAggregateIsNotMovedBelowAJoin(@TempDir Path directory) {
+        Path file = directory.resolve("rows.parquet");
+        rows(
+                "COPY (SELECT i %% 150 AS k, k %% 7 AS n, k %% 2 AS g FROM range(6000) t(i)) TO '%s'".formatted(file),
+                Map.of());
+
+        assertThat(rows(
+                        "SELECT product(b.n) FROM read_parquet('%1$s') a JOIN read_parquet('%1$s') b USING (k) GROUP BY a.g"
+                                .formatted(file),
+                        Map.of()))
+                .containsExactly(List.of(0.0), List.of(0.0));
+    }
+
     @Test
     void theTopRowsOfAPartOfAFileAreFound(@TempDir Path directory) {
         Path file = directory.resolve("rows.parquet");

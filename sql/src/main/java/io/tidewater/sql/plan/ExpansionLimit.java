@@ -20,6 +20,9 @@ final class ExpansionLimit {
 
     /** Macros that use an argument more than once. */
     private static final Set<String> COPYING = Set.of(
+            "date_trunc",
+            "datetrunc",
+            "regexp_matches",
             "nullif",
             "fdiv",
             "fmod",

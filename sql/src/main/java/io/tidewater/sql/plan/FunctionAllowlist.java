@@ -60,7 +60,9 @@ public final class FunctionAllowlist {
 
     static Query apply(Query query, SqlDialect dialect) {
         query.blocks().forEach(ExpansionLimit::check);
-        return withoutSchemas(keepNames(query)).rewrite(block -> {
+        Query named = withoutSchemas(keepNames(query));
+        // The translator adds PostgreSQL's intervals rightly.
+        return (dialect == SqlDialect.POSTGRES ? named : MixedIntervals.apply(named)).rewrite(block -> {
             if (block.body() instanceof Select select) {
                 select.from().nodes(Relation.TableFunction.class).forEach(FunctionAllowlist::checkTableFunction);
             }

@@ -279,9 +279,11 @@ public final class Planner {
         List<ResultColumn> columns =
                 shape.statement().withPostgresTypes(binder.describe(query).columns());
         shape.statement().clockWords().refuseMade(query, columns, binder);
-        Query filtered = InnerFilters.apply(LateConversions.apply(query, sources, binder), sources)
+        Query filtered = InnerFilters.apply(
+                        LateConversions.apply(RepeatedKeys.apply(query, binder), sources, binder), sources)
                 .rewriteExpressions(Planner::narrowExists);
-        return new Bound(filtered, sources, columns, binder);
+        return new Bound(
+                FaultyJoins.apply(FaultyExpressions.apply(FaultyBlocks.apply(filtered))), sources, columns, binder);
     }
 
     private Plan plan(Shape shape, Arguments arguments, Deadline deadline) {

@@ -10,7 +10,6 @@ import io.tidewater.sql.tree.Order;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
-import io.tidewater.sql.tree.SqlPrinter;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -84,7 +83,7 @@ final class WholeRows {
         UnaryOperator<Expr> inKey = key -> isItem && isAlias(key) ? key : change.apply(key);
         boolean isGrouped = select.groupBy().keys().stream().anyMatch(this::isAlias);
         Select changed = select.withItems(select.items().stream()
-                        .map(item -> keepName(item, change))
+                        .map(item -> item.namedBefore(change))
                         .toList())
                 .mapExpressions(change);
         List<Expr> distinctOn = select.distinctOn();
@@ -118,16 +117,6 @@ final class WholeRows {
         return changed instanceof Expr.Subquery subquery
                 ? subquery.withQuery(spellOut(subquery.query(), ctes, false))
                 : changed;
-    }
-
-    private static Item keepName(Item item, UnaryOperator<Expr> change) {
-        Expr value = item.value();
-        if (!item.name().isEmpty()
-                || value.contains(Expr.Star.class::isInstance)
-                || change.apply(value).equals(value)) {
-            return item;
-        }
-        return new Item(value, item.columnName().isEmpty() ? SqlPrinter.display(value) : item.columnName());
     }
 
     private boolean hasColumn(List<Relation> relations, List<Query.Cte> ctes) {

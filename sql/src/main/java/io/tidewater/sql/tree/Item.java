@@ -15,6 +15,16 @@ public record Item(Expr value, String name) {
                 .toList();
     }
 
+    /** DuckDB names a column after its expression, so one that this change would alter gets its name now. */
+    public Item namedBefore(UnaryOperator<Expr> change) {
+        if (!name.isEmpty()
+                || value.contains(Expr.Star.class::isInstance)
+                || change.apply(value).equals(value)) {
+            return this;
+        }
+        return new Item(value, columnName().isEmpty() ? SqlPrinter.display(value) : columnName());
+    }
+
     /** The name that a select item's column has, or empty if DuckDB makes one up. */
     public String columnName() {
         return name.isEmpty() && value instanceof Expr.Name column

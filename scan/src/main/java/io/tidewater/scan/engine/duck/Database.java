@@ -38,6 +38,7 @@ final class Database {
             session.command("SET GLOBAL max_temp_directory_size = '" + spillBytes + "B'");
             session.command("SET GLOBAL TimeZone = 'UTC'");
             session.command("SET GLOBAL Calendar = 'gregorian'");
+            MendingMacros.create(session);
             InputFunction.register(database, session.connection(), callbacks);
             RangeFunction.register(session.connection(), callbacks);
             PositionSetFunction.register(session.connection(), callbacks);
@@ -107,8 +108,8 @@ final class Database {
                 // Cached files are sparse and fill in later, so DuckDB must not remember what it read from them.
                 Map.entry("enable_external_file_cache", "false"),
                 // The first scans a window's input twice, which a stream cannot give. The second fails on a filter of
-                // file_row_number, by which a part of a file is read.
-                Map.entry("disabled_optimizers", "window_self_join,late_materialization"),
+                // file_row_number, by which a part of a file is read. The third can lose a decimal sum's scale.
+                Map.entry("disabled_optimizers", "window_self_join,late_materialization,partial_aggregate_pushdown"),
                 // Otherwise one query that trips an assertion would fail all later ones.
                 Map.entry("disable_database_invalidation", "true"));
     }

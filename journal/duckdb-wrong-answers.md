@@ -1,0 +1,114 @@
+# Wrong answers that come from DuckDB
+
+**Problem.** A tester (a model) ran DuckDB's later test files against our 2.0.0, and found seven kinds of everyday SQL with wrong answers. Two of them made a DELETE take rows that did not match.
+Our own comparisons could not see any of this, since their judge was the same DuckDB with the same optimizer.
+
+**Decision.** Take 2.0.1, the newest release. Keep each remaining fault from DuckDB by the narrowest rewrite that is sound, and refuse no SQL. Add judges that do not share the optimizer.
+
+## What 2.0.1 changed
+
+It mends five of the seven, the LEFT form of the overlap join, the LATERAL aggregate with ORDER BY, and the text of 2^81. We had expected to guard the last two ourselves.
+
+It broke two assumptions of ours. It no longer works out a LIMIT as it binds, which `LateConversions` used to try a constant; `range()` does that now. And it proves that `x % 7 = 8` is false, so the tests' endless query ended at once.
+
+| What crosses a rolling upgrade | Finding |
+|---|---|
+| Partial rows of aggregates, and views' pieces | They are plain SQL values, never DuckDB's states |
+| `hash()`, by which nodes divide rows and a DELETE proves its rows | The same for scalar types. A test now pins it |
+| Guards | Rewrites use only functions that 2.0.0 has, so an old node can run them. An old node still gives its old wrong answers, also in the fragments that it runs for a new one |
+| Views built by 2.0.0 | They may hold wrong values, and have to be made again |
+| Stored conditions | Plain ones compare one column with constants. Two such constants that differ only in `30 DAY` and `1 MONTH`, or a text of level 5 that met one of the faults, now take the rows that were meant. We found no way to keep the old, wrong rows |
+
+## How the faults were found
+
+1,573 test files on queries had changed between 2.0.1 and DuckDB's main branch of 31 December 2026. A throwaway runner gave their 16,628 queries to our library with our settings, and tried each mismatch again without each optimizer.
+53 files had a mismatch that the optimizer caused, and 226 had another. Most of those are new features, sequences, other time zones or types that we do not allow. A second pass over 176 files that write Parquet found nothing more.
+Slow test files, and those that need data files or other extensions, were not run. Errors, of which 385 were internal ones, were not followed up.
+
+### Guarded
+
+Each has a statement in `duckdb-faults.txt` or `DuckEngineTest`, which was wrong without its guard.
+
+| DuckDB's fix | Fault | Guard |
+|---|---|---|
+| `9bfc45a9d48`, `896e9932939` | A SEMI or ANTI join of two inequalities and a further condition loses rows and NULLs | `FaultyJoins` |
+| `f5c1733d0b2`, `1c1610f7b04` | After a subquery in an outer join's ON, a join without an equality reads the wrong columns | `FaultyJoins` puts a join with one row between them. In 1,800 combinations of joins, 38 to 48 were wrong and over 260 failed without it, and none with it |
+| `5ab7a94a118` | `date_trunc('hour', a_date)` in a comparison | `MendingMacros` |
+| `b0281f2a0a6` | `date_sub` of months is bounded by a file's first and last time | `MendingMacros` |
+| `782fbe7b434` | `(?:)` in a pattern acts as an anchor | `MendingMacros` |
+| `5710880cf22` | `a_timestamptz - INTERVAL '1 month 1 hour'` takes the hour first, and can miss by days | `MixedIntervals`, if the interval is written beside the time. The PostgreSQL port was right |
+| `4a108f2e878`, `b6cc6f52d6b`, `f73b7955116` | One key of GROUP BY in two spellings; several empty grouping sets | `RepeatedKeys` |
+| `a310298318b` | The first row of each group of a join shows the key for a window's column | `FaultyExpressions` |
+| `5ec4842ba32` | `IN` with a subquery among its elements drops rows | `FaultyExpressions` |
+| `e1a2fe38c14` | A high `approx_quantile` of negative values is 0 | `FaultyExpressions`, if the fractions are constants |
+| `ed14bca899e`, `39f71b49731`, `6ee90655a61` | `arg_min_nulls_last` and its twin; `quantile(... ORDER BY x DESC)`; `rank(ORDER BY x)` outside its frame | `FaultyExpressions` |
+| `80aee1d387d` | A cast to TIMETZ is bounded by a file's first and last time | `FaultyExpressions` |
+| `7e20e7fc6e9`, `ebbef0460e8` | Two `random()` in a WHERE are one; a random filter moves below an `unnest` | `FaultyBlocks` |
+| `1806fd54440`, `27631ae488c` | DISTINCT sees only the first field of an unnested struct; a LIMIT on a union in a recursion | `FaultyBlocks` |
+| `19f15b91081`, `f975ffbb96e` | An aggregate that is moved below a join makes a decimal sum 100 times too large, or a `product` NaN | `partial_aggregate_pushdown` is off. Only the second could be shown on Parquet |
+
+### Out of reach
+
+| Why | Faults |
+|---|---|
+| The engine's zone is UTC | `date_trunc`, `date_diff` and casts where the clocks change |
+| No such type or function | UNION, VARIANT, BIGNUM, TIME_NS, sequences, `USING KEY`, `EXPORT_STATE`, `JOIN BY` |
+| The engine has no tables | Row group pruning, indexes, transactions, ILIKE on a column known to be ASCII |
+| Not with our settings or calls | IEJoin with `IS NOT DISTINCT FROM` (`prefer_range_joins`), window self-joins, scans that filter on `filename` |
+| Guarded earlier | Outer ASOF joins, `least` and `greatest` of intervals |
+
+### Reachable, and not guarded
+
+These need rare syntax or extreme values. A guard would have to know types, or replace the function. Look at them again with the next release.
+
+| DuckDB's fix | Fault |
+|---|---|
+| `5710880cf22` | The same interval of months and hours, if it comes as a column, a subquery or a parameter, or is the step of `range` |
+| `9ee2271f31b` | `median` and `quantile_cont` of a DECIMAL of 16 to 18 digits can be off in the last ones |
+| `8cc761c6353`, `ccbf1f45d43`, `94a94435f44`, `0c65d29ae34` | `lead` and `lag` with both an ORDER BY of their own and IGNORE NULLS; `fill` of TINYINT; a running `list` of fixed arrays |
+| `969d33d9df5`, `ae08bafd775`, `422942ddb83` | ORDER BY beside an unnested struct; `unnest` of an aggregate in a correlated subquery; `COLUMNS(lambda ...)` over FULL JOIN USING |
+| `f49305aecde`, `e03aca01813`, `dfb65d6d153`, `9db5b3dab15` | Collations with ANY and ALL, with a filter above EXCEPT, in an aggregate's ORDER BY, and in `prefix` and `suffix` |
+| `a4367d99c64`, `8bbc6e9fcd0`, `3b6384fe040` | The parser: `a IN (b IN (SELECT ...))`, two WITH clauses on one query, and `~` before another operator |
+| `a7ceaafaf0c`, `c14062d5e48`, `7439f6a7953`, `a7c4f8ccfc6` | Casts of infinite times and of years past 294,000 in a comparison; quarters before the year 1; TIMESTAMP_NS to TIMESTAMP_S |
+| `173319b3334`, `3c1e71c80a0` | `'0.0000000001234e10'` as a DECIMAL; `strptime` with a list of formats of which only some have an offset |
+| `7c5445c3774`, `f75023d839a`, `6f485c957b6` | Intervals that compare as equal: inside constant structs, in `entropy`, and in `min(x, n)` |
+| `52b59b7729e`, `d216a4f94a7`, `f612bbf8efb`, `2ac1f8d2778`, `dff7d2cab96`, `b9a4326224b` | `json_merge_patch` of a non-object; a JSON key of digits in brackets; `regexp_extract` with option `k`; `strip_accents` with a zero byte; a field of a NULL from `list_select`; the text of `-nan` |
+
+The sign of a floating-point zero can also change in a join or a correlated subquery. To SQL they are one value.
+
+## What the guards cost
+
+Plain DuckDB on four shared cores, with 5M rows of Parquet. Each figure is the best and the worst of three runs, in ms.
+
+| Query | Before | Chosen | Rejected |
+|---|---|---|---|
+| A filter on `date_trunc('month', a_date)` | 7-13 | 6, casting only for parts below a day | 86-169, always casting |
+| A filter on `date_trunc('day', ts)` | 8-11 | 9-10 | 29-40 without `expression_rewriter` |
+| `sum(date_sub(...))` | 122-133 | 123-139 | |
+| `regexp_matches` | 139-147 | 136-146 | |
+| The latest row of 20,000 meters | 128-140 | The same. It is rewritten only beside a join and a second window | 615-713 without `top_n_window_elimination` |
+| A sum by a joined table's column | 36-38 | 42-48 without `partial_aggregate_pushdown` | 54-61 without `statistics_propagation` |
+| Inner overlap join, 50,000 rows a side | 67-81 | The same | 9,316 with nested loops only (one run) |
+| ANTI overlap join with a further condition, 20,000 rows a side (one run) | 50, wrong | 40 | 5,400 by NOT EXISTS |
+| The same as a SEMI join (one run) | 50, wrong | **5,400** by EXISTS | |
+
+`merge_join_threshold` looked like the switch for IEJoin, but SEMI and ANTI joins ignore it. We then sent both through EXISTS, believing that it would use an inner IEJoin. It does not: DuckDB plans a
+correlated subquery as a WITH query, and uses no IEJoin inside one. That makes EXISTS safe, and quadratic. ANTI has a fast form that is right. SEMI has none, so it now costs what the same question as `WHERE EXISTS` always did.
+
+Replacing the operator `TIMESTAMPTZ + INTERVAL` through the C API works, and would catch every interval. We dropped it, since stored DELETEs hold such constants, and would have taken other rows after the upgrade.
+
+## The new judges
+
+`test_random_queries.py` draws joins of every kind, subqueries, views, WITH queries, groups, windows, times, and conditions of DELETE. It sends them to a running cluster, and compares with PostgreSQL 18, and with DuckDB without its optimizer.
+
+The second judge shares three faults that lie outside the optimizer: subqueries in ON, mixed intervals, and repeated keys. It reported our right answers as wrong, so only PostgreSQL judges those forms.
+
+On the last release, with DuckDB 2.0.0:
+
+| Judge | Wrong | Seeds |
+|---|---|---|
+| PostgreSQL, queries | 30 of 300 | 0, 18, 25, 38, 41, 44, 50, 68, 78, 83, 88, 94, 99, 110, 112, 132, 145, 151, 152, 166, 202, 205, 210, 227, 244, 250, 261, 263, 265, 279 |
+| DuckDB, queries | 28 of 300 | 24, 25, 38, 41, 50, 65, 88, 92, 94, 99, 110, 132, 145, 148, 151, 152, 202, 205, 210, 212, 227, 244, 261, 263, 265, 271, 279, 286 |
+| Each, DELETE | 3 of 12 | 8, 9, 11 |
+
+20,000 seeds on a plain 2.0.1 that read Parquet found only the overlap join (235 times) and the hour of a date (42 times).
