@@ -52,7 +52,6 @@ public final class LogNode {
     private final Trimmer trimmer;
     private final WriteAdmission admission;
     private final Sequencer sequencer;
-    private final BatchSearches searches;
     private final RecoveryWriteQueue recoveryQueue;
     private final LeaderPositionProver prover;
     private final FollowerTailSync tailSync;
@@ -102,8 +101,7 @@ public final class LogNode {
         recoveries = new Recoveries(context, partitions, leaders);
         trimmer = new Trimmer(wal, backlog, limits.backlogBytes(), limits.windowBytes(), limits.segmentBytes());
         admission = new WriteAdmission(context, leaders, trimmer, metrics);
-        searches = new BatchSearches(context);
-        sequencer = new Sequencer(context, admission, searches, metrics);
+        sequencer = new Sequencer(context, admission, metrics);
         recoveryQueue = new RecoveryWriteQueue(context);
         prover = new LeaderPositionProver(context, partitions);
         tailSync = new FollowerTailSync(context, partitions, admission::fill);
@@ -353,7 +351,6 @@ public final class LogNode {
     public void stop() {
         partitions.all().forEach(LocalPartition::stopLeading);
         recoveryQueue.abandon();
-        searches.abandon();
         prover.abandon();
         vouching.abandon();
     }
@@ -373,7 +370,6 @@ public final class LogNode {
             return;
         }
         leaders.tick(now);
-        searches.tick();
         prover.tick();
         recoveries.wake();
         context.backlog().producers().step(partitions.replicas());
@@ -398,7 +394,6 @@ public final class LogNode {
         return context.wal().end() == seenWalEnd
                 && tickedMillis - writtenMillis > LogTiming.SILENCE_MILLIS
                 && recoveries.isIdle()
-                && searches.isIdle()
                 && prover.isIdle()
                 && vouching.isIdle()
                 && leaders.isIdle();

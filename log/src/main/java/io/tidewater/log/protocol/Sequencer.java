@@ -22,6 +22,7 @@ import io.tidewater.spi.log.Tenure;
 import io.tidewater.spi.node.Metrics;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,13 +41,11 @@ final class Sequencer {
 
     private final LogContext context;
     private final WriteAdmission admission;
-    private final BatchSearches searches;
     private final LongAdder rowsWritten;
     private final LongAdder batchesWritten;
     private final LongAdder duplicates;
 
-    Sequencer(LogContext context, WriteAdmission admission, BatchSearches searches, Metrics metrics) {
-        this.searches = searches;
+    Sequencer(LogContext context, WriteAdmission admission, Metrics metrics) {
         this.context = context;
         this.admission = admission;
         this.rowsWritten = metrics.counter("log_rows_total", "Rows that this node has sequenced as leader");
@@ -238,15 +237,15 @@ final class Sequencer {
             refuse(leadership, writer, unknown(request, generation, writer.producer), call);
         } else {
             // The state no longer tells these generations apart, as after an upgrade, but each record names its own.
-            searches.find(leadership, request.producer(), request.sequence(), call, found -> {
-                if (found.generation() <= generation && !mayBeReissued) {
-                    reportWritten(leadership, writer, request, call);
-                } else if (found.generation() > generation && found.isExact()) {
-                    reportFenced(leadership, writer, request, call);
-                } else {
-                    refuse(leadership, writer, unknown(request, generation, writer.producer), call);
-                }
-            });
+            Replica replica = leadership.partition.replica;
+            OptionalLong found = replica.findBatch(request.producer(), request.sequence());
+            if (found.isPresent() && replica.read(found.getAsLong()).origin().generation() > generation) {
+                reportFenced(leadership, writer, request, call);
+            } else if (found.isPresent() && !mayBeReissued) {
+                reportWritten(leadership, writer, request, call);
+            } else {
+                refuse(leadership, writer, unknown(request, generation, writer.producer), call);
+            }
         }
     }
 
@@ -268,19 +267,21 @@ final class Sequencer {
             return;
         }
         WriteStatus fenced = notWritten(leadership, writer, request);
-        long record = writer.lastRecord;
         boolean wouldWait = request.settlesAttempts() && request.needsDurable(false) && fenced.level() != Level.DURABLE;
-        if (wouldWait && writer.generationRecord == 0) {
-            searches.findAny(
-                    leadership,
-                    request.producer(),
-                    writer.lastUntrackedRecord,
-                    call,
-                    isAny -> hold(
-                            leadership, record, call, isAny ? fenced : fenced.withLevel(Level.DURABLE), null, false));
-        } else {
-            hold(leadership, record, call, fenced, null, false);
-        }
+        boolean isDurable =
+                wouldWait && writer.generationRecord == 0 && isRaisedDurably(leadership, writer, request.producer());
+        hold(leadership, writer.lastRecord, call, isDurable ? fenced.withLevel(Level.DURABLE) : fenced, null, false);
+    }
+
+    /** For a generation that this leader has not seen raised. A fence did that, or else the generation's first batch. */
+    private static boolean isRaisedDurably(Leadership leadership, Writer writer, String name) {
+        Replica replica = leadership.partition.replica;
+        ProducerStateEntry producer = writer.producer;
+        long record = replica.findFence(name, producer.generation())
+                .orElseGet(() -> replica.findBatch(
+                                name, producer.tenureOf(producer.nextSequence()).firstSequence())
+                        .orElse(0));
+        return record <= leadership.lastDurableRecord() || record > writer.lastUntrackedRecord;
     }
 
     /**
@@ -364,10 +365,11 @@ final class Sequencer {
         } else if (covering <= replica.basePosition()) {
             report.accept(token(leadership, covering).asCovering());
         } else {
-            searches.find(leadership, request.producer(), request.sequence(), call, found -> {
-                Token token = token(leadership, found.position());
-                report.accept(found.isExact() ? token : token.asCovering());
-            });
+            OptionalLong found = replica.findBatch(request.producer(), request.sequence());
+            report.accept(
+                    found.isPresent()
+                            ? token(leadership, replica.mark(found.getAsLong()).position())
+                            : token(leadership, replica.basePosition()).asCovering());
         }
     }
 

@@ -136,6 +136,37 @@ public record LogRecord(MemorySegment bytes) {
         return bookmarkAt() + bookmarkBytes();
     }
 
+    /** Whether it is a producer's batch or fence. */
+    boolean hasKey() {
+        return producerBytes() > 0 && (kind() == Kind.ROWS || kind() == Kind.FENCE);
+    }
+
+    /** A hash of its partition, its producer, and a batch's sequence or a fence's generation. */
+    long key() {
+        long hash = mix(mix(bytes.get(LONG, 8) + bytes.get(INT, 4)) + serial());
+        for (int at = FIXED_BYTES; at < bookmarkAt(); at += Long.BYTES) {
+            hash = mix(hash + bytes.get(LONG, at));
+        }
+        return hash;
+    }
+
+    /** For a record of the same partition. */
+    boolean hasKeyOf(LogRecord other) {
+        return kind() == other.kind()
+                && serial() == other.serial()
+                && origin().producer().equals(other.origin().producer());
+    }
+
+    private long serial() {
+        return kind() == Kind.FENCE ? ~bytes.get(INT, 56) : sequence();
+    }
+
+    private static long mix(long value) {
+        long hash = (value ^ value >>> 33) * 0xff51afd7ed558ccdL;
+        hash = (hash ^ hash >>> 33) * 0xc4ceb9fe1a85ec53L;
+        return hash ^ hash >>> 33;
+    }
+
     private int producerBytes() {
         return Short.toUnsignedInt(bytes.get(SHORT, 2));
     }

@@ -156,6 +156,7 @@ public final class Replay {
         RecordIndex records = known != null && known.contains(previous) ? known : new RecordIndex(wal, previous);
         records.truncateAfter(previous.recordNumber());
         records.add(record.position(), location, record.sizeBytes());
+        ProducerRecords.add(wal, record, location);
         return records;
     }
 }

@@ -8,6 +8,7 @@ import io.tidewater.log.wal.Wal;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
 import java.lang.foreign.MemorySegment;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -185,6 +186,16 @@ public final class Replica {
     public ProducerStateEntry copyOfProducer(String name) {
         applyCommitted();
         return partitionState.producers.copyOf(name);
+    }
+
+    /** The number of a batch's record. If the batch is written and there is none, it lies before the base. */
+    public OptionalLong findBatch(String producer, long sequence) {
+        return ProducerRecords.find(wal, this, LogRecord.Kind.ROWS, new LogRecord.Origin(producer, sequence, 0, 0));
+    }
+
+    /** Likewise for the fence that raised a producer to a generation. */
+    public OptionalLong findFence(String producer, int generation) {
+        return ProducerRecords.find(wal, this, LogRecord.Kind.FENCE, new LogRecord.Origin(producer, 0, generation, 0));
     }
 
     /** The listener hears of each producer that leaves the heap, in place of the listener so far. */
@@ -492,6 +503,7 @@ public final class Replica {
             }
             long location = wal.append(EntryType.MOVED_RECORD, record.bytes(), Wal.NO_BYTES);
             copies.add(record.position(), location, record.sizeBytes());
+            ProducerRecords.add(wal, record, location);
             leftBytes -= record.sizeBytes();
         }
         if (!write(snapshot((int) (lastNumber() - durable)))) {
@@ -600,6 +612,7 @@ public final class Replica {
 
     private void add(LogRecord record, long location, int sizeBytes) {
         heads.add(record, location, sizeBytes);
+        ProducerRecords.add(wal, record, location);
         uncommittedBytes += sizeBytes;
         share.add(sizeBytes);
     }

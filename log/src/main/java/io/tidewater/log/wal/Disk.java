@@ -20,6 +20,9 @@ public interface Disk {
     @Nullable
     SegmentFile allocateRemnant(int sizeBytes, boolean makesRoom);
 
+    /** An empty file for the log's thread, in place of any that this gave before. */
+    ScratchFile scratch();
+
     /** About how much {@link #allocate} could still give. It does not block. */
     long roomBytes();
 

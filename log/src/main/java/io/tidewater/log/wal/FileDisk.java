@@ -43,6 +43,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final SyncDelay syncDelay = new SyncDelay(System.nanoTime());
     private final HangWatch hangs = new HangWatch();
     private final LongAdder unsyncedBytes = new LongAdder();
+    private @Nullable UnnamedFile scratch;
     private CompletableFuture<Void> measuring = CompletableFuture.completedFuture(null);
     private volatile LongConsumer onSync = _ -> {};
     private volatile boolean full;
@@ -121,6 +122,19 @@ public final class FileDisk implements Disk, AutoCloseable {
             }
             uncheck(() -> Files.deleteIfExists(path));
             return null;
+        }
+    }
+
+    @Override
+    public ScratchFile scratch() {
+        closeScratch();
+        scratch = new UnnamedFile(folder, this::roomBytes, hangs);
+        return scratch;
+    }
+
+    private void closeScratch() {
+        if (scratch != null) {
+            uncheck(scratch::close);
         }
     }
 
@@ -204,6 +218,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     public void close() {
         syncs.close();
         chores.close();
+        closeScratch();
         files.forEach(file -> uncheck(file.channel::close));
     }
 

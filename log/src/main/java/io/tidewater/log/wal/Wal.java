@@ -31,6 +31,9 @@ public final class Wal {
     /** Holds a full turn of this node and of two that it follows. */
     private static final int MAX_BUFFER_BYTES = 4 << 20;
 
+    /** A table of the key index is this much smaller than a segment. */
+    private static final int TABLES_PER_SEGMENT = 16;
+
     private static final int RECENT_CHECK_BITS = 14;
     private static final MemorySegment PADDING = MemorySegment.ofArray(new byte[8]);
 
@@ -38,6 +41,7 @@ public final class Wal {
 
     private final Disk disk;
     private final FilePool pool;
+    private final KeyIndex keys;
     private final RandomGenerator random;
     private final ByteBuffer buffer;
     private final MemorySegment bufferBytes;
@@ -69,6 +73,7 @@ public final class Wal {
     public Wal(Disk disk, int segmentBytes, RandomGenerator random) {
         this.disk = disk;
         this.pool = new FilePool(disk, segmentBytes);
+        this.keys = new KeyIndex(disk.scratch(), segmentBytes / TABLES_PER_SEGMENT);
         this.random = random;
         this.buffer = ByteBuffer.allocateDirect(Math.min(segmentBytes, MAX_BUFFER_BYTES))
                 .order(ByteOrder.LITTLE_ENDIAN);
@@ -108,6 +113,10 @@ public final class Wal {
         }
         synced = end;
         syncStarted = end;
+    }
+
+    public KeyIndex keys() {
+        return keys;
     }
 
     /** The cluster incarnation that the entries belong to, or 0 if there are none. */
@@ -334,6 +343,7 @@ public final class Wal {
         Segment segment = segments.removeFirst();
         byNumber.remove(segment.number());
         sizeBytes -= segment.capacity();
+        keys.trimThrough(segment.number());
         pool.recycle(segment);
     }
 

@@ -1,6 +1,7 @@
 package io.tidewater.log.sim;
 
 import io.tidewater.log.wal.Disk;
+import io.tidewater.log.wal.ScratchFile;
 import io.tidewater.log.wal.SegmentFile;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -41,6 +42,32 @@ public final class SimDisk implements Disk {
     /** Background work runs as a step of this process, and is lost with it. */
     public void attach(Consumer<Runnable> steps) {
         process = steps;
+    }
+
+    @Override
+    public ScratchFile scratch() {
+        return new ScratchFile() {
+            private byte[] bytes = {};
+
+            @Override
+            public boolean write(long offset, ByteBuffer source) {
+                if (!full) {
+                    truncate(Math.max(bytes.length, offset + source.remaining()));
+                    source.get(bytes, (int) offset, source.remaining());
+                }
+                return !full;
+            }
+
+            @Override
+            public void read(long offset, ByteBuffer target) {
+                target.put(bytes, (int) offset, target.remaining());
+            }
+
+            @Override
+            public void truncate(long sizeBytes) {
+                bytes = Arrays.copyOf(bytes, (int) sizeBytes);
+            }
+        };
     }
 
     public long sizeBytes() {
