@@ -56,6 +56,10 @@ final class Router {
         return leader(route, partition);
     }
 
+    boolean takesNames() {
+        return Boolean.TRUE.equals(route.takesNames());
+    }
+
     void follow(Follower follower) {
         followers.add(follower);
     }

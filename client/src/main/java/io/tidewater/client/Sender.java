@@ -221,6 +221,7 @@ final class Sender implements Router.Follower {
                 write.batch().rows(),
                 write.batch().bookmark(),
                 write.batch().columns(),
+                router.takesNames() ? table.name() : null,
                 null);
         callLeader(ClientProtocol.WRITE, request, ack -> window.onAck(write, ack, System.nanoTime()), problem -> {
             if (problem.code() == ErrorCode.OVERLOADED && problem.retryAfterMillis() != null) {

@@ -20,8 +20,8 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table as it was when it was looked up. Its producers go on after any change that harms none of their values, and never write to a
- * later table of the same name. Any thread may call.
+ * A table as it was when it was looked up. Its producers go on after any change that harms none of their values, and after a rename.
+ * They stop once another table has the name by which this one was looked up. Any thread may call.
  */
 public final class Table {
     /** Not seeded by the clock, since standbys may start at the same moment. */

@@ -171,7 +171,8 @@ final class FakeCluster implements AutoCloseable {
                 ModelPartition.SCHEMA,
                 addresses,
                 new int[] {stale ? 0 : leader},
-                stale ? 1 : version);
+                stale ? 1 : version,
+                true);
         return route.version() > request.knownVersion() ? route : route.withoutLeaders();
     }
 

@@ -191,7 +191,7 @@ class AlteredColumnsTest {
     /** Offers a producer's first batch to each node in turn, and gives the first answer that is not NOT_LEADER. */
     private static CompletableFuture<WriteAck> send(Table table, ColumnBatch batch, int columns) {
         WriteRequest request =
-                new WriteRequest(table.id(), 0, "p", 0, 0, 0, Level.REPLICATED, 30_000, batch, "", columns, null);
+                new WriteRequest(table.id(), 0, "p", 0, 0, 0, Level.REPLICATED, 30_000, batch, "", columns, null, null);
         try (Network network = new Network("test", 1)) {
             for (int node = 0; ; node = (node + 1) % InProcessCluster.NODES) {
                 InetSocketAddress address = new InetSocketAddress("127.0.0.1", cluster.port(node) + 1);

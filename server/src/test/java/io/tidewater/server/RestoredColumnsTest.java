@@ -50,6 +50,7 @@ class RestoredColumnsTest {
                     new BatchBuilder(lost.columns()).addRow(1L, 7L).buildForWrite(),
                     "",
                     lost.fingerprint(),
+                    null,
                     null);
 
             for (int node = 0; node < InProcessCluster.NODES; node++) {

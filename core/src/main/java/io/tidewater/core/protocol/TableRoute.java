@@ -2,6 +2,7 @@ package io.tidewater.core.protocol;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidewater.core.Since;
 import io.tidewater.core.schema.Schema;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param addresses native addresses of nodes
  * @param leaders for each partition an index into {@code addresses}, or -1 while it has no leader
  * @param version rises with every change in the cluster; a node of release 0.1 gives 0
+ * @param takesNames true if every node understands {@link WriteRequest#tableName}, and else null
  */
 public record TableRoute(
-        long tableId, String name, Schema schema, List<String> addresses, int[] leaders, long version) {
+        long tableId,
+        String name,
+        Schema schema,
+        List<String> addresses,
+        int[] leaders,
+        long version,
+        @Since(WriteRequest.NAME_LEVEL) @Nullable Boolean takesNames) {
     /**
      * Asks by name. With a table ID, that table is meant and another table of the same name is not.
      *
@@ -27,6 +35,6 @@ public record TableRoute(
     }
 
     public TableRoute withoutLeaders() {
-        return new TableRoute(tableId, name, schema, List.of(), new int[0], version);
+        return new TableRoute(tableId, name, schema, List.of(), new int[0], version, takesNames);
     }
 }

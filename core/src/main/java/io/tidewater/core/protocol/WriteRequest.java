@@ -8,6 +8,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.Problem;
 import io.tidewater.core.ProducerNames;
+import io.tidewater.core.Since;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.wire.Codec;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param bookmark if it is not empty, it is stored with the batch, and status calls give it until a later batch has another
  * @param columns the {@code Schema.fingerprint} that a client's batch was built for, or 0 in one that a node has built. A table
  *     that has never had those columns refuses it, since a restored backup can give their field IDs to others
+ * @param tableName the name by which a client looked the table up. New rows are refused while another table has it
  * @param refusalIfNew if given, the log answers with it instead of writing the rows, but still acknowledges a retry. It is
  *     set on the leader, and never sent
  */
@@ -39,17 +41,22 @@ public record WriteRequest(
         ColumnBatch batch,
         String bookmark,
         int columns,
+        @Since(NAME_LEVEL) @Nullable String tableName,
         @Nullable Problem refusalIfNew) {
+    /** The feature level from which a write may carry its table's name. */
+    public static final int NAME_LEVEL = 7;
+
     public static final int MAX_PRODUCER_BYTES = 256;
 
     private static final Pattern BOOKMARK = Pattern.compile("[!-~]{1,512}");
+    private static final int HAS_TABLE_NAME = 0x08;
     private static final int HAS_COLUMNS = 0x10;
     private static final int HAS_BOOKMARK = 0x20;
     private static final int HAS_INCARNATION = 0x40;
 
     /**
      * The components in order, big-endian. The producer has a 16-bit length, and the batch takes the rest. An incarnation,
-     * a bookmark with a 16-bit length, and the columns follow the level, in whose byte a bit announces each.
+     * a bookmark, the columns and the table's name follow the level, in whose byte a bit announces each. Texts have a 16-bit length.
      */
     public static final Codec<WriteRequest> CODEC = new Codec<>() {
         private final Level[] levels = Level.values();
@@ -63,7 +70,8 @@ public record WriteRequest(
             out.writeByte(request.level.ordinal()
                     | (request.incarnation == 0 ? 0 : HAS_INCARNATION)
                     | (request.bookmark.isEmpty() ? 0 : HAS_BOOKMARK)
-                    | (request.columns == 0 ? 0 : HAS_COLUMNS));
+                    | (request.columns == 0 ? 0 : HAS_COLUMNS)
+                    | (request.tableName == null ? 0 : HAS_TABLE_NAME));
             if (request.incarnation != 0) {
                 out.writeLong(request.incarnation);
             }
@@ -72,6 +80,9 @@ public record WriteRequest(
             }
             if (request.columns != 0) {
                 out.writeInt(request.columns);
+            }
+            if (request.tableName != null) {
+                out.writeShort(ByteBufUtil.utf8Bytes(request.tableName)).writeCharSequence(request.tableName, UTF_8);
             }
             out.writeInt(request.timeoutMillis);
             out.writeBytes(request.batch.bytes().asByteBuffer());
@@ -90,6 +101,9 @@ public record WriteRequest(
                     ? ""
                     : in.readCharSequence(in.readUnsignedShort(), UTF_8).toString();
             int columns = (level & HAS_COLUMNS) == 0 ? 0 : in.readInt();
+            String tableName = (level & HAS_TABLE_NAME) == 0
+                    ? null
+                    : in.readCharSequence(in.readUnsignedShort(), UTF_8).toString();
             return new WriteRequest(
                     tableId,
                     partition,
@@ -97,11 +111,12 @@ public record WriteRequest(
                     sequence,
                     generation,
                     incarnation,
-                    levels[level & ~(HAS_INCARNATION | HAS_BOOKMARK | HAS_COLUMNS)],
+                    levels[level & ~(HAS_INCARNATION | HAS_BOOKMARK | HAS_COLUMNS | HAS_TABLE_NAME)],
                     in.readInt(),
                     ColumnBatch.of(ByteBufUtil.getBytes(in)),
                     bookmark,
                     columns,
+                    tableName,
                     null);
         }
     };
@@ -141,6 +156,7 @@ public record WriteRequest(
                 batch,
                 bookmark,
                 0,
+                null,
                 null);
     }
 
@@ -199,6 +215,7 @@ public record WriteRequest(
                 batch,
                 bookmark,
                 columns,
+                tableName,
                 refusal);
     }
 

@@ -5,6 +5,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.PartitionId;
+import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
@@ -15,12 +16,14 @@ import io.tidewater.core.schema.Schema;
 import io.tidewater.server.service.Services;
 import io.tidewater.server.write.NamedRows;
 import io.tidewater.server.write.NamedRows.Match;
+import io.tidewater.server.write.StaleWrites;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -42,18 +45,21 @@ final class NamedWrite {
             Deadline deadline) {}
 
     private final Services services;
+    private final String tableName;
     private final Terms terms;
     private final NamedRows rows;
     private final int partition;
     private TableDefinition table;
 
-    NamedWrite(Services services, TablePlacement placement, Terms terms, NamedRows rows) {
+    /** @param tableName as the writer gave it, who may have chosen the table by its ID */
+    NamedWrite(Services services, String tableName, TablePlacement placement, Terms terms, NamedRows rows) {
+        this.tableName = tableName;
         this.services = services;
         this.terms = terms;
         this.rows = rows;
         this.table = placement.definition();
         this.partition = terms.producer().isEmpty()
-                ? services.writes().anyPartition(placement)
+                ? services.writes().partitionWithoutProducer(placement)
                 : PartitionId.ofProducer(terms.producer(), table.partitionCount());
     }
 
@@ -107,6 +113,7 @@ final class NamedWrite {
 
     /** Refuses the rows as {@link #run} would, or counts them. Nothing is written. */
     int check() {
+        requireName();
         return underLatestSchema(() -> {
             ColumnBatch batch = rows.under(table.schemaToWrite());
             BatchCheck.verify(batch, table.schemas());
@@ -116,6 +123,7 @@ final class NamedWrite {
 
     private CompletableFuture<WriteAck> start() {
         try {
+            requireName();
             return underLatestSchema(this::send);
         } catch (RuntimeException e) {
             throw notWritten(e);
@@ -146,11 +154,25 @@ final class NamedWrite {
                 terms.deadline().remainingMillis(),
                 batch,
                 terms.bookmark());
-        return services.writes().write(table, request, terms.access());
+        return services.writes().write(table, tableName, request, terms.access());
+    }
+
+    private void requireName() {
+        Optional<Problem> refusal = refusalOfName();
+        if (refusal.isPresent()) {
+            throw refusal.get().toException();
+        }
+    }
+
+    private Optional<Problem> refusalOfName() {
+        return StaleWrites.ofName(tableName, table, services.cluster().state());
     }
 
     private boolean mayBeRetry(ErrorCode code) {
         return code == ErrorCode.SEQUENCE_REUSED
+                || (code == ErrorCode.NOT_FOUND
+                        && !terms.producer().isEmpty()
+                        && refusalOfName().isPresent())
                 || code == ErrorCode.FENCED
                 || (NamedRows.blamesRows(code)
                         && !terms.producer().isEmpty()

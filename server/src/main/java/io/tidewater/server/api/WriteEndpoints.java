@@ -127,6 +127,7 @@ public final class WriteEndpoints {
         exchange.access().require(Access.Right.WRITE, placement.definition());
         return new NamedWrite(
                 services,
+                tableName,
                 placement,
                 new NamedWrite.Terms(
                         producer,

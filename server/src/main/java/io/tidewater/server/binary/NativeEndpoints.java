@@ -273,7 +273,10 @@ public final class NativeEndpoints {
                 .thenApply(table -> {
                     Stages.requireAnyRight(caller.access(), table.definition());
                     return routes.of(
-                            services.cluster().state(), table.definition().id(), request.knownVersion());
+                            services.cluster().state(),
+                            services.cluster().featureLevel(),
+                            table.definition().id(),
+                            request.knownVersion());
                 });
     }
 }

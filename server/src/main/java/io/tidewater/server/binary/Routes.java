@@ -1,6 +1,7 @@
 package io.tidewater.server.binary;
 
 import io.tidewater.core.protocol.TableRoute;
+import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
@@ -14,8 +15,13 @@ final class Routes {
     // Guarded by this.
     private final Map<Long, TableRoute> byTable = new HashMap<>();
     private ClusterState state = ClusterState.UNKNOWN;
+    private int featureLevel;
 
-    synchronized TableRoute of(ClusterState latest, long tableId, long knownVersion) {
+    synchronized TableRoute of(ClusterState latest, int latestLevel, long tableId, long knownVersion) {
+        if (latestLevel > featureLevel) {
+            featureLevel = latestLevel;
+            byTable.clear();
+        }
         if (latest.version() > state.version()) {
             state = latest;
             byTable.clear();
@@ -47,6 +53,7 @@ final class Routes {
                 table.definition().schemaToWrite(),
                 addresses,
                 leaders,
-                state.version());
+                state.version(),
+                featureLevel >= WriteRequest.NAME_LEVEL ? true : null);
     }
 }

@@ -3,7 +3,6 @@ package io.tidewater.server.write;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
-import io.tidewater.core.batch.AlteredColumns;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.spi.cluster.ClusterState;
@@ -31,7 +30,7 @@ record ForwardedWrite(String tableName, int schemaVersion, WriteRequest request)
     private static final long RETRY_MILLIS = WriteGateway.SHORT_HINT_MILLIS + 1;
 
     /**
-     * The request for the leader's log. New rows are refused if the name now means another table, or by {@link AlteredColumns}.
+     * The request for the leader's log. New rows are refused if {@link StaleWrites} says so.
      * It throws if the leader has not heard of the rows' schema, since its positions must hold no row of a later one.
      */
     WriteRequest under(ClusterState state) {
@@ -44,23 +43,14 @@ record ForwardedWrite(String tableName, int schemaVersion, WriteRequest request)
                     .withOutcome(Outcome.NOT_WRITTEN)
                     .toException();
         }
-        if (!hasLostName(known.definition(), state) && !hasAlteredColumn(known.definition())) {
+        TableDefinition table = known.definition();
+        if (StaleWrites.refusal(request.batch(), tableName, table.schema(schemaVersion), table, state)
+                .isEmpty()) {
             return request;
         }
         return request.refusedIfNew(
                 Problem.of(ErrorCode.UNAVAILABLE, tableName + " was altered before these rows arrived; send them again")
                         .withOutcome(Outcome.NOT_WRITTEN)
                         .withRetryAfterMillis(RETRY_MILLIS));
-    }
-
-    private boolean hasLostName(TableDefinition table, ClusterState state) {
-        return !table.name().equalsIgnoreCase(tableName)
-                && state.findTable(tableName).isPresent();
-    }
-
-    private boolean hasAlteredColumn(TableDefinition table) {
-        return schemaVersion < table.schema().version()
-                && AlteredColumns.find(request.batch(), table.schema(schemaVersion), table.schema())
-                        .isPresent();
     }
 }

@@ -9,7 +9,6 @@ import io.tidewater.core.PartitionId;
 import io.tidewater.core.Problem;
 import io.tidewater.core.ProducerNames;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.batch.AlteredColumns;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.StatusRequest;
@@ -126,8 +125,9 @@ public final class WriteGateway implements RowWriter {
             return refuseColumns(table, given, access);
         }
         verify(table, given, access);
-        WriteRequest request = AlteredColumns.find(given.batch(), named, table.schema())
-                .map(change -> given.refusedIfNew(outdated(table, change)))
+        String name = Objects.requireNonNullElse(given.tableName(), table.name());
+        WriteRequest request = StaleWrites.refusal(given.batch(), name, named, table, cluster.state())
+                .map(given::refusedIfNew)
                 .orElse(given)
                 .by(access.principal());
         if (request.level() != Level.DURABLE) {
@@ -141,15 +141,19 @@ public final class WriteGateway implements RowWriter {
                 append(request).thenCompose(ack -> reachLevel(ack, Level.DURABLE, deadline)));
     }
 
-    /** Writes through whichever node leads the partition, and follows it through a failover where that is safe. */
-    public CompletableFuture<WriteAck> write(TableDefinition table, WriteRequest given, Access access) {
+    /**
+     * Writes through whichever node leads the partition, and follows it through a failover where that is safe.
+     *
+     * @param name the writer's name for the table
+     */
+    public CompletableFuture<WriteAck> write(TableDefinition table, String name, WriteRequest given, Access access) {
         verify(table, given, access);
         WriteRequest request = given.by(access.principal());
         Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
         return times.record(
                 request.level(),
                 System.nanoTime(),
-                new Forwarding(table, request, deadline)
+                new Forwarding(table, name, request, deadline)
                         .run()
                         .thenCompose(ack -> reachLevel(ack, request.level(), deadline)));
     }
@@ -157,9 +161,10 @@ public final class WriteGateway implements RowWriter {
     @Override
     public CompletableFuture<WriteAck> write(TableDefinition table, ColumnBatch batch, Level level, Deadline deadline) {
         try {
-            int partition = anyPartition(cluster.state().table(table.id()));
+            int partition = partitionWithoutProducer(cluster.state().table(table.id()));
             return write(
                     table,
+                    table.name(),
                     new WriteRequest(table.id(), partition, "", 0, 0, level, deadline.remainingMillis(), batch),
                     Access.ALL);
         } catch (TidewaterException e) {
@@ -167,8 +172,14 @@ public final class WriteGateway implements RowWriter {
         }
     }
 
-    /** A partition for a write without a producer: one of this node's if a few draws find one, and else one that is up. */
-    public int anyPartition(TablePlacement table) {
+    /**
+     * One of this node's if a few draws find one, and else one that is up. In a table with a primary key it is the last: between
+     * equal versions the highest partition and then position wins, so there a write wins over all earlier ones.
+     */
+    public int partitionWithoutProducer(TablePlacement table) {
+        if (table.definition().primaryKey() != null) {
+            return table.definition().partitionCount() - 1;
+        }
         Map<String, Member> members = cluster.state().members();
         int chosen = ThreadLocalRandom.current().nextInt(table.assignments().size());
         for (int draw = 0; draw < 16 && !table.leader(chosen).equals(node.nodeId()); draw++) {
@@ -282,14 +293,6 @@ public final class WriteGateway implements RowWriter {
         return named.size() == batch.columnCount() && Schema.fingerprintOf(named) == request.columns();
     }
 
-    private static Problem outdated(TableDefinition table, String change) {
-        return Problem.of(
-                        ErrorCode.INVALID_ROW,
-                        "These rows were built for other columns than " + table.name() + " has: " + change
-                                + ". Look the table up again, build the rows again, and send them with a new producer")
-                .withOutcome(Outcome.NOT_WRITTEN);
-    }
-
     /** The client may have heard of a change before this node. It then sends the batch again, so that none overtakes another. */
     private CompletableFuture<WriteAck> refuseColumns(TableDefinition table, WriteRequest request, Access access) {
         return CompletableFuture.completedFuture(table)
@@ -300,7 +303,7 @@ public final class WriteGateway implements RowWriter {
                 .thenApply(fresh -> schemaOf(request, fresh.table(table.id()).definition())
                                 .isPresent()
                         ? Problem.of(ErrorCode.NOT_LEADER, "This node has only just heard of the table's columns")
-                        : outdated(table, "they are another table's, or a restored backup lacks them"))
+                        : StaleWrites.ofColumns(table, "they are another table's, or a restored backup lacks them"))
                 .handle((problem, failure) -> {
                     throw (failure == null
                                     ? problem
@@ -456,6 +459,7 @@ public final class WriteGateway implements RowWriter {
     /** One write on its way to the leader, over as many attempts as are safe. */
     private final class Forwarding {
         private final TableDefinition table;
+        private final String name;
         private final WriteRequest request;
         private final Deadline deadline;
         private final CompletableFuture<WriteAck> result = new CompletableFuture<>();
@@ -466,7 +470,8 @@ public final class WriteGateway implements RowWriter {
         private String lastNodeId = "";
         private CompletableFuture<List<Integer>> lastAttempt = CompletableFuture.completedFuture(List.of());
 
-        Forwarding(TableDefinition table, WriteRequest request, Deadline deadline) {
+        Forwarding(TableDefinition table, String name, WriteRequest request, Deadline deadline) {
+            this.name = name;
             this.table = table;
             this.request = request;
             this.deadline = deadline;
@@ -500,8 +505,8 @@ public final class WriteGateway implements RowWriter {
             uncertain.incrementAndGet();
             lastProblem = null;
             lastNodeId = nodeId;
-            ForwardedWrite timed = new ForwardedWrite(
-                    table.name(), table.schema().version(), request.within(deadline.remainingMillis()));
+            ForwardedWrite timed =
+                    new ForwardedWrite(name, table.schema().version(), request.within(deadline.remainingMillis()));
             lastAttempt = node.peers()
                     .call(nodeId, FORWARD, timed, deadline.remainingMillis() + ANSWER_GRACE_MILLIS)
                     .handle((ack, failure) -> {

@@ -1,0 +1,22 @@
+# A write carries the name that its writer used
+
+**Problem.** A write that named its table by ID went to that table, whatever had become of the name. After two tables swapped names, open producers
+filled the retired table, and dropping it lost their rows. Only a write that was looked up by name and overtaken by the swap was refused.
+
+**Rule.** New rows are refused while another live table has the writer's name. `StaleWrites` judges that and altered columns in one step. Retries and status calls
+still go by the ID. A swap back lets the writer go on, and so does a plain rename or a view of the old name.
+
+| Option | Result |
+|---|---|
+| Refuse after any rename | Stops producers that are doing no harm |
+| Keep former names, and refuse writes by ID once one is taken | Also refuses whoever writes to the retired table on purpose |
+| Let the client watch the route | Rows land until it hears |
+| Send the name | Chosen. HTTP has it in the path. The native write gains it at level 7, which the route announces |
+
+**Not covered.** Java clients of earlier releases send no name. Rows that arrive between the two renames go to the old table. A producer that has followed a plain rename keeps its first name,
+so a later swap of the second name does not stop it.
+
+## Equal versions
+
+Between equal versions the highest partition wins, and a write without a producer took a random one. Splitting a batch by key would end its atomicity, and ordering by a clock would change what stored cuts give.
+So such writes to a keyed table all take the last partition, where they also win over rows that were stored anywhere before. The price is that one partition carries them all.

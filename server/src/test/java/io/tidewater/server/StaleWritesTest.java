@@ -1,0 +1,105 @@
+package io.tidewater.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.client.Producer;
+import io.tidewater.client.Table;
+import io.tidewater.client.TidewaterClient;
+import java.nio.charset.StandardCharsets;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+
+/** Which table and which row wins when writes follow a swap of names, or one another. */
+class StaleWritesTest extends PostgresFixture {
+    @Test
+    void aWriteWithATableIdFollowsARenameAndIsRefusedWhileAnotherTableHasTheName() throws SQLException {
+        run("CREATE TABLE h (n BIGINT) WITH (partitions = 2); CREATE TABLE h_new (n BIGINT) WITH (partitions = 1)");
+        String id =
+                run("SELECT table_id::TEXT FROM system.tables WHERE name = 'h'").getFirst();
+        String sequence = "table_id=" + id + "&producer=p&sequence=";
+        run("ALTER TABLE h RENAME TO h_old");
+        cluster.write(0, "h", sequence + 0, "{\"n\":0}").ok();
+        run("ALTER TABLE h_new RENAME TO h");
+
+        for (int node = 0; node < InProcessCluster.NODES; node++) {
+            cluster.write(node, "h", sequence + 1, "{\"n\":1}").error(404, "NOT_FOUND");
+            cluster.write(node, "h", "table_id=" + id, "{\"n\":1}").error(404, "NOT_FOUND");
+            assertThat(cluster.write(node, "h", sequence + 0, "{\"n\":0}").ok().get("duplicate"))
+                    .hasToString("true");
+        }
+        assertThat(cluster.post(1, "/v1/tables/h/status", Map.of("table_id", id, "producer", "p", "sequence", 0))
+                        .ok()
+                        .get("state")
+                        .asText())
+                .isEqualTo("written");
+        cluster.write(1, "h_old", sequence + 1, "{\"n\":2}").ok();
+
+        run("ALTER TABLE h RENAME TO h_new; ALTER TABLE h_old RENAME TO h");
+        cluster.write(2, "h", sequence + 2, "{\"n\":3}").ok();
+        assertThat(run("SELECT n FROM h ORDER BY n")).containsExactly("0", "2", "3");
+    }
+
+    @Test
+    void aJavaProducerFollowsARenameAndStopsOnceAnotherTableHasTheName() throws SQLException {
+        run("CREATE TABLE j (n BIGINT) WITH (partitions = 2)");
+        try (TidewaterClient client = cluster.client().build()) {
+            Table table = client.table("j");
+            Producer producer = table.producer("p");
+            run("ALTER TABLE j RENAME TO j_old");
+            producer.send(table.newBatch().addRow(0L).build()).join();
+            run("CREATE TABLE j (n BIGINT) WITH (partitions = 1)");
+
+            assertThatThrownBy(producer.send(table.newBatch().addRow(1L).build())::join)
+                    .hasMessageContaining("Another table now has the name j");
+            assertThatThrownBy(producer::close).hasMessageContaining("Another table");
+            assertThat(table.status("p", 0).join().written()).isTrue();
+            try (Producer byNewName = client.table("j_old").producer("p")) {
+                byNewName.add(2L);
+            }
+        }
+        assertThat(run("SELECT n FROM j_old ORDER BY n")).containsExactly("0", "2");
+    }
+
+    @Test
+    void aPreparedInsertFollowsTheNameAndAnOpenCopyIsRefused() throws SQLException {
+        run("CREATE TABLE g (n BIGINT) WITH (partitions = 1); CREATE TABLE g_new (n BIGINT) WITH (partitions = 1)");
+        try (PreparedStatement insert = connection.prepareStatement("INSERT INTO g VALUES (?)")) {
+            insert.setLong(1, 0);
+            for (int run = 0; run < 8; run++) {
+                insert.execute();
+            }
+            CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY g FROM STDIN");
+            run(other, "ALTER TABLE g RENAME TO g_old; ALTER TABLE g_new RENAME TO g");
+            copy.writeToCopy("1\n".getBytes(StandardCharsets.UTF_8), 0, 2);
+            assertThatThrownBy(copy::endCopy).hasMessageContaining("was altered");
+            insert.setLong(1, 2);
+            insert.execute();
+        }
+        assertThat(run("SELECT n FROM g")).containsExactly("2");
+        assertThat(run("SELECT max(n) FROM g_old")).containsExactly("0");
+    }
+
+    @Test
+    void ofEqualVersionsTheLaterWriteWithoutAProducerWins() throws SQLException {
+        run("CREATE TABLE k (id BIGINT, v BIGINT, n BIGINT, PRIMARY KEY (id)) WITH (partitions = 6, version = 'v')");
+        cluster.write(0, "k", "producer=p&sequence=0", "{\"id\":1,\"v\":1,\"n\":-1}")
+                .ok();
+        for (int n = 0; n < 12; n++) {
+            String insert = "INSERT INTO k VALUES (1, 1, %d)".formatted(n);
+            switch (n % 4) {
+                case 0 -> run(insert);
+                case 1 -> run(other, insert);
+                case 2 -> cluster.sql(n % 3, insert);
+                default ->
+                    cluster.write(n % 3, "k", "", "{\"id\":1,\"v\":1,\"n\":%d}".formatted(n))
+                            .ok();
+            }
+            assertThat(run("SELECT n FROM k")).containsExactly(Integer.toString(n));
+        }
+    }
+}
