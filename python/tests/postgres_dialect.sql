@@ -88,7 +88,7 @@ REFUSED SELECT row_to_json(compared) FROM compared ORDER BY id
 SELECT upper('straße'), reverse(E'e\u0301x'), trim(E' a\u00a0')
 SELECT s {{LIKE|NOT LIKE|ILIKE|NOT ILIKE}} {{'%tx\_17%'|'C:\\%'|'c:\\%'|'tx_17'|'tx!_%' ESCAPE '!'|'c:\t%' ESCAPE ''}} FROM compared ORDER BY id
 SELECT s {{SIMILAR TO|NOT SIMILAR TO}} {{'tx%'|'tx\_17'|'tx.17'|'_x[_a]1+7'|'tx!_%' ESCAPE '!'|'%[[:digit:]]'}} FROM compared ORDER BY id
-SELECT s SIMILAR TO '(tx|c:)%', s ~ 'x|y', regexp_replace(s, '^t|7$', '', 'g'), 'a' || n || r FROM compared ORDER BY id
+SELECT s NOT SIMILAR TO 'tx%', s LIKE 'tx!_%' ESCAPE '!', s SIMILAR TO '(tx|c:)%', s ~ 'x|y', regexp_replace(s, '^t|7$', '', 'g'), 'a' || n || r FROM compared ORDER BY id
 SELECT s {{~|~*|!~|!~*}} {{'^tx'|'\d+$'|'\y17'|'\btx'|'[[:upper:]]'}} FROM compared ORDER BY id
 SELECT substring(s FROM {{'\d+'|'x(.)'|'z'|0|-1|2}}), substr(s, {{0|-1|2}}, 3), regexp_replace(s, '(\d)', '<\1\&>', {{'g'|'i'}}) FROM compared ORDER BY id
 REFUSED SELECT {{regexp_matches(s, 'x')|format('%L', s)|format('{}', s)|regexp_replace(s, 'x', 'y', 2)}} FROM compared ORDER BY id

@@ -82,7 +82,8 @@ public final class Parser {
 
     private Query read(String sql, int start, boolean isNew, Deadline deadline) {
         String select = SqlDialect.unmarked(sql).substring(start);
-        JsonNode answer = serialize("json_serialize_sql(CAST($1 AS TEXT), skip_null := true)", select, TREES, deadline);
+        String parsed = SqlDialect.of(sql) == SqlDialect.POSTGRES ? PostgresSyntax.forParser(select) : select;
+        JsonNode answer = serialize("json_serialize_sql(CAST($1 AS TEXT), skip_null := true)", parsed, TREES, deadline);
         if (answer.path("error").asBoolean()) {
             String message = answer.path("error_message").asText();
             if (!answer.path("error_type").asText().equals("parser")) {

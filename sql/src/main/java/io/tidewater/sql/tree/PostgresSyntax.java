@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -24,6 +25,12 @@ final class PostgresSyntax {
     private static final int SPELLING_BYTES = 40;
     private static final Pattern COUNT_OF_ROWS = Pattern.compile("(?i)\\d\\s++rows\\s*+[()]");
     private static final Pattern CLOCK_WORD = Pattern.compile("(?i)current_(date|time|timestamp)|localtime(stamp)?");
+    private static final Pattern ESCAPE = Pattern.compile("(?i)escape");
+
+    /** Its group is the keywords, and all else that it matches is a string, a name or a comment. */
+    private static final Pattern SIMILAR_TO = Pattern.compile(
+            "(?is)\\be'(?:[^'\\\\]++|\\\\.|'')*+'|'[^']*+'|\"[^\"]*+\"|(\\$\\w*+\\$).*?\\1|--[^\\n]*+|/\\*.*?\\*/|\\b(?<words>similar\\s++to)\\b");
+
     private static final int MAX_LABEL_BYTES = 63;
     private static final int REAL_BITS = 24;
     private static final Set<String> ONE_COLUMN_FUNCTIONS = Set.of("generate_series", "unnest");
@@ -53,6 +60,17 @@ final class PostgresSyntax {
         this.isNew = isNew;
         this.sql = sql;
         bytes = sql.getBytes(UTF_8);
+    }
+
+    /** DuckDB's parser takes ESCAPE only after LIKE. Every word keeps its place, at which {@link #read} finds what was written. */
+    static String forParser(String sql) {
+        return ESCAPE.matcher(sql).find()
+                ? SIMILAR_TO
+                        .matcher(sql)
+                        .replaceAll(found -> found.group("words") == null
+                                ? Matcher.quoteReplacement(found.group())
+                                : "LIKE" + " ".repeat(found.group().length() - "LIKE".length()))
+                : sql;
     }
 
     /** @param isNew false for a stored view, which only the rules of the first release with this dialect may refuse */
@@ -251,9 +269,11 @@ final class PostgresSyntax {
 
     private void restoreFunction(ObjectNode call) {
         String spelled = spelling(call);
+        boolean isSimilar = spelled.matches("(?s)(not\\s+)?similar\\b.*");
         String name = switch (nameOf(call)) {
             case "date_part" -> spelled.startsWith("extract") ? "extract" : null;
-            case "regexp_full_match" -> spelled.matches("(?s)(not\\s+)?similar\\b.*") ? "similar_to" : null;
+            case "regexp_full_match", "~~", "like_escape" -> isSimilar ? "similar_to" : null;
+            case "!~~" -> isSimilar ? "not_similar_to" : null;
             case "regexp_matches" ->
                 spelled.contains("regexp_matches") && !spelled.matches("(?s)!?~.*") ? null : "regexp_like";
             default -> null;
