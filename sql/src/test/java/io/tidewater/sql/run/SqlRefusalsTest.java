@@ -1,44 +1,28 @@
-package io.tidewater.query;
+package io.tidewater.sql.run;
 
+import static io.tidewater.sql.testing.SqlFixture.request;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import io.tidewater.core.Cut;
-import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
-import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.Token;
-import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
-import io.tidewater.core.protocol.QueryRequest;
-import io.tidewater.core.protocol.Watermarks;
-import io.tidewater.peers.testing.LoopbackNode;
-import io.tidewater.scan.engine.DuckEngine;
-import io.tidewater.scan.engine.Results;
-import io.tidewater.spi.cluster.Cluster;
-import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.AuditLog;
 import io.tidewater.spi.sql.SqlResult;
 import io.tidewater.spi.sql.SqlService;
-import io.tidewater.spi.stage.Cuts;
-import io.tidewater.sql.run.Coordinator;
-import io.tidewater.sql.run.QueryReaders;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.statement.SqlTokenizer;
+import io.tidewater.sql.statement.TableDefinitions;
+import io.tidewater.sql.testing.SqlFixture;
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -53,78 +37,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What SQL must not do, and how it says so. */
 class SqlRefusalsTest {
     private static Path file;
-    private static LoopbackNode node;
-    private static DuckEngine engine;
-    private static Coordinator sql;
-    private static volatile boolean cutOff;
-    private static volatile long commitMillis;
-    private static volatile Runnable beforeRefresh = () -> {};
+    private static SqlFixture fixture;
+    private static SqlService sql;
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
         file = Files.writeString(directory.resolve("private.csv"), "word\nswordfish\n");
-        node = new LoopbackNode("n1", directory, Map.of("query.long_concurrency", "1", "query.small_table_rows", "0"));
-        engine = new DuckEngine(node.context());
-        TableModel table = new TableModel(Readings.table(1, 0, List.of(Readings.TOTAL), List.of()), List.of("n1"));
-        table.setMember("n1", Member.State.UP);
-        table.write(0, Readings.randomBatch(new Random(1), 100));
-        QueryReaders readers =
-                new QueryReaders(() -> new LatestCuts(table), table.catalog(), table.scans(engine), null, null);
-        sql = new Coordinator(node.context(), engine, readOnly(table.cluster()), readers, null, List.of());
-    }
-
-    /** The controller takes no change, and tells its state unless {@link #cutOff} is set. */
-    private static Cluster readOnly(Cluster cluster) {
-        InvocationHandler handler = (_, method, _) -> {
-            if (method.getName().equals("state")) {
-                return cluster.state();
-            }
-            if (method.getName().equals("featureLevel")) {
-                return cluster.featureLevel();
-            }
-            if (method.getName().equals("hearsController")) {
-                return !cutOff;
-            }
-            if (method.getName().equals("refresh")) {
-                beforeRefresh.run();
-            }
-            return method.getName().equals("refresh") && !cutOff
-                    ? new CompletableFuture<>().completeOnTimeout(cluster.state(), commitMillis, TimeUnit.MILLISECONDS)
-                    : CompletableFuture.failedFuture(new TidewaterException(ErrorCode.UNAVAILABLE, "No quorum"));
-        };
-        return (Cluster)
-                Proxy.newProxyInstance(Cluster.class.getClassLoader(), new Class<?>[] {Cluster.class}, handler);
-    }
-
-    private record LatestCuts(TableModel table) implements Cuts {
-        @Override
-        public CompletableFuture<Void> await(List<Token> tokens, String stageName, Access access, Deadline deadline) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public CompletableFuture<Cut> watermarkBeyond(
-                long tableId, String stage, Cut start, Deadline wait, Deadline deadline) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public CompletableFuture<Chosen> choose(
-                long tableId, List<Token> after, List<Token> at, boolean staleOk, Deadline deadline) {
-            return CompletableFuture.completedFuture(new Chosen(table.cut(), List.of()));
-        }
-
-        @Override
-        public CompletableFuture<Watermarks> watermarks(long tableId, Deadline deadline) {
-            throw new UnsupportedOperationException();
-        }
+        fixture = new SqlFixture(directory, Map.of("query.long_concurrency", "1", "query.small_table_rows", "0"));
+        sql = fixture.sql();
+        TableDefinition table = fixture.create(
+                "CREATE TABLE readings (ts TIMESTAMP, feeder INTEGER, wh BIGINT, note TEXT) WITH (time = 'ts', partitions = 6)");
+        ViewDefinition total =
+                new ViewDefinition(103, "view103", "SELECT count(*) AS n, sum(wh) AS wh FROM readings", 1);
+        fixture.tables().define(TableDefinitions.addView(table, total));
+        fixture.insert(
+                "INSERT INTO readings SELECT TIMESTAMP '2027-01-05' + to_seconds(n), n % 8, n, 'oil leak' FROM range(100) r(n)");
     }
 
     @AfterAll
     static void stop() {
-        sql.close();
-        engine.close();
-        node.close();
+        fixture.close();
     }
 
     @ParameterizedTest
@@ -212,13 +144,13 @@ class SqlRefusalsTest {
 
     @Test
     void aNodeThatIsCutOffReadsWhatItKnowsAndDeniesNothing() {
-        cutOff = true;
+        fixture.cutOff = true;
         try {
             assertThat(rows("SELECT count(*) FROM readings", Access.ALL)).hasToString("[[100]]");
             assertThat(refusal("FROM newer", Access.ALL).code()).isEqualTo(ErrorCode.UNAVAILABLE);
             assertThat(refusal("DROP TABLE IF EXISTS newer", Access.ALL).code()).isEqualTo(ErrorCode.UNAVAILABLE);
         } finally {
-            cutOff = false;
+            fixture.cutOff = false;
         }
     }
 
@@ -227,14 +159,14 @@ class SqlRefusalsTest {
     void aDefinitionIsKnownToHaveHadNoEffectOnlyIfItWasNeverProposed() {
         assertThat(refusal("CREATE TABLE t (n INTEGER)", Access.ALL).problem().outcome())
                 .isEqualTo(Outcome.UNKNOWN);
-        cutOff = true;
+        fixture.cutOff = true;
         try {
             assertThat(refusal("CREATE TABLE t (n INTEGER)", Access.ALL)
                             .problem()
                             .outcome())
                     .isEqualTo(Outcome.NOT_WRITTEN);
         } finally {
-            cutOff = false;
+            fixture.cutOff = false;
         }
     }
 
@@ -252,9 +184,9 @@ class SqlRefusalsTest {
             String statement, int atRefresh, boolean cancels, boolean cutsOff, String reason) {
         CompletableFuture<Void> cancel = new CompletableFuture<>();
         AtomicInteger refreshes = new AtomicInteger();
-        beforeRefresh = () -> {
+        fixture.beforeRefresh = () -> {
             if (refreshes.incrementAndGet() == atRefresh) {
-                cutOff = cutsOff;
+                fixture.cutOff = cutsOff;
                 if (cancels) {
                     cancel.complete(null);
                 }
@@ -268,18 +200,18 @@ class SqlRefusalsTest {
             assertThat(failure.code().isTransient()).isEqualTo(!cancels);
             assertThat(failure.problem().outcome()).isEqualTo(Outcome.NOT_WRITTEN);
         } finally {
-            beforeRefresh = () -> {};
-            cutOff = false;
+            fixture.beforeRefresh = () -> {};
+            fixture.cutOff = false;
         }
     }
 
     @Test
     void aSlowControllerThatIsInTouchIsWaitedFor() {
-        commitMillis = 2_300;
+        fixture.commitMillis = 2_300;
         try {
             assertThat(refusal("FROM mistyped", Access.ALL).code()).isEqualTo(ErrorCode.NOT_FOUND);
         } finally {
-            commitMillis = 0;
+            fixture.commitMillis = 0;
         }
     }
 
@@ -438,19 +370,8 @@ class SqlRefusalsTest {
         assertThat(rows(statement, Access.ALL, 2.5, 0)).hasToString("[[2.5]]");
     }
 
-    private static QueryRequest request(String statement, int timeoutMillis, Object... parameters) {
-        return new QueryRequest(
-                statement, Arrays.asList(parameters), List.of(), List.of(), false, Level.REPLICATED, timeoutMillis);
-    }
-
     private static List<List<Object>> rows(String statement, Access access, Object... parameters) {
-        try (SqlResult result = sql.execute(request(statement, 60_000, parameters), access)) {
-            List<ColumnBatch> batches = new ArrayList<>();
-            for (ColumnBatch batch = result.next(); batch != null; batch = result.next()) {
-                batches.add(batch);
-            }
-            return Results.rowsOf(batches);
-        }
+        return fixture.rows(statement, access, parameters);
     }
 
     private static TidewaterException refusal(String statement, Access access) {

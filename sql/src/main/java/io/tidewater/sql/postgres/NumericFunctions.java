@@ -1,4 +1,4 @@
-package io.tidewater.server.postgres.functions;
+package io.tidewater.sql.postgres;
 
 import static io.tidewater.core.schema.ColumnType.TEXT;
 import static java.math.RoundingMode.HALF_UP;
