@@ -22,7 +22,7 @@ A stored view is not checked, so one bad row cannot stop a materialized view.
 Outside a plain `WHERE`, DuckDB computes both sides of `AND` for every row. Refusing those was worse than a NaN where PostgreSQL has no answer, and the functions took six times as long.
 The check of casts stays, since it stored 2 for `'1.5'`, and since any other bad text already failed behind such a guard.
 
-These stay, and none was attempted in code:
+These stayed at first, and were [closed later](../checks-in-postgres-dialect.md):
 
 - Overflow of float operators, and `power`. A check would put a call into Java behind every `+` and `*`. DuckDB's setting for IEEE results would change the other dialect too.
 - `'1.5'` as a parameter or an array's element, cast to `int`. The planner reads a parameter's cast without DuckDB, and an array's check needs a lambda, which a materialized view cannot have.

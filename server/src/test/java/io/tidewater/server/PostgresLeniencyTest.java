@@ -91,6 +91,14 @@ class PostgresLeniencyTest extends PostgresFixture {
     }
 
     @Test
+    void floatsCannotBeSetToLoseDigits() throws SQLException {
+        run("SET extra_float_digits = 3");
+
+        assertThat(stateOf(() -> run("SET extra_float_digits = 0"))).isEqualTo("0A000");
+        assertThat(stateOf(() -> run("SET extra_float_digits = -2"))).isEqualTo("0A000");
+    }
+
+    @Test
     void aTimeThatAParameterMadeInfiniteHasNoYear() throws SQLException {
         try (PreparedStatement select =
                 connection.prepareStatement("SELECT extract(year FROM t) FROM (SELECT ?::timestamp AS t) q")) {

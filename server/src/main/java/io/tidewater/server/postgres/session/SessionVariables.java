@@ -91,7 +91,7 @@ final class SessionVariables {
             Map.entry(DEFAULT + ISOLATION, new Variable("repeatable read", SessionVariables::checkIsolation)),
             only("session_authorization", "tidewater", "tidewater"),
             free("application_name", ""),
-            free("extra_float_digits", "1"),
+            Map.entry("extra_float_digits", new Variable("1", SessionVariables::checkFloatDigits)),
             free("client_min_messages", "notice"),
             free("lock_timeout", "0"),
             free("idle_in_transaction_session_timeout", "0"),
@@ -337,6 +337,14 @@ final class SessionVariables {
             throw SqlState.NOT_SUPPORTED.error("client_encoding can only be UTF8");
         }
         return text.equalsIgnoreCase("sql_ascii") ? "SQL_ASCII" : "UTF8";
+    }
+
+    /** Any positive value gives the shortest digits that are exact. The others would round. */
+    private static String checkFloatDigits(String text) {
+        if (!text.matches("[1-3]")) {
+            throw SqlState.NOT_SUPPORTED.error("extra_float_digits can only be 1, 2 or 3");
+        }
+        return text;
     }
 
     /** A setting that takes any spelling of its one value. */
