@@ -15,9 +15,12 @@ Spark's `readStream` gave one row of five.
 | **List a parent that is an `append`, and whose manifest list does not exist** | Chosen. Append scans, changelog scans and the start of a stream all open that file, and its name explains the error |
 
 The parent's ID is the version plus 2^48. With the version before it, a reader that had consumed that one would go on, and miss the rows of an `overwrite`. Its time is 1 ms before its child's, so a search by time does not stop at the child.
-Its own parent is not listed, so that search fails instead of taking it for the first commit.
+Before it lies a second made-up snapshot, an `overwrite`, whose own parent is not listed, so that search fails instead of taking it for the first commit.
 
-**Cost.** `snapshots` lists twice as many. The metadata tables that open every snapshot, such as `all_files`, now fail. Plain scans and the tag `stable` open only their own snapshot.
+The `overwrite` came later. With the append alone, the tester's script ended without a verdict: it knows Iceberg's own refusals, and took a missing file for a fault of its rig. An operator could read it the same way.
+Streams refuse an `overwrite` in their own words, so the script passes as it was written. Append scans, which pass over an `overwrite`, still fail on the missing file.
+
+**Cost.** `snapshots` lists three times as many. The metadata tables that open every snapshot, such as `all_files`, now fail. Plain scans and the tag `stable` open only their own snapshot.
 
 A stored publication is used again only if its metadata is what this build would write, which costs one more GET. The file that the pointer names changes with the table's next commit.
 

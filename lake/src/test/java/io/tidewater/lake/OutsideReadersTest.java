@@ -105,6 +105,7 @@ class OutsideReadersTest {
                             ".*(incremental-reads-are-not-supported|Delete files are currently not supported).*");
         }
         // Spark's streams begin at one of these two.
+        assertThat(SnapshotUtil.oldestAncestor(table).operation()).isEqualTo("overwrite");
         assertThatThrownBy(() -> SnapshotUtil.oldestAncestor(table).dataManifests(table.io()))
                 .hasMessageContaining("incremental-reads-are-not-supported");
         assertThatThrownBy(() -> SnapshotUtil.oldestAncestorAfter(table, 1))

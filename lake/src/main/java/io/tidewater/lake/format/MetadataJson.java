@@ -143,7 +143,7 @@ public final class MetadataJson {
                 .distinct()
                 .toList();
         String noHistory = locate.apply(ObjectKeys.table(root.table().id()) + NO_HISTORY);
-        listed.forEach(snapshot -> addUnreadableParent(snapshots, snapshot, noHistory));
+        listed.forEach(snapshot -> addUnreadableAncestors(snapshots, snapshot, noHistory));
         listed.forEach(snapshot -> snapshots
                 .addObject()
                 .put("snapshot-id", snapshot.version())
@@ -170,20 +170,22 @@ public final class MetadataJson {
     }
 
     /**
-     * Stands for the commits before a snapshot. Iceberg's incremental scans stop silently at a parent that is not listed, and pass over any
-     * operation but an append, so only an append that cannot be read makes them fail. Its own parent is missing, as after an expiry, so
-     * no search by time takes it for the table's first.
+     * They stand for the commits before a snapshot. Iceberg's incremental scans stop silently at a parent that is not listed, and pass over
+     * any operation but an append, so only an append that cannot be read makes them fail. Before it lies an overwrite, which streaming
+     * readers refuse by themselves. Its parent is missing, as after an expiry, so no search by time takes it for the table's first.
      */
-    private static void addUnreadableParent(ArrayNode snapshots, IcebergSnapshot child, String manifestList) {
-        snapshots
-                .addObject()
-                .put("snapshot-id", child.version() + ANCESTOR_ID_STEP)
-                .put("parent-snapshot-id", child.version() + 2 * ANCESTOR_ID_STEP)
-                .put("sequence-number", child.version() - 1)
-                .put("timestamp-ms", child.timestampMillis() - 1)
-                .put("schema-id", IcebergTable.schemaId(child.schemaVersion()))
-                .put("manifest-list", manifestList)
-                .putObject("summary")
-                .put("operation", "append");
+    private static void addUnreadableAncestors(ArrayNode snapshots, IcebergSnapshot child, String manifestList) {
+        for (int back = 2; back > 0; back--) {
+            snapshots
+                    .addObject()
+                    .put("snapshot-id", child.version() + back * ANCESTOR_ID_STEP)
+                    .put("parent-snapshot-id", child.version() + (back + 1) * ANCESTOR_ID_STEP)
+                    .put("sequence-number", child.version() - 1)
+                    .put("timestamp-ms", child.timestampMillis() - back)
+                    .put("schema-id", IcebergTable.schemaId(child.schemaVersion()))
+                    .put("manifest-list", manifestList)
+                    .putObject("summary")
+                    .put("operation", back == 1 ? "append" : "overwrite");
+        }
     }
 }

@@ -56,7 +56,7 @@ public final class StoreSettings {
     public static final Setting<Boolean> ALLOW_PLAINTEXT = Setting.flag(
             "tls.allow_plaintext",
             false,
-            "Lets a node without a certificate listen beyond loopback. Keys and rows then cross the network in the clear");
+            "Lets a node without a certificate listen beyond loopback, and reach a store there by http. Keys and rows then cross the network in the clear");
 
     public static final List<Setting<?>> ALL = List.of(
             URL,
