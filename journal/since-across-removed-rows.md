@@ -49,3 +49,18 @@ and `tidewater follow` now retries that.
 
 **Tests.** `SinceExpiryTest`, `ViewChangesTest`, `KeyedFloorsTest`. The fault checker reads since a cut until it expires (`RetentionExact`), and demands the error of changes across an ERASE (`CorrectionsExact`).
 `ViewChangesTest` compared changes across removals with the old rule. It now asks for that with the two options, and demands the error without them.
+
+## The recorded load's checker
+
+An independent tester's (a model's) checker of recorded calls modelled the old rule, so a copy was ported.
+
+| Part | Before | Now |
+|---|---|---|
+| An answer with `since` | Equals the model without the removed rows | The same, and no removed row may be one that it owed, unless it passed that option |
+| `CUT_EXPIRED` with `since` | Always a violation without `at` | Only after an ERASE or a floor that took such a row, and not with that option. A follower whose last read began under 5 s ago may not get it from retention |
+| `CUT_EXPIRED` with `at` | Excused by any later ERASE, or by retention | Not if the read passed that option. Without `without_expired` the answer must have the floors that were asked for |
+| The load | Never passed the options with `since` alone | Half of such reads pass each. A follower passes both for one read after it has expired |
+
+One run of 80 s, on three nodes and without faults, had 14,505 calls. The new rules held for 397 answers with `since` and 35 expiries. No follower was stopped by retention, though three in eight batches of its table came at or past their age.
+The run still failed, by a gap in the model that this change did not touch. An ERASE of a keyed table that also takes late losers answers with a later cut than its condition's boundary, and the checker takes all matching rows up to that cut for erased.
+The rows that it missed had all been written while that ERASE ran. The model was left as it is.

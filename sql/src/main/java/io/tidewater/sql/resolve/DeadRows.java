@@ -122,11 +122,6 @@ public final class DeadRows {
                                 && CutExpiry.startsAt(filter, deletion.lastTime() + 1));
     }
 
-    /** If not, rows are only ever added, which mirrors, batched reads, pieces and kept rollups all rely on. */
-    public static boolean mayBeIn(TableDefinition table) {
-        return !table.isAppendOnly();
-    }
-
     /** The columns of the primary key, if there is one. Those by which files are ordered come first. */
     public static List<Column> keyOf(TableDefinition table) {
         PrimaryKey key = table.primaryKey();

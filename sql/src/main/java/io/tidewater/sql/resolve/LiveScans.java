@@ -78,12 +78,15 @@ public final class LiveScans implements Scans {
         this.starts = starts;
     }
 
-    /** Whether the rows as they were written are all that such a read needs. */
-    public boolean isAsStored(
-            Cut cut, @Nullable PositionRanges only, List<Column> columns, List<ColumnFilter> filters) {
+    /** Whether lists are served is asked once, since a plan goes by it. */
+    public Liveness livenessOf(Cut cut, @Nullable PositionRanges only) {
         Start start = startOf(cut);
-        return (!DeadRows.mayBeIn(start.table) || new DeadRows(start, cut, only, filters).areNone())
-                && !columns.contains(Column.SIGN);
+        if (start.table.isAppendOnly()) {
+            return new Liveness.AppendOnly();
+        }
+        return only == null && served.computeIfAbsent(cut.tableId(), _ -> lists != null && lists.isServing(start.table))
+                ? new Liveness.Listed(start, cut)
+                : new Liveness.Unlisted(start, cut, only);
     }
 
     /** Whether the filters name values of the column that the table's history is ordered by. */
@@ -95,7 +98,7 @@ public final class LiveScans implements Scans {
 
     @Override
     public Result scan(ScanRequest request, Deadline deadline) {
-        if (isAsStored(request.cut(), request.only(), request.columns(), request.filters())) {
+        if (livenessOf(request.cut(), request.only()).isAsStored(request.columns(), request.filters())) {
             return stored.scan(request, deadline);
         }
         TableDefinition table = startOf(request.cut()).table;
@@ -111,11 +114,6 @@ public final class LiveScans implements Scans {
                 owner -> Objects.requireNonNullElseGet(
                         byLists(lists, request, owner, deadline),
                         () -> inTurn(table, () -> owner.own(resolve(request, null, deadline)), deadline)));
-    }
-
-    /** Whether a read of the table is likely to find its dead rows listed. The answer stays the same, since a plan goes by it. */
-    public boolean hasLists(TableDefinition table) {
-        return served.computeIfAbsent(table.id(), _ -> lists != null && lists.isServing(table));
     }
 
     /** Whether other nodes can tell the live rows by themselves, as {@link TableReads} needs. */
@@ -237,7 +235,7 @@ public final class LiveScans implements Scans {
         // A fresh cut waits for the stage's next step. Only a read of a few groups takes so little heap that any number
         // can.
         if (current.table().primaryKey() != null
-                && hasLists(current.table())
+                && livenessOf(read.cut(), null) instanceof Liveness.Listed
                 && read.keyFilters().stream().anyMatch(filter -> !filter.anyOf().isEmpty())) {
             owner.willWait();
         }

@@ -31,7 +31,7 @@ public final class LiveSearches implements Searches {
 
     @Override
     public BatchStream matches(Searches.Read read, Deadline deadline) {
-        if (scans.isAsStored(read.cut(), read.only(), read.columns(), read.filters())) {
+        if (scans.livenessOf(read.cut(), read.only()).isAsStored(read.columns(), read.filters())) {
             return stored.matches(read, deadline);
         }
         Column text = DeadRows.plainlyNamed(
@@ -74,7 +74,7 @@ public final class LiveSearches implements Searches {
 
     @Override
     public @Nullable ReadRequest<?, ?> batchRequest(Searches.Read read) {
-        return DeadRows.mayBeIn(read.table()) ? null : stored.batchRequest(read);
+        return read.table().isAppendOnly() ? stored.batchRequest(read) : null;
     }
 
     /** An index applies only the filters on columns that it is asked for, so those follow the wanted ones. */

@@ -36,7 +36,7 @@ public final class LiveViews implements Views {
         boolean mayLackRows = read.only() == null
                 && !read.view().isCurrent()
                 && table.deletionsAt(read.cut()).size() < table.deletions().size();
-        if (!mayLackRows && scans.isAsStored(read.cut(), read.only(), columns, read.rowFilters())) {
+        if (!mayLackRows && scans.livenessOf(read.cut(), read.only()).isAsStored(columns, read.rowFilters())) {
             return stored.partials(read, deadline);
         }
         ScanRequest.Fragment partials =
@@ -69,6 +69,6 @@ public final class LiveViews implements Views {
 
     @Override
     public @Nullable ReadRequest<?, ?> batchRequest(Views.Read read) {
-        return DeadRows.mayBeIn(read.table()) ? null : stored.batchRequest(read);
+        return read.table().isAppendOnly() ? stored.batchRequest(read) : null;
     }
 }

@@ -133,7 +133,7 @@ public final class BatchedReads implements ShortReadPath {
             }
             Cut open = new Cut(table.id(), NO_POSITIONS, table.schema().version(), floors);
             // A batch gives rows as they were written, also those that have since been replaced or deleted.
-            if (DeadRows.mayBeIn(table)) {
+            if (!table.isAppendOnly()) {
                 if (!(read instanceof Read.Scan scan) || DeadRows.mayBeDeleted(table, pruned.filters())) {
                     return null;
                 }

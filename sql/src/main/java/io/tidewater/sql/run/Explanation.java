@@ -46,12 +46,12 @@ final class Explanation {
 
     private void describe(Read read, String indent) {
         Inputs.Parts parts = inputs.partsOf(read).orElse(null);
-        boolean isAsStored = parts != null || select.isAsStored(read);
+        LiveRead live = parts == null ? inputs.live(read).orElse(null) : null;
+        boolean isAsStored = live == null || live.isAsStored();
+        boolean usesLists = live != null && live.usesLists();
         boolean isInPlace = indent.isEmpty() && plan.inPlace().contains(read.input());
         lines.add(indent + read.input() + ": "
-                + (parts != null
-                        ? title(parts)
-                        : isAsStored ? title(read) : titleWithDeadRows(read, select.usesLists(read)))
+                + (parts != null ? title(parts) : isAsStored ? title(read) : titleWithDeadRows(read, usesLists))
                 + (isInPlace ? ", read in place" : ""));
         String inner = indent + "  ";
         List<Column> fields = switch (read) {
@@ -78,7 +78,7 @@ final class Explanation {
             lines.add(inner + "leaves out dead rows, which were replaced or deleted");
             if (read instanceof Read.Scan scan && scan.fragment() != null) {
                 lines.add(inner
-                        + (scan.table().primaryKey() == null || select.usesLists(read)
+                        + (scan.table().primaryKey() == null || usesLists
                                 ? "then each fragment runs: "
                                 : "then one node runs: ")
                         + scan.fragment().sql());

@@ -19,6 +19,7 @@ import io.tidewater.scan.task.TableRead;
 import io.tidewater.scan.worker.LocalInputs;
 import io.tidewater.scan.worker.LocalTables;
 import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.extension.Views;
 import io.tidewater.sql.plan.AlternativePlans;
 import io.tidewater.sql.plan.Arguments;
@@ -28,6 +29,7 @@ import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.plan.Split;
 import io.tidewater.sql.resolve.LiveScans;
+import io.tidewater.sql.resolve.Liveness;
 import io.tidewater.sql.resolve.TableReads;
 import io.tidewater.sql.resolve.UnerasedReaders;
 import java.util.ArrayDeque;
@@ -144,7 +146,7 @@ final class Inputs {
                 runner,
                 scans,
                 scan -> tableRead(scan, null, null),
-                ((LiveScans) readers.scans())::hasLists,
+                table -> livenessOf(table) instanceof Liveness.Listed,
                 smallRows,
                 query.deadline().atMostMillis(SIZING_MILLIS));
         try {
@@ -305,6 +307,15 @@ final class Inputs {
                         Stream.concat(known.filters().stream(), Stream.of(narrowing.keys()))
                                 .toList(),
                         known.exact());
+    }
+
+    /** Empty if it reads no table. */
+    Optional<LiveRead> live(Read read) {
+        return LiveRead.of(read, filters(read).filters(), this::livenessOf);
+    }
+
+    private Liveness livenessOf(TableDefinition table) {
+        return ((LiveScans) readers.scans()).livenessOf(snapshot.cut(table.id()), snapshot.only(table.id()));
     }
 
     /** Whether the plan scans all of a large table, or a span of time that has many bytes. */

@@ -38,11 +38,9 @@ import io.tidewater.sql.plan.Planner;
 import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.plan.SecondPlan;
 import io.tidewater.sql.plan.Source;
-import io.tidewater.sql.plan.StateKind;
 import io.tidewater.sql.plan.TextParameters;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.resolve.DeadLists;
-import io.tidewater.sql.resolve.DeadRows;
 import io.tidewater.sql.resolve.ExpiredRows;
 import io.tidewater.sql.resolve.LiveScans;
 import io.tidewater.sql.resolve.LiveSearches;
@@ -249,71 +247,18 @@ final class Selects {
             return inputs;
         }
 
-        /** Whether the read takes its rows as they were written, without looking for dead ones. */
-        boolean isAsStored(Read read) {
-            List<ColumnFilter> filters = inputs.filters(read).filters();
-            return switch (read) {
-                case Read.Scan scan -> isAsStored(scan.table(), scan.fields(), filters);
-                case Read.Search search -> isAsStored(search.table(), search.fields(), filters);
-                case Read.View view ->
-                    isAsStored(
-                            view.view().table(),
-                            view.view().plan().tableColumns(),
-                            Pruning.rowFilters(view.view().plan(), filters));
-                case Read.Internal _ -> true;
-            };
-        }
-
-        private boolean isAsStored(TableDefinition table, List<Column> columns, List<ColumnFilter> filters) {
-            return scans.isAsStored(snapshot.cut(table.id()), snapshot.only(table.id()), columns, filters);
-        }
-
-        /** Whether the stage {@code resolved} is likely to tell the read its dead rows. */
-        boolean usesLists(Read read) {
-            return switch (read) {
-                case Read.Scan scan ->
-                    hasLists(scan.table())
-                            && (scan.table().primaryKey() == null
-                                    || !LiveScans.isLookup(
-                                            scan.table(), inputs.filters(read).filters()));
-                case Read.View view -> hasLists(view.view().table());
-                case Read.Search search -> hasLists(search.table());
-                case Read.Internal _ -> false;
-            };
-        }
-
         boolean isLong() {
             return inputs.makeLong(plan, admission.costs())
                     || plan.reads().stream().anyMatch(this::resolvesManyRows);
         }
 
-        /** Neither pieces nor a limit make a read short if it must find dead rows by itself, or cannot subtract them. */
+        /** Neither pieces nor a limit make such a read short. */
         private boolean resolvesManyRows(Read read) {
-            return switch (read) {
-                case Read.Scan scan
-                when DeadRows.mayBeIn(scan.table()) && !hasLists(scan.table()) ->
-                    leavesManyRows(scan.table(), inputs.filters(read).filters());
-                case Read.View view
-                when DeadRows.mayBeIn(view.view().table())
-                        && !(hasLists(view.view().table())
-                                && view.view().plan().states().stream().allMatch(StateKind::subtracts)) ->
-                    leavesManyRows(
-                            view.view().table(),
-                            Pruning.rowFilters(
-                                    view.view().plan(), inputs.filters(read).filters()));
-                default -> false;
-            };
-        }
-
-        private boolean hasLists(TableDefinition table) {
-            return snapshot.only(table.id()) == null && scans.hasLists(table);
-        }
-
-        private boolean leavesManyRows(TableDefinition table, List<ColumnFilter> filters) {
-            return snapshot.only(table.id()) == null
-                    && !LiveScans.isLookup(table, filters)
-                    && new TableSizes(readers.catalog())
-                            .exceeds(smallRows, snapshot.cut(table.id()), filters, query.deadline());
+            return inputs.live(read)
+                    .filter(LiveRead::resolvesAllItsRows)
+                    .filter(live -> new TableSizes(readers.catalog())
+                            .exceeds(smallRows, snapshot.cut(live.table().id()), live.filters(), query.deadline()))
+                    .isPresent();
         }
 
         /** The plan's steps, if they can stand for its SQL with these parameters. */
