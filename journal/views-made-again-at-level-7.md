@@ -16,6 +16,7 @@ The controller does not write the new definitions to the tables' catalogs, since
 `SimpleRollups` is therefore a closed grammar over the text: plain columns, one bucket of time, and five aggregates of plain columns. It is wider than `SortedRollup` in taking text keys and `avg`, which DuckDB groups and adds without evaluating an expression.
 Two different buckets are not allowed, since two intervals in one statement are what the bug needs. Whatever the grammar does not know is rebuilt, which costs only time.
 
-**Followers.** A view's `changes` are computed from rows at both cuts, by today's engine and translation. So a follower is never told of the correction, and its copy keeps any wrong value that it had read. The manual tells it to read the view again.
+**Followers.** A view's `changes` are computed from rows at both cuts, by today's engine and translation. So they cannot report the correction, and at first a follower's copy kept its wrong values in silence.
+Now the view records the schema version that the raise made (`remadeIn`), and its changes since an earlier cut get `CUT_EXPIRED`. No option passes over that, as for a mended DELETE.
 
 **Tests.** `RaisedViewsTest` and `RaisedTranslationTest`.

@@ -17,6 +17,7 @@ class RaisedTranslationTest {
             SqlDialect.POSTGRES.mark("SELECT max((to_months(n) / n)::text) AS share FROM terms");
 
     private static InProcessCluster cluster;
+    private static String cutBeforeRaise;
 
     @BeforeAll
     static void runAndRaise(@TempDir Path directory) throws IOException {
@@ -31,6 +32,7 @@ class RaisedTranslationTest {
         for (int run = 0; run < 3; run++) {
             assertThat(cluster.sql(0, QUOTIENT).toString()).contains("30 days");
         }
+        cutBeforeRaise = cluster.sql(0, "FROM earlier").get("cut").asText();
         cluster.post(0, "/v1/cluster/raise-level", Map.of("confirm", true)).ok();
     }
 
@@ -52,6 +54,19 @@ class RaisedTranslationTest {
         for (int node = 0; node < InProcessCluster.NODES; node++) {
             assertThat(cluster.sql(node, "FROM earlier").toString()).contains("1 mon");
         }
+    }
+
+    @Test
+    void itsChangesExpireAcrossTheRaise() {
+        changesOf("earlier", cutBeforeRaise).error(410, "CUT_EXPIRED");
+        changesOf("terms", cutBeforeRaise).ok();
+
+        String cut = cluster.sql(0, "FROM earlier").get("cut").asText();
+        assertThat(changesOf("earlier", cut).ok().get("rows")).isEmpty();
+    }
+
+    private static InProcessCluster.Answer changesOf(String name, String since) {
+        return cluster.post(1, "/v1/sql", Map.of("sql", "FROM " + name, "since", since, "changes", true));
     }
 
     @Test

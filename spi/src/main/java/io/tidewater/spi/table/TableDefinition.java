@@ -136,9 +136,10 @@ public record TableDefinition(
         if (featureLevel < ViewDefinition.LEVEL || views.stream().allMatch(ViewDefinition::isCurrent)) {
             return this;
         }
-        boolean rebuilds = views.stream().anyMatch(view -> view.madeCurrent().layoutChanges() != view.layoutChanges());
-        return (rebuilds ? skipping(0).toBuilder() : next())
-                .views(views.stream().map(ViewDefinition::madeCurrent).toList())
+        TableDefinition skipped = skipping(0);
+        int version = skipped.schema().version();
+        return (views.stream().anyMatch(ViewDefinition::needsRemaking) ? skipped.toBuilder() : next())
+                .views(views.stream().map(view -> view.madeCurrent(version)).toList())
                 .build();
     }
 

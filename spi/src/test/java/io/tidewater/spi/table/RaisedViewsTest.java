@@ -49,7 +49,15 @@ class RaisedViewsTest {
 
         TableDefinition raised = table.raisedTo(7);
 
-        assertThat(raised.views()).containsExactly(new ViewDefinition(2, "v", sql, 1, 4 + rebuilds, 7));
+        assertThat(raised.views())
+                .containsExactly(new ViewDefinition(
+                        2,
+                        "v",
+                        sql,
+                        1,
+                        4 + rebuilds,
+                        7,
+                        rebuilds == 0 ? null : raised.schema().version()));
         assertThat(raised.revision()).isEqualTo(table.revision() + 1);
         assertThat(raised.schema().version()).isEqualTo(1 + rebuilds);
         assertThat(raised.raisedTo(7)).isEqualTo(raised);

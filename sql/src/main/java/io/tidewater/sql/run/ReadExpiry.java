@@ -71,6 +71,12 @@ final class ReadExpiry {
             check(table, filters);
             return;
         }
+        Cut start = snapshot.start(table.id());
+        if (start != null && view.definition().wasRemadeAfter(start.schemaVersion())) {
+            throw query.expire(
+                    "Raising the feature level has made %s again since the 'since' cut, and may have corrected its values. Read it whole again"
+                            .formatted(view.definition().name()));
+        }
         checkAt(table, PositionRanges.upTo(snapshot.cut(table.id()).positions()), filters);
         checkSince(table, filters);
         // Any group may have shrunk. Once the caller's cut has passed the floor, no later read could tell.
