@@ -17,13 +17,11 @@ import java.util.stream.Collectors;
 final class Explanation {
     private static final int MAX_LISTED_VALUES = 10;
 
-    private final Selects.Planned select;
     private final Inputs inputs;
     private final Plan plan;
     private final List<String> lines = new ArrayList<>();
 
     private Explanation(Selects.Planned select) {
-        this.select = select;
         this.plan = select.plan();
         this.inputs = select.inputs();
     }
