@@ -68,7 +68,7 @@ final class RestartingController extends LinkedController {
         Placement placement = Placement.of(state);
         heard.put(node.id(), placement);
         long runId = node.runId();
-        scheduler.after(scheduler.between(1, maxSaveMillis), () -> {
+        scheduler.after(scheduler.between(maxSaveMillis / 2, maxSaveMillis), () -> {
             if (node.runId() == runId) {
                 saved.merge(node.id(), placement, (one, other) -> one.version() > other.version() ? one : other);
             }
@@ -114,11 +114,7 @@ final class RestartingController extends LinkedController {
             gained.removeAll(before.holders());
             Invariant.ACKNOWLEDGED_ROWS_ARE_KEPT.require(
                     gained.isEmpty()
-                            || new RecordStore(store)
-                                    .find()
-                                    .orElseThrow()
-                                    .ingestNodes()
-                                    .containsAll(gained),
+                            || listedNodes().containsAll(gained),
                     () -> "The record does not list " + gained);
         } else {
             Invariant.TOKENS_NAME_THEIR_ROWS.require(
@@ -127,8 +123,23 @@ final class RestartingController extends LinkedController {
                             .mapToInt(Assignment::epoch)
                             .allMatch(epoch -> epoch > latest.highestEpoch()),
                     () -> "A leap issues an epoch again");
+            checkReplicasAreKept(after);
         }
         latest = after;
+    }
+
+    /** The last start record is on two of the active replicas, and so may be rows that no other node has. */
+    private void checkReplicasAreKept(ControlState leap) {
+        latest.tables().forEach((id, table) -> {
+            for (int partition = 0; partition < table.assignments().size(); partition++) {
+                List<String> active = table.assignments().get(partition).activeReplicas();
+                Assignment next = leap.tables().get(id).assignments().get(partition);
+                long dropped = active.stream()
+                        .filter(nodeId -> !next.replicas().contains(nodeId) && !next.activeReplicas().contains(nodeId))
+                        .count();
+                Invariant.ACKNOWLEDGED_ROWS_ARE_KEPT.require(dropped < 2, () -> "A leap goes from %s to %s".formatted(active, next));
+            }
+        });
     }
 
     private void keepRecord() {
@@ -140,10 +151,17 @@ final class RestartingController extends LinkedController {
         }
         if (term.adopted.isDone()) {
             term.keeper.step();
+            List<String> spares = latest.metadata().listedSpares();
+            Invariant.ACKNOWLEDGED_ROWS_ARE_KEPT.require(
+                    spares.isEmpty() || listedNodes().containsAll(spares), () -> "The record does not list the spares " + spares);
         }
     }
 
-    /** One leadership, as its keeper sees it. Where that would block, its next step waits instead. */
+    private List<String> listedNodes() {
+return new RecordStore(store).find().orElseThrow().ingestNodes();
+}
+
+/** One leadership, as its keeper sees it. Where that would block, its next step waits instead. */
     private final class Term implements RecordKeeper.Leader {
         final Controller leader;
         final RecordKeeper keeper = new RecordKeeper(new RecordKeeper.Dependencies(
