@@ -40,6 +40,13 @@ Both went on when nobody answered. Old voters that had made as many changes as t
 **The size of the leap.** Epochs go on above the record's ceiling. With 20,000 epochs of headroom, 105 cold starts took positions past 2^53. With 2,000 it takes about 1,050, and a partition can still fail over 1,000 times in one outage.
 Going on from the highest epoch that the survey has heard would skip almost nothing. We left that out: it is wrong as soon as a node is declared gone or a late message from the lost line arrives, and the ceiling needs no such argument.
 
+**Evidence.** `ColdStartSimulation` catches all eight of its planted bugs, by seed 136 at the latest. At first three of them survived 300 seeds, since a wrong placement loses a row only if that row is not yet durable.
+The simulation now also checks that a leap keeps two of each partition's active replicas, and that the record lists the state's spares.
+
+On six real nodes, we moved all replicas off the voters, revoked a key, wrote 1,000 rows in an outage, and put the voters' old folders back. They waited for the store and then for the three other nodes, and then served all 1,000 rows and refused the key.
+Three nodes went from release 0.5.0 to this build, back, and forward again, one at a time and during an outage, with no wait and no leap.
+`down` and then `up` on four shared cores took 11.6, 10.2 and 12.4 s on 0.5.0, and 11.1, 10.4 and 13.2 s on this build, in alternation. A token, a cut and a producer's retry stayed valid each time.
+
 **What is left.**
 
 - Level 6 has no room for the logs' epochs or the listed spares. There, rule 4 is only approximated, and a leader that is elected in an outage uses no spares until the store is back.

@@ -20,6 +20,6 @@ It held on three processes beside writes and DDL, with a voter that had caught u
 **The store's landmarks.** An independent tester (a model) then found the value in the store, in three clusters of three. A landmark's root has the whole definition, and the scrub kept those. Our test's table had too few commits to have one.
 A scrub now gives them up (`CommitPlanTest.aScrubGivesUpTheLandmarksSinceTheirRootsHaveEarlierDefinitions`, which failed without that). So a `since` from before an ERASE may have to look at every manifest.
 
-**What is left.** `erased` does not wait for a conversion, so the values of a DELETE that is converted later go with the table's next ERASE. A log that was set aside as `control-unused-*` was left to the operator at first, and now goes with the next scrub.
+**What was left, and has since been fixed.** `erased` did not wait for a conversion, so the values of a DELETE that was converted later went only with the next ERASE. A log that was set aside as `control-unused-*` was left to the operator.
 
 **Test.** `ErasureTest.noValueInTheConditionOfADeleteOutlastsAnErase`, with names and numeric IDs of one row and of 100,000. `ConversionTest.noFileHasTheValueOfAConvertedDeleteAfterAnErase` and `LogScrubTest`.

@@ -113,9 +113,7 @@ final class RestartingController extends LinkedController {
             Set<String> gained = after.holders();
             gained.removeAll(before.holders());
             Invariant.ACKNOWLEDGED_ROWS_ARE_KEPT.require(
-                    gained.isEmpty()
-                            || listedNodes().containsAll(gained),
-                    () -> "The record does not list " + gained);
+                    gained.isEmpty() || listedNodes().containsAll(gained), () -> "The record does not list " + gained);
         } else {
             Invariant.TOKENS_NAME_THEIR_ROWS.require(
                     after.tables().values().stream()
@@ -135,9 +133,11 @@ final class RestartingController extends LinkedController {
                 List<String> active = table.assignments().get(partition).activeReplicas();
                 Assignment next = leap.tables().get(id).assignments().get(partition);
                 long dropped = active.stream()
-                        .filter(nodeId -> !next.replicas().contains(nodeId) && !next.activeReplicas().contains(nodeId))
+                        .filter(nodeId -> !next.replicas().contains(nodeId)
+                                && !next.activeReplicas().contains(nodeId))
                         .count();
-                Invariant.ACKNOWLEDGED_ROWS_ARE_KEPT.require(dropped < 2, () -> "A leap goes from %s to %s".formatted(active, next));
+                Invariant.ACKNOWLEDGED_ROWS_ARE_KEPT.require(
+                        dropped < 2, () -> "A leap goes from %s to %s".formatted(active, next));
             }
         });
     }
@@ -153,15 +153,16 @@ final class RestartingController extends LinkedController {
             term.keeper.step();
             List<String> spares = latest.metadata().listedSpares();
             Invariant.ACKNOWLEDGED_ROWS_ARE_KEPT.require(
-                    spares.isEmpty() || listedNodes().containsAll(spares), () -> "The record does not list the spares " + spares);
+                    spares.isEmpty() || listedNodes().containsAll(spares),
+                    () -> "The record does not list the spares " + spares);
         }
     }
 
     private List<String> listedNodes() {
-return new RecordStore(store).find().orElseThrow().ingestNodes();
-}
+        return new RecordStore(store).find().orElseThrow().ingestNodes();
+    }
 
-/** One leadership, as its keeper sees it. Where that would block, its next step waits instead. */
+    /** One leadership, as its keeper sees it. Where that would block, its next step waits instead. */
     private final class Term implements RecordKeeper.Leader {
         final Controller leader;
         final RecordKeeper keeper = new RecordKeeper(new RecordKeeper.Dependencies(

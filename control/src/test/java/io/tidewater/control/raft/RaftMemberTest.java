@@ -68,7 +68,10 @@ class RaftMemberTest {
     void aFollowerAcknowledgesNoEntryAfterItHasVotedForItselfInALaterTerm() throws Exception {
         CompletableFuture<Long> termAtTheEnd = new CompletableFuture<>();
         FutureTask<?> standing = new FutureTask<>(this::standAndAwaitTerm2);
-        CodeInjectionForTesting.put(DURING_APPEND, (_, _, _) -> {
+        CodeInjectionForTesting.put(DURING_APPEND, (voter, _, _) -> {
+            if (!voter.toString().equals("follower")) {
+                return false;
+            }
             Thread candidate = Thread.ofPlatform().start(standing);
             await("it has stood, or waits for the append", () -> standing.isDone() || waitsForLock(candidate));
             return termAtTheEnd.complete(member.status().term());
@@ -86,7 +89,7 @@ class RaftMemberTest {
     /** RATIS-2719. Closing takes the log's lock, and then waits for a thread that may be next in line for it. */
     @Test
     void aLogClosesWhileItsCacheIsDueForEviction() throws Exception {
-        // Each term closes a segment, and one that is not applied stays in the cache.
+        // Each term closes a segment. Reading them all then fills the cache beyond its two.
         for (int term = 2; term <= 5; term++) {
             append(term);
         }
@@ -103,6 +106,9 @@ class RaftMemberTest {
                     () -> Thread.getAllStackTraces().entrySet().stream()
                             .anyMatch(thread -> waitsForLock(thread.getKey())
                                     && List.of(thread.getValue()).toString().contains("SegmentedRaftLog.close")));
+            for (long index = 0; index <= last.getIndex(); index++) {
+                log.get(index);
+            }
             RaftMember.cacheEvictionOf(log).signal();
             await(
                     "the evicting thread waits too, or has ended",
