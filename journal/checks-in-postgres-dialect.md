@@ -18,8 +18,16 @@ Infinity and NaN survive `+`, `-`, `*` and most functions, so one test of the re
 A divisor, an exponent and the operand of `exp` can hide one, so they keep a test of their own. So does a group key, since DuckDB matches keys by their expressions.
 A formula with a subquery, a random value or over 1,000 nodes cannot be repeated, and always goes through Java.
 
-On 6 million rows and four shared cores, the best of seven runs took 75 ms for `sum(x * y)` against 58 unchecked, 85 against 58 for `sum(ln(x))`, and 79 against 63 for the year of a time.
-A product with a subquery took 463 against 35, though with only the first of the JVM's compilers. Scans kept their filters, and a lookup of plain columns its mirror. One that computes a product used none before either.
+| Over 6 million rows, on four shared cores: the median of seven runs, in ms | Checked | In DuckDB's dialect |
+|---|---|---|
+| `sum(x * y)` | 72 | 55 |
+| `sum(sqrt(x * x + y * y))` | 105 | 88 |
+| `sum(ln(x))` | 71 | 64 |
+| `sum(extract(year FROM ts))` | 83 | 63 |
+| `count(*) FILTER (WHERE x > 5 AND ln(x) > 2)` | 123 | 69 |
+| `sum(x * (SELECT 2::float8))` | **409** | 63 |
+
+Scans kept their filters, and a lookup of plain columns its mirror. One that computes a product uses none in either dialect.
 
 ## Guards
 
