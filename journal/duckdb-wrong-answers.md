@@ -9,7 +9,7 @@ Our own comparisons could not see any of this, since their judge was the same Du
 
 It mends five of the seven, the LEFT form of the overlap join, the LATERAL aggregate with ORDER BY, and the text of 2^81. We had expected to guard the last two ourselves.
 
-It broke two assumptions of ours. It no longer works out a LIMIT as it binds, which `LateConversions` used to try a constant; `range()` does that now. And it proves that `x % 7 = 8` is false, so the tests' endless query ended at once.
+It broke three assumptions of ours. Its parser refuses ESCAPE after SIMILAR TO, which the PostgreSQL port needs. It no longer works out a LIMIT as it binds, which `LateConversions` used to try a constant; `range()` does that now. And it proves that `x % 7 = 8` is false, so the tests' endless query ended at once.
 
 | What crosses a rolling upgrade | Finding |
 |---|---|
@@ -27,7 +27,8 @@ Slow test files, and those that need data files or other extensions, were not ru
 
 ### Guarded
 
-Each has a statement in `duckdb-faults.txt` or `DuckEngineTest`, which was wrong without its guard.
+Each has a statement in `duckdb-faults.txt` or `DuckEngineTest`, which was wrong without its guard. The exception is the first row of each group: that statement was wrong on a
+cluster of three processes, but not in the test's cluster, for a reason that we did not find. So the test also checks that its plan has the guard.
 
 | DuckDB's fix | Fault | Guard |
 |---|---|---|
@@ -112,3 +113,4 @@ On the last release, with DuckDB 2.0.0:
 | Each, DELETE | 3 of 12 | 8, 9, 11 |
 
 20,000 seeds on a plain 2.0.1 that read Parquet found only the overlap join (235 times) and the hour of a date (42 times).
+With the guards, 1,500 queries and 60 DELETEs for each judge had no wrong answer and no error.

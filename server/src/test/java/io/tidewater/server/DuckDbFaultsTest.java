@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -29,7 +30,7 @@ class DuckDbFaultsTest {
     /** The rows are made durable, since several faults need the statistics of a file. */
     @BeforeAll
     static void load(@TempDir Path directory) throws IOException {
-        cluster = new InProcessCluster(directory, Map.of("query.small_table_rows", "50"));
+        cluster = new InProcessCluster(directory, Map.of());
         client = cluster.client().build();
         List<Token> written = paragraphs()
                 .filter(paragraph -> !paragraph.contains(ARROW))
@@ -49,7 +50,21 @@ class DuckDbFaultsTest {
     @ParameterizedTest
     @MethodSource
     void theAnswerIsRight(String sql, String rows) {
-        assertThat(Answer.of(client.query(sql)).rows()).as(sql).hasToString(rows);
+        assertThat(rowsOf(sql)).as(sql).isEqualTo(rows);
+    }
+
+    /** DuckDB needs a file to go wrong here, and whether a read gives it one depends on the tiers, so the plan is checked too. */
+    @Test
+    void aRowNumberIsHiddenFromTheOptimizerOnlyBesideAJoinAndAnotherWindow() {
+        String latest = "EXPLAIN FROM readings r %s QUALIFY row_number() OVER (PARTITION BY meter ORDER BY hour) = 1";
+        String joined = "JOIN (SELECT id, rank() OVER (ORDER BY id) AS place FROM bills) b ON b.id = r.meter";
+
+        assertThat(rowsOf(latest.formatted(joined))).contains("list_last");
+        assertThat(rowsOf(latest.formatted(""))).doesNotContain("list_last");
+    }
+
+    private static String rowsOf(String sql) {
+        return Answer.of(client.query(sql)).rows().toString();
     }
 
     static Stream<Arguments> theAnswerIsRight() throws IOException {
