@@ -13,6 +13,9 @@ still go by the ID. A swap back lets the writer go on, and so does a plain renam
 | Let the client watch the route | Rows land until it hears |
 | Send the name | Chosen. HTTP has it in the path. The native write gains it at level 7, which the route announces |
 
+A tester (a model) found that a producer which was opened before the level was raised never heard of the raise, since a client asks for its route only when in doubt. That is the usual order of an upgrade.
+A client with open producers now asks every 2 s until the route announces level 7.
+
 **Not covered.** Java clients of earlier releases send no name. Rows that arrive between the two renames go to the old table. A producer that has followed a plain rename keeps its first name,
 so a later swap of the second name does not stop it.
 

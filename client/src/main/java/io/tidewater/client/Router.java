@@ -22,6 +22,7 @@ final class Router {
     private static final long OLDER_NANOS = MILLISECONDS.toNanos(2_000);
 
     private static final long REFUSER_MILLIS = 300;
+    private static final long LEVEL_GAP_MILLIS = 2_000;
     private static final Duration REFRESH_LIMIT = Duration.ofSeconds(2);
 
     /** Hears that its partition's leader has changed. It must not block. */
@@ -36,6 +37,7 @@ final class Router {
     private final Set<Follower> followers = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean refreshing = new AtomicBoolean();
     private final AtomicBoolean askingRefuser = new AtomicBoolean();
+    private final AtomicBoolean watchingLevel = new AtomicBoolean();
     private volatile TableRoute route;
     private volatile long doubtedNanos;
     /** The route's, or 0 once any other will do. */
@@ -62,6 +64,20 @@ final class Router {
 
     void follow(Follower follower) {
         followers.add(follower);
+        watchLevel();
+    }
+
+    /** A healthy cluster gives no cause to ask again, so a producer would never hear that the feature level was raised. */
+    private void watchLevel() {
+        if (!takesNames() && !followers.isEmpty() && watchingLevel.compareAndSet(false, true)) {
+            nodes.loop().schedule(this::askForLevel, LEVEL_GAP_MILLIS, MILLISECONDS);
+        }
+    }
+
+    private void askForLevel() {
+        askOnce();
+        watchingLevel.set(false);
+        watchLevel();
     }
 
     void unfollow(Follower follower) {
@@ -102,11 +118,15 @@ final class Router {
     }
 
     private void ask() {
-        TableRoute.Request request = request();
         // The node that is asked may be the frozen one, so the next question does not wait for its answer.
+        askOnce();
+        nodes.loop().schedule(this::askOn, REFRESH_GAP_MILLIS, MILLISECONDS);
+    }
+
+    private void askOnce() {
+        TableRoute.Request request = request();
         nodes.call(ClientProtocol.ROUTE, _ -> request, Nodes.Retry.IMPATIENTLY, REFRESH_LIMIT)
                 .thenAccept(answer -> update(answer.value()));
-        nodes.loop().schedule(this::askOn, REFRESH_GAP_MILLIS, MILLISECONDS);
     }
 
     synchronized void update(TableRoute latest) {

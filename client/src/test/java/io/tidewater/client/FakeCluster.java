@@ -35,6 +35,7 @@ final class FakeCluster implements AutoCloseable {
     /** While this is set, accepted batches are not replicated and waits for them hang. */
     volatile boolean replicationStalled;
 
+    final CompletableFuture<String> firstTableName = new CompletableFuture<>();
     final AtomicInteger writes = new AtomicInteger();
     /** Writes take effect once this is done, as if they were still on their way. */
     volatile CompletableFuture<?> arriving = CompletableFuture.completedFuture(null);
@@ -61,6 +62,7 @@ final class FakeCluster implements AutoCloseable {
     private final Semaphore resume = new Semaphore(0);
     private volatile int leader;
     private long version = 1;
+    private boolean takesNames;
 
     FakeCluster() {
         for (int node = 0; node < 3; node++) {
@@ -105,6 +107,11 @@ final class FakeCluster implements AutoCloseable {
         version = 1;
     }
 
+    synchronized void raiseLevel() {
+        takesNames = true;
+        version++;
+    }
+
     synchronized void elect(int node) {
         producers.values().forEach(ModelPartition::failOver);
         replicationStalled = false;
@@ -128,6 +135,9 @@ final class FakeCluster implements AutoCloseable {
         serve(dispatcher, ClientProtocol.ROUTE, request -> route(node, request));
         dispatcher.serve(ClientProtocol.WRITE, (request, _) -> {
             writes.incrementAndGet();
+            if (request.tableName() != null) {
+                firstTableName.complete(request.tableName());
+            }
             return arriving.thenApply(_ -> write(node, request));
         });
         serve(dispatcher, ClientProtocol.STATUS, request -> {
@@ -172,7 +182,7 @@ final class FakeCluster implements AutoCloseable {
                 addresses,
                 new int[] {stale ? 0 : leader},
                 stale ? 1 : version,
-                true);
+                takesNames ? true : null);
         return route.version() > request.knownVersion() ? route : route.withoutLeaders();
     }
 

@@ -53,6 +53,23 @@ class ProducerTest {
     }
 
     @Test
+    @Timeout(20)
+    void anOpenProducerNamesItsTableOnceTheLevelIsRaised() throws InterruptedException {
+        try (TidewaterClient client = cluster.client().build()) {
+            Producer producer = client.table("t").producer(OPTIONS);
+            producer.add(0, null).join();
+            assertThat(cluster.firstTableName).isNotDone();
+
+            cluster.raiseLevel();
+            while (!cluster.firstTableName.isDone()) {
+                Thread.sleep(100);
+                producer.add(1, null).join();
+            }
+            assertThat(cluster.firstTableName).isCompletedWithValue("t");
+        }
+    }
+
+    @Test
     void aBadRowIsRefusedAloneAndClosingSendsTheOthers() {
         try (TidewaterClient client = cluster.client().build()) {
             Producer producer = client.table("t").producer(OPTIONS.linger(Duration.ofHours(1)));
