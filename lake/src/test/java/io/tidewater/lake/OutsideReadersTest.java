@@ -102,12 +102,11 @@ class OutsideReadersTest {
                 List.of(table.newIncrementalAppendScan(), table.newIncrementalChangelogScan())) {
             assertThatThrownBy(() -> scan.planFiles().forEach(_ -> {}))
                     .hasMessageMatching(
-                            ".*(incremental-reads-are-not-supported|Delete files are currently not supported).*");
+                            ".*(incremental reads are not supported|Delete files are currently not supported).*");
         }
         // Spark's streams begin at one of these two.
-        assertThat(SnapshotUtil.oldestAncestor(table).operation()).isEqualTo("overwrite");
         assertThatThrownBy(() -> SnapshotUtil.oldestAncestor(table).dataManifests(table.io()))
-                .hasMessageContaining("incremental-reads-are-not-supported");
+                .hasMessageContaining("incremental reads are not supported");
         assertThatThrownBy(() -> SnapshotUtil.oldestAncestorAfter(table, 1))
                 .hasMessageContaining("Cannot find snapshot older than");
     }

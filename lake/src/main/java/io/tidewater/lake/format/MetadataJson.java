@@ -27,8 +27,9 @@ public final class MetadataJson {
 
     private static final int FIRST_PARTITION_FIELD_ID = 1_000;
 
-    /** No such object exists. Its name is what an incremental reader's error quotes. */
-    private static final String NO_HISTORY = "metadata/no-history-is-kept-so-incremental-reads-are-not-supported.avro";
+    /** It stands where a location belongs. A reader quotes a location that it cannot use, but not the key of an object that is missing. */
+    private static final String NO_HISTORY =
+            "Tidewater keeps no history of commits, so incremental reads are not supported";
 
     /** Above every version, so that no reader has ever consumed a snapshot with an ancestor's ID. */
     private static final long ANCESTOR_ID_STEP = 1L << 48;
@@ -142,8 +143,7 @@ public final class MetadataJson {
         List<IcebergSnapshot> listed = Stream.concat(root.kept().stream(), Stream.of(root.snapshot()))
                 .distinct()
                 .toList();
-        String noHistory = locate.apply(ObjectKeys.table(root.table().id()) + NO_HISTORY);
-        listed.forEach(snapshot -> addUnreadableAncestors(snapshots, snapshot, noHistory));
+        listed.forEach(snapshot -> addUnreadableParent(snapshots, snapshot));
         listed.forEach(snapshot -> snapshots
                 .addObject()
                 .put("snapshot-id", snapshot.version())
@@ -170,22 +170,20 @@ public final class MetadataJson {
     }
 
     /**
-     * They stand for the commits before a snapshot. Iceberg's incremental scans stop silently at a parent that is not listed, and pass over
-     * any operation but an append, so only an append that cannot be read makes them fail. Before it lies an overwrite, which streaming
-     * readers refuse by themselves. Its parent is missing, as after an expiry, so no search by time takes it for the table's first.
+     * Stands for the commits before a snapshot. Iceberg's incremental scans stop silently at a parent that is not listed, and pass over any
+     * operation but an append, so only an append that cannot be read makes them fail. Its own parent is missing, as after an expiry, so
+     * no search by time takes it for the table's first.
      */
-    private static void addUnreadableAncestors(ArrayNode snapshots, IcebergSnapshot child, String manifestList) {
-        for (int back = 2; back > 0; back--) {
-            snapshots
-                    .addObject()
-                    .put("snapshot-id", child.version() + back * ANCESTOR_ID_STEP)
-                    .put("parent-snapshot-id", child.version() + (back + 1) * ANCESTOR_ID_STEP)
-                    .put("sequence-number", child.version() - 1)
-                    .put("timestamp-ms", child.timestampMillis() - back)
-                    .put("schema-id", IcebergTable.schemaId(child.schemaVersion()))
-                    .put("manifest-list", manifestList)
-                    .putObject("summary")
-                    .put("operation", back == 1 ? "append" : "overwrite");
-        }
+    private static void addUnreadableParent(ArrayNode snapshots, IcebergSnapshot child) {
+        snapshots
+                .addObject()
+                .put("snapshot-id", child.version() + ANCESTOR_ID_STEP)
+                .put("parent-snapshot-id", child.version() + 2 * ANCESTOR_ID_STEP)
+                .put("sequence-number", child.version() - 1)
+                .put("timestamp-ms", child.timestampMillis() - 1)
+                .put("schema-id", IcebergTable.schemaId(child.schemaVersion()))
+                .put("manifest-list", NO_HISTORY)
+                .putObject("summary")
+                .put("operation", "append");
     }
 }

@@ -48,7 +48,7 @@ public final class OutsideReader implements FileIO {
     /** Without the parents that only stop incremental reads. */
     public static List<Snapshot> readable(Table table) {
         return StreamSupport.stream(table.snapshots().spliterator(), false)
-                .filter(snapshot -> !snapshot.manifestListLocation().contains("no-history-is-kept"))
+                .filter(snapshot -> table.snapshot(snapshot.parentId()) != null)
                 .toList();
     }
 
