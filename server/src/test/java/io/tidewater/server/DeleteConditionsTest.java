@@ -150,8 +150,13 @@ class DeleteConditionsTest {
             assertThat(rows("SELECT count(*) FROM @ a JOIN @ b USING (id)")).isEqualTo("[[19999]]");
         };
         read.run();
-        assertThat(rows(Query.of(named("SELECT id, _sign FROM @")).since(before).changes()))
-                .isEqualTo(verb.equals("DELETE") ? "[[1, -1]]" : "[]");
+        Query changes = Query.of(named("SELECT id, _sign FROM @")).since(before).changes();
+        if (verb.equals("DELETE")) {
+            assertThat(rows(changes)).isEqualTo("[[1, -1]]");
+        } else {
+            assertThatThrownBy(() -> rows(changes)).hasMessageContaining("may have been erased");
+            assertThat(rows(changes.withoutErased())).isEqualTo("[]");
+        }
         run("CANCEL QUERY '" + holder + "'");
         client.whenReached(verb.equals("DELETE") ? "published" : "erased", List.of(removed))
                 .join();
