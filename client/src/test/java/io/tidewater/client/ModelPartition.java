@@ -8,6 +8,7 @@ import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.BatchIdentity;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
@@ -47,7 +48,8 @@ final class ModelPartition {
             throw refusal(ErrorCode.SEQUENCE_GAP);
         } else if (sequence < log.size() - InFlightLimit.MAX_BATCHES) {
             throw refusal(ErrorCode.ALREADY_WRITTEN);
-        } else if (duplicate && log.get((int) sequence).batch().checksum() != batch.checksum()) {
+        } else if (duplicate
+                && !BatchIdentity.of(log.get((int) sequence).batch()).equals(BatchIdentity.of(batch))) {
             throw refusal(ErrorCode.SEQUENCE_REUSED);
         } else if (!duplicate) {
             index += batch.rowCount();

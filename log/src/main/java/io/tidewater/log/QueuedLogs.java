@@ -9,6 +9,7 @@ import io.tidewater.core.Problem;
 import io.tidewater.core.ProducerNames;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.core.batch.BatchIdentity;
 import io.tidewater.core.batch.Utf8;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
@@ -76,9 +77,9 @@ final class QueuedLogs implements PartitionLogs {
             return CompletableFuture.failedFuture(problem.toException());
         }
         PendingCall<WriteAck> call = call(request.timeoutMillis());
-        int checksum = request.hasProducer() ? request.batch().checksum() : 0;
+        BatchIdentity sent = request.hasProducer() ? BatchIdentity.of(request.batch()) : BatchIdentity.NONE;
         thread.submitWrite(
-                () -> node.append(request, checksum, call),
+                () -> node.append(request, sent, call),
                 () -> call.refuse(stopped().withOutcome(Outcome.UNKNOWN)),
                 bytes,
                 request.producer().hashCode() + request.partition());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Level;
 import io.tidewater.core.Position;
+import io.tidewater.core.batch.BatchIdentity;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.WriteRequest;
 import java.io.IOException;
@@ -53,7 +54,7 @@ class StoredFormatTest {
                 .putLong(Position.of(1, 3))
                 .putLong(Position.of(1, 0))
                 .putLong(1);
-        expected.putLong(0).putInt(2).putInt(batch.checksum());
+        expected.putLong(0).putInt(2).putInt(BatchIdentity.of(batch).checksum());
         expected.put("gateway\0".getBytes(UTF_8)).put(batch.bytes().asByteBuffer());
         assertThat(entries.get(2).payload()).isEqualTo(expected.flip());
     }

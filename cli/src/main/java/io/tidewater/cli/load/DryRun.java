@@ -1,5 +1,6 @@
 package io.tidewater.cli.load;
 
+import io.tidewater.core.batch.BatchIdentity;
 import io.tidewater.core.batch.ColumnBatch;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,13 +14,8 @@ final class DryRun {
     record Made(Conversion conversion, ColumnBatch batch) {}
 
     /** What is left of a batch that is not kept, to know it by when the file is read again. */
-    private record Trace(int rowCount, int checksum) {
-        static Trace of(ColumnBatch batch) {
-            return new Trace(batch.rowCount(), batch.checksum());
-        }
-    }
+    private final List<BatchIdentity> identities = new ArrayList<>();
 
-    private final List<Trace> traces = new ArrayList<>();
     private final List<ColumnBatch> batches = new ArrayList<>();
     private long roomBytes;
     private @Nullable Conversion conversion;
@@ -36,7 +32,7 @@ final class DryRun {
             conversion = made.conversion();
             roomBytes -= made.batch().sizeBytes();
             batches.add(made.batch());
-            traces.add(Trace.of(made.batch()));
+            identities.add(BatchIdentity.of(made.batch()));
         }
         if (!isUniform || roomBytes < 0) {
             batches.clear();
@@ -53,15 +49,15 @@ final class DryRun {
     }
 
     int batchCount() {
-        return traces.size();
+        return identities.size();
     }
 
     /** The batch of this number as it was checked, if the chunk still begins with its rows. */
     Optional<ColumnBatch> remake(int number, Chunk chunk) {
-        Trace trace = traces.get(number);
-        boolean hasGrown = chunk.size() > trace.rowCount() && chunk.vectors().isEmpty();
+        BatchIdentity checked = identities.get(number);
+        boolean hasGrown = chunk.size() > checked.rows() && chunk.vectors().isEmpty();
         return Objects.requireNonNull(conversion)
-                .tryBatch(hasGrown ? new Chunk(trace.rowCount(), chunk.rows(), chunk.vectors()) : chunk)
-                .filter(batch -> Trace.of(batch).equals(trace));
+                .tryBatch(hasGrown ? new Chunk(checked.rows(), chunk.rows(), chunk.vectors()) : chunk)
+                .filter(batch -> BatchIdentity.of(batch).equals(checked));
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.cli.load;
 
+import io.tidewater.core.batch.BatchIdentity;
 import io.tidewater.core.batch.ColumnBatch;
 import org.apache.commons.codec.digest.DigestUtils;
 
@@ -14,7 +15,8 @@ record PrefixDigest(long batches, String digest) {
     }
 
     PrefixDigest followedBy(ColumnBatch batch) {
-        String all = digest + "-" + batch.rowCount() + "-" + batch.checksum();
+        BatchIdentity sent = BatchIdentity.of(batch);
+        String all = digest + "-" + sent.rows() + "-" + sent.checksum();
         return new PrefixDigest(batches + 1, DigestUtils.sha256Hex(all).substring(0, 16));
     }
 

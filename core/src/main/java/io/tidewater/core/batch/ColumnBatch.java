@@ -1,6 +1,5 @@
 package io.tidewater.core.batch;
 
-import io.tidewater.core.Checksums;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import java.lang.foreign.MemorySegment;
@@ -131,7 +130,7 @@ public final class ColumnBatch {
         return version == 1 ? LAST_STAMP : Math.min(version - 1, LAST_STAMP);
     }
 
-    /** Versions that share the last stamp also follow the columns, where only the checksum reads them. */
+    /** Versions that share the last stamp also follow the columns, where only its {@link BatchIdentity} reads them. */
     static int trailerBytes(int version) {
         return stampOf(version) == LAST_STAMP ? Long.BYTES : 0;
     }
@@ -168,20 +167,9 @@ public final class ColumnBatch {
         return copy;
     }
 
-    /** Sets a byte that only the checksum reads. It is for the maker of a batch, before anyone else has seen it. */
+    /** Sets a byte that only its {@link BatchIdentity} reads. It is for the maker of a batch, before anyone else has seen it. */
     public void stamp(int value) {
         bytes.set(ValueLayout.JAVA_BYTE, 1, (byte) value);
-    }
-
-    /** The checksum of this batch, which must have no trailer, with another stamp. It leaves that stamp set. */
-    public int checksumWith(int stamp) {
-        stamp(stamp);
-        return checksum();
-    }
-
-    /** CRC32C of the bytes, by which a retry is told from other rows under the same sequence. */
-    public int checksum() {
-        return Checksums.crc32c(bytes.asByteBuffer());
     }
 
     static long entry(int index) {

@@ -1,5 +1,6 @@
 package io.tidewater.core.protocol;
 
+import io.tidewater.core.batch.BatchIdentity;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Schema;
 import java.util.List;
@@ -16,11 +17,13 @@ public record WrittenBatch(int rows, int checksum, List<Schema> schemas) {
         if (batch.rowCount() != rows) {
             return false;
         }
+        BatchIdentity written = new BatchIdentity(rows, checksum);
         ColumnBatch copy = batch.unstamped();
         // Earlier releases left some batches without a stamp, and some with the last one and no trailer.
-        return copy.checksum() == checksum
-                || copy.checksumWith(ColumnBatch.LAST_STAMP) == checksum
+        return BatchIdentity.of(copy).equals(written)
+                || BatchIdentity.withStamp(copy, ColumnBatch.LAST_STAMP).equals(written)
                 || schemas.stream()
-                        .anyMatch(schema -> copy.stamped(schema.version()).checksum() == checksum);
+                        .anyMatch(schema ->
+                                BatchIdentity.of(copy.stamped(schema.version())).equals(written));
     }
 }

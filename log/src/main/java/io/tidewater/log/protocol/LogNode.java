@@ -7,6 +7,7 @@ import io.tidewater.core.PartitionId;
 import io.tidewater.core.Problem;
 import io.tidewater.core.ProducerNames;
 import io.tidewater.core.Token;
+import io.tidewater.core.batch.BatchIdentity;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
@@ -215,12 +216,12 @@ public final class LogNode {
         recoveries.wake();
     }
 
-    /** {@code checksum} is the batch's, which the caller's thread has time to compute. */
-    public void append(WriteRequest request, int checksum, PendingCall<WriteAck> call) {
+    /** The request's batch is stored as it is. Retries are judged by {@code sent} alone, so the batch may encode its rows anew. */
+    public void append(WriteRequest request, BatchIdentity sent, PendingCall<WriteAck> call) {
         Runnable write = () -> {
             Leadership leadership = serving(request.tableId(), request.partition(), call, true);
             if (leadership != null) {
-                sequencer.append(leadership, request, checksum, call);
+                sequencer.append(leadership, request, sent, call);
             }
         };
         LocalPartition partition = partitions.find(request.tableId(), request.partition());

@@ -7,6 +7,7 @@ import io.tidewater.core.Position;
 import io.tidewater.core.Problem;
 import io.tidewater.core.ProducerNames;
 import io.tidewater.core.Token;
+import io.tidewater.core.batch.BatchIdentity;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
@@ -53,7 +54,7 @@ final class Sequencer {
         this.duplicates = metrics.counter("log_duplicates_total", "Retries that found their batch already written");
     }
 
-    void append(Leadership leadership, WriteRequest request, int checksum, PendingCall<WriteAck> call) {
+    void append(Leadership leadership, WriteRequest request, BatchIdentity sent, PendingCall<WriteAck> call) {
         Writer writer = leadership.writer(request.producer());
         ProducerStateEntry producer = writer.producer;
         if (!request.hasProducer()) {
@@ -65,11 +66,14 @@ final class Sequencer {
                 refuse(leadership, writer, restored(request.producer(), request.sequence(), producer), call);
             } else {
                 Origin origin = new Origin(
-                        request.producer(), request.sequence(), request.generation(), checksum, request.bookmark());
+                        request.producer(),
+                        request.sequence(),
+                        request.generation(),
+                        sent.checksum(),
+                        request.bookmark());
                 sequence(leadership, writer, request, origin, call);
             }
-        } else if (producer.remembers(request.sequence())
-                && producer.matches(request.sequence(), request.batch().rowCount(), checksum)) {
+        } else if (producer.remembers(request.sequence()) && producer.matches(request.sequence(), sent)) {
             duplicates.increment();
             acknowledge(leadership, request, producer.positionCovering(request.sequence()), true, call);
         } else {

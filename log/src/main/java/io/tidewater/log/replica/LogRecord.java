@@ -26,7 +26,7 @@ import java.util.List;
  * 32 i64 position before it
  * 40 i64 the highest record number that was committed when this one was written
  * 48 i64 sequence
- * 56 i32 generation | i32 checksum of the batch
+ * 56 i32 generation | i32 checksum of the batch as it was sent, which says nothing of the bytes below
  * 64 the producer's name and the bookmark, each padded with zeros to words of 8 bytes, and then the batch
  * </pre>
  */

@@ -2,6 +2,7 @@ package io.tidewater.log.replica;
 
 import static io.tidewater.spi.log.ProducerState.REMEMBERED_BATCHES;
 
+import io.tidewater.core.batch.BatchIdentity;
 import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.log.ProducerState;
 import io.tidewater.spi.log.Tenure;
@@ -83,10 +84,10 @@ public final class ProducerStateEntry {
         return batches[slot(Math.max(sequence, nextSequence - count))];
     }
 
-    /** Whether a remembered batch has this content. */
-    public boolean matches(long sequence, int rows, int checksum) {
+    /** Whether a remembered batch was sent as this one was. */
+    public boolean matches(long sequence, BatchIdentity sent) {
         int slot = slot(sequence);
-        return batches[slot + 1] == rows && (int) batches[slot + 2] == checksum;
+        return batches[slot + 1] == sent.rows() && (int) batches[slot + 2] == sent.checksum();
     }
 
     /** For a sequence that is remembered. */

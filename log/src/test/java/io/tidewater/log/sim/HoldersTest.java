@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
+import io.tidewater.core.batch.BatchIdentity;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
@@ -313,7 +314,11 @@ class HoldersTest {
         Replica replica = Replay.run(wal, new LogBacklog(1_000, new ProducerBudget(1_000, 4_096)), (_, _) -> {})
                 .getFirst();
         for (Write write : writes) {
-            var origin = new LogRecord.Origin(ID, write.sequence, (int) write.sequence + 1, write.batch.checksum());
+            var origin = new LogRecord.Origin(
+                    ID,
+                    write.sequence,
+                    (int) write.sequence + 1,
+                    BatchIdentity.of(write.batch).checksum());
             assertThat(replica.append(LogRecord.Kind.ROWS, replica.last().position() + 1, origin, write.batch.bytes()))
                     .isTrue();
         }

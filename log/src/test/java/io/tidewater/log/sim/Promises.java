@@ -8,6 +8,7 @@ import io.tidewater.core.Outcome;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Problem;
+import io.tidewater.core.batch.BatchIdentity;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.log.Batches;
 import io.tidewater.spi.log.HotBatch;
@@ -181,8 +182,11 @@ public final class Promises {
                     .toList()
                     .reversed()
                     .stream()
-                    .flatMapToLong(write ->
-                            Arrays.stream(new long[] {write.position, write.batch.rowCount(), write.batch.checksum()}))
+                    .flatMapToLong(write -> Arrays.stream(new long[] {
+                        write.position,
+                        write.batch.rowCount(),
+                        BatchIdentity.of(write.batch).checksum()
+                    }))
                     .toArray();
             Invariant.RETRIES_NEVER_DUPLICATE.require(
                     Arrays.equals(producer.batches(), expected),

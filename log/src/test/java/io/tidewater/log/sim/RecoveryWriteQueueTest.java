@@ -8,6 +8,7 @@ import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.BatchIdentity;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.log.protocol.PendingCall;
@@ -56,7 +57,7 @@ class RecoveryWriteQueueTest {
         WriteRequest request = new WriteRequest(TABLE, 0, "", 0, 0, Level.REPLICATED, timeoutMillis, write.batch);
         SimNode leader = scene.world.leader(0);
         PendingCall<WriteAck> call = new PendingCall<>(new CompletableFuture<>(), leader.clockMillis() + timeoutMillis);
-        leader.step(log -> log.append(request, 0, call));
+        leader.step(log -> log.append(request, BatchIdentity.NONE, call));
         return call.answer();
     }
 }

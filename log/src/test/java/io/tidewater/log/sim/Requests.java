@@ -9,6 +9,7 @@ import io.tidewater.core.PartitionId;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.core.batch.BatchIdentity;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
@@ -55,7 +56,7 @@ public final class Requests {
 
     public void write(SimNode node, Write write, WriteRequest request, Listener<WriteAck> listener) {
         Level level = request.level();
-        send(node, (log, call) -> log.append(request, write.batch.checksum(), call), (Reply<WriteAck> reply) -> {
+        send(node, (log, call) -> log.append(request, BatchIdentity.of(write.batch), call), (Reply<WriteAck> reply) -> {
             if (reply.problem() == null) {
                 world.promises.acknowledged(write, level == Level.DURABLE ? Level.REPLICATED : level, reply.value());
             } else {

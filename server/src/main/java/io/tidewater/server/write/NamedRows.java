@@ -2,6 +2,7 @@ package io.tidewater.server.write;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.BatchIdentity;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
@@ -62,7 +63,7 @@ public final class NamedRows {
             return Match.OTHER_ROWS;
         }
         boolean isLatest = version == table.schema().version();
-        List<Schema> makers = makersOf(original, batch, table, isLatest ? table.schemas() : List.of(schema));
+        List<Schema> makers = makersOf(original.identity(), batch, table, isLatest ? table.schemas() : List.of(schema));
         if (makers.isEmpty() || !(isLatest || makers.contains(schema))) {
             return Match.OTHER_ROWS;
         }
@@ -77,17 +78,17 @@ public final class NamedRows {
      * left it without a stamp, or with the last stamp and no trailer.
      */
     private static List<Schema> makersOf(
-            OriginalBatch original, ColumnBatch batch, TableDefinition table, List<Schema> candidates) {
+            BatchIdentity original, ColumnBatch batch, TableDefinition table, List<Schema> candidates) {
         for (Schema schema : candidates.reversed()) {
-            if (batch.stamped(schema.version()).checksum() == original.checksum()) {
+            if (BatchIdentity.of(batch.stamped(schema.version())).equals(original)) {
                 return List.of(schema);
             }
         }
         List<Schema> all = table.schemas();
         Stream<Schema> makers = Stream.empty();
-        if (batch.checksumWith(ColumnBatch.NO_STAMP) == original.checksum()) {
+        if (BatchIdentity.withStamp(batch, ColumnBatch.NO_STAMP).equals(original)) {
             makers = all.stream();
-        } else if (batch.checksumWith(ColumnBatch.LAST_STAMP) == original.checksum()) {
+        } else if (BatchIdentity.withStamp(batch, ColumnBatch.LAST_STAMP).equals(original)) {
             // Versions leap when a backup is restored, and every release that does so gives those a trailer.
             makers = IntStream.range(0, all.size())
                     .filter(at ->

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.BatchCheck;
+import io.tidewater.core.batch.BatchIdentity;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.WrittenBatch;
 import io.tidewater.core.schema.Column;
@@ -56,7 +57,8 @@ class NamedRowsTest {
 
         assertThat(compare(ROWS, stored, table)).isEqualTo(Match.RETRY);
         assertThat(compare(MIRRORED, stored, table)).isEqualTo(Match.OTHER_ROWS);
-        assertThat(new WrittenBatch(1, stored.checksum(), table.schemas()).matches(ROWS.under(table.schema(1))))
+        assertThat(new WrittenBatch(1, BatchIdentity.of(stored).checksum(), table.schemas())
+                        .matches(ROWS.under(table.schema(1))))
                 .isTrue();
     }
 
@@ -106,7 +108,8 @@ class NamedRowsTest {
                 ColumnBatch batch = builder.buildForWrite();
                 BatchCheck.verify(batch, first);
                 assertThat(batch.sizeBytes()).isEqualTo(sizeBytes);
-                WrittenBatch written = new WrittenBatch(1, batch.checksum(), schemas);
+                WrittenBatch written =
+                        new WrittenBatch(1, BatchIdentity.of(batch).checksum(), schemas);
                 for (Schema second : schemas) {
                     for (Object value : values) {
                         assertThat(written.matches(
@@ -144,7 +147,8 @@ class NamedRowsTest {
     }
 
     private static Match compare(NamedRows rows, ColumnBatch written, TableDefinition table) {
-        OriginalBatch original = new OriginalBatch(1, written.rowCount(), written.checksum());
+        OriginalBatch original = new OriginalBatch(
+                1, written.rowCount(), BatchIdentity.of(written).checksum());
         return Collections.max(table.schemas().stream()
                 .map(schema -> rows.compare(original, table, schema.version()))
                 .toList());

@@ -1,5 +1,7 @@
 package io.tidewater.spi.log;
 
+import io.tidewater.core.batch.BatchIdentity;
+
 /**
  * What a log remembers of the replicated batch under one sequence, against which a retry is compared.
  *
@@ -8,4 +10,8 @@ package io.tidewater.spi.log;
  */
 public record OriginalBatch(long position, int rows, int checksum) {
     public static final OriginalBatch NONE = new OriginalBatch(0, 0, 0);
+
+    public BatchIdentity identity() {
+        return new BatchIdentity(rows, checksum);
+    }
 }

@@ -1,0 +1,24 @@
+package io.tidewater.core.batch;
+
+import io.tidewater.core.Checksums;
+
+/**
+ * What tells a retry from other rows under the same sequence. It is taken from a batch as its writer made it, and travels
+ * beside the batch from then on. Never take it from a batch that was read from a log, which may store the rows otherwise.
+ *
+ * @param checksum CRC32C of all the bytes, with the stamp and any trailer
+ */
+public record BatchIdentity(int rows, int checksum) {
+    /** For a write without a producer, which is never compared. */
+    public static final BatchIdentity NONE = new BatchIdentity(0, 0);
+
+    public static BatchIdentity of(ColumnBatch sent) {
+        return new BatchIdentity(sent.rowCount(), Checksums.crc32c(sent.bytes().asByteBuffer()));
+    }
+
+    /** That of a batch, which must have no trailer, with another stamp. It leaves that stamp set. */
+    public static BatchIdentity withStamp(ColumnBatch sent, int stamp) {
+        sent.stamp(stamp);
+        return of(sent);
+    }
+}
