@@ -7,12 +7,16 @@ import java.util.stream.Stream;
  * every statement, whichever node has planned it. See journal/duckdb-wrong-answers.md.
  */
 final class MendingMacros {
-    /** A comparison of a DATE's hour becomes a range of dates, which loses the last day. Longer parts keep that rule. */
+    /**
+     * A comparison of a DATE's hour becomes a range of dates, which loses the last day. Its hour is its day, for which that rule holds.
+     * No parameter may have a type: DuckDB would cast to it any aggregate, window or alias, whose own type it does not know yet.
+     */
     private static final String DATE_TRUNC = """
-            CREATE MACRO NAME(part, "timestamp" DATE) AS CASE
-                WHEN lower(part) IN ('day', 'week', 'month', 'quarter', 'year') THEN system.main.NAME(part, "timestamp")
-                ELSE system.main.NAME(part, CAST("timestamp" AS TIMESTAMP)) END,
-              (part, "timestamp") AS system.main.NAME(part, "timestamp")""";
+            CREATE MACRO NAME(part, "timestamp") AS system.main.NAME(
+                CASE WHEN typeof("timestamp") = 'DATE'
+                    AND regexp_full_match(part, '(?i)h|hrs?|hours?|m|mins?|minutes?|[mu]?s|(m|u|milli|micro)?sec(ond)?s?|epoch')
+                THEN 'day' ELSE part END,
+                "timestamp")""";
 
     /** Whole months are taken to rise with the time, which they do not at a month's end. The list hides the bounds of the result. */
     private static final String DATE_SUB = """
