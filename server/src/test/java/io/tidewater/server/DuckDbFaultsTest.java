@@ -2,6 +2,7 @@ package io.tidewater.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Token;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Statements that some release of DuckDB gets wrong. A plain DuckDB cannot be the judge, so their answers are written down. */
@@ -32,7 +34,7 @@ class DuckDbFaultsTest {
     static void load(@TempDir Path directory) throws IOException {
         cluster = new InProcessCluster(directory, Map.of());
         client = cluster.client().build();
-        List<Token> written = paragraphs()
+        List<Token> written = paragraphs("duckdb-faults.txt")
                 .filter(paragraph -> !paragraph.contains(ARROW))
                 .flatMap(String::lines)
                 .flatMap(sql -> client.query(sql).toList().stream())
@@ -63,18 +65,67 @@ class DuckDbFaultsTest {
         assertThat(rowsOf(latest.formatted(""))).doesNotContain("list_last");
     }
 
+    @Test
+    void anIntervalFromAParameterHasItsMonthsTakenFirst() {
+        String sql =
+                "SELECT day(tz - back), day(tz - $1::INTERVAL) FROM bills, (SELECT $1::INTERVAL AS back) WHERE id = 2";
+
+        assertThat(Answer.of(client.query(sql, "1 month 1 hour")).rows()).hasToString("[[28, 28]]");
+    }
+
+    @Test
+    void aDeleteTakesTheMonthsOfAViewsIntervalFirst() {
+        client.query("CREATE TABLE leases (id INTEGER, ends TIMESTAMPTZ)").toList();
+        client.query("INSERT INTO leases VALUES (1, '2024-03-31'), (2, '2024-04-15')")
+                .toList();
+
+        client.query("DELETE FROM leases WHERE ends - (SELECT span FROM notices) < TIMESTAMPTZ '2024-02-29'")
+                .toList();
+
+        assertThat(rowsOf("SELECT id FROM leases")).isEqualTo("[[2]]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT false IN (1 IN (SELECT 2))                                                         | Write =
+            SELECT false NOT IN (EXISTS (SELECT 1 WHERE false))                                       | Write =
+            DELETE FROM contracts WHERE false IN (id > ANY (SELECT 9 WHERE false))                    | Write =
+            WITH c AS (SELECT 1 AS x) (WITH c AS (SELECT 2 AS x) SELECT x FROM c)                     | SELECT * FROM (WITH
+            SELECT lead(ended, 1, DATE '2030-01-01' ORDER BY id IGNORE NULLS) OVER () FROM contracts  | into OVER
+            SELECT 'a' COLLATE en > ANY (SELECT unnest(['Z', 'f']))                                   | EXISTS
+            SELECT COLUMNS(lambda c: c IN ('id', 'note')) FROM bills FULL JOIN contracts USING (id)   | subquery
+            """)
+    void aRareFormIsRefusedWithAnotherThatIsRight(String sql, String advice) {
+        assertThatThrownBy(() -> rowsOf(sql)).hasMessageContaining(advice);
+    }
+
+    /** Each answer is wrong. When a new DuckDB gives the right one, move the statement to {@code duckdb-faults.txt}. */
+    @ParameterizedTest
+    @MethodSource
+    void expectedFailureTheAnswerIsStillWrong(String sql, String wrong, String right) {
+        assertThat(rowsOf(sql))
+                .as("%s should give %s", sql, right)
+                .isEqualTo(wrong)
+                .isNotEqualTo(right);
+    }
+
+    static Stream<Arguments> expectedFailureTheAnswerIsStillWrong() throws IOException {
+        return paragraphs("duckdb-open-faults.txt")
+                .map(paragraph -> Arguments.of((Object[]) paragraph.split(ARROW, 3)));
+    }
+
     private static String rowsOf(String sql) {
         return Answer.of(client.query(sql)).rows().toString();
     }
 
     static Stream<Arguments> theAnswerIsRight() throws IOException {
-        return paragraphs()
+        return paragraphs("duckdb-faults.txt")
                 .filter(paragraph -> paragraph.contains(ARROW))
                 .map(paragraph -> Arguments.of((Object[]) paragraph.split(ARROW, 2)));
     }
 
-    private static Stream<String> paragraphs() throws IOException {
-        try (InputStream in = DuckDbFaultsTest.class.getResourceAsStream("duckdb-faults.txt")) {
+    private static Stream<String> paragraphs(String file) throws IOException {
+        try (InputStream in = DuckDbFaultsTest.class.getResourceAsStream(file)) {
             String text = new String(in.readAllBytes(), UTF_8).replaceAll("(?m)^--.*\n", "");
             return Stream.of(text.split("\n\n+", -1)).map(String::strip);
         }

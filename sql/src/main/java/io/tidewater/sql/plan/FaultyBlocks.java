@@ -13,7 +13,7 @@ import java.util.List;
 
 /** Gives other forms to the clauses of a block that DuckDB gets wrong. See journal/duckdb-wrong-answers.md. */
 final class FaultyBlocks {
-    private static final Query.Limit BARRIER = new Query.Limit(Expr.Literal.of(BlockPlanner.ALL_ROWS), null, false);
+    static final Query.Limit BARRIER = new Query.Limit(Expr.Literal.of(BlockPlanner.ALL_ROWS), null, false);
 
     private FaultyBlocks() {}
 
@@ -32,7 +32,7 @@ final class FaultyBlocks {
                 if (select.items().stream().noneMatch(FaultyBlocks::unnests)) {
                     yield drawn;
                 }
-                Query whole = withWholeDistinct(drawn);
+                Query whole = withWholeDistinct(withOrdinals(drawn));
                 // A random filter would move below the unnest, and keep or drop whole lists.
                 yield filtersByChance && whole.limit().equals(Query.Limit.NONE)
                         ? new Query(whole.ctes(), whole.body(), whole.orderBy(), BARRIER)
@@ -51,6 +51,13 @@ final class FaultyBlocks {
 
     private static boolean unnests(Item item) {
         return item.value().contains(node -> Exprs.isCall(node, "unnest"));
+    }
+
+    /** In ORDER BY, {@code #2} counts the items, though an unnested struct gives several columns. A plain 2 counts those. */
+    private static Query withOrdinals(Query block) {
+        List<Order> keys = Order.map(
+                block.orderBy(), key -> key instanceof Expr.Positional(int index) ? Expr.Literal.of(index) : key);
+        return new Query(block.ctes(), block.body(), keys, block.limit());
     }
 
     /** DISTINCT compares one column for each item, though an unnested struct gives several. So it moves to a block of its own. */

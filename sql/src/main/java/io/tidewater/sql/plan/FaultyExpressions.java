@@ -3,16 +3,22 @@ package io.tidewater.sql.plan;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Expr.Call;
 import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Functions;
 import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Gives other forms, of the same types, to the expressions that DuckDB gets wrong. See journal/duckdb-wrong-answers.md. */
 final class FaultyExpressions {
+    private static final Pattern SCALED_UP = Pattern.compile(" *[-+]?\\d{0,80}\\.\\d{1,80}[eE]\\+?\\d{1,2} *");
+
     /**
      * For the first rows of each group of a join, DuckDB fetches the other columns afterwards. It then gives the join's key for a column
      * that a window or an unnest has added.
@@ -66,6 +72,19 @@ final class FaultyExpressions {
             case Expr.Cast(Expr value, String type, boolean orNull)
             when type.matches("(?i)timetz|time with time zone") && value.contains(Expr.Name.class::isInstance) ->
                 new Expr.Cast(opaque(value), type, orNull);
+            // Digits that the type has no room for are dropped before the exponent has moved them.
+            case Expr.Cast(Expr.Literal(var kind, String text), String type, boolean orNull)
+            when kind == Expr.Literal.Kind.STRING
+                    && type.matches("(?i)(decimal|numeric)[^\\[]*")
+                    && SCALED_UP.matcher(text).matches() ->
+                new Expr.Cast(Expr.Literal.of(new BigDecimal(text.strip()).toPlainString()), type, orNull);
+            // The test of a time's day becomes an AND of one term, which an OR around it can lose.
+            case Expr.Operation(Operator operator, List<Expr> operands)
+            when operator == Operator.EQUAL && operands.stream().anyMatch(FaultyExpressions::isInfinity) ->
+                node.mapChildren(side ->
+                        side instanceof Expr.Cast cast && cast.type().equalsIgnoreCase("DATE") && !isInfinity(side)
+                                ? opaque(side)
+                                : side);
             // The list is taken to be NULL wherever the subquery is, so rows for which that finds nothing are dropped.
             case Expr.Operation(Operator operator, List<Expr> operands)
             when (operator == Operator.IN || operator == Operator.NOT_IN)
@@ -96,8 +115,31 @@ final class FaultyExpressions {
             // Under this name it ignores the direction of its ORDER BY.
             case "quantile" ->
                 placed.apply(call.orderBy().isEmpty() ? call : like(call, "quantile_disc", first, second));
+            case "strptime", "try_strptime" -> placed.apply(formatByFormat(call, first, second));
             default -> placed.apply(call);
         };
+    }
+
+    private static boolean isInfinity(Expr expr) {
+        Expr value = expr instanceof Expr.Cast cast ? cast.value() : expr;
+        return value instanceof Expr.Literal literal && literal.text().matches("(?i) *-?inf(inity)? *");
+    }
+
+    /** A format without an offset takes that of the row before, if another format has read one. The call itself is left to fail. */
+    private static Expr formatByFormat(Call call, Expr text, Expr formats) {
+        boolean isList = Exprs.isCall(formats, "list_value") || Exprs.isOperation(formats, Operator.ARRAY);
+        List<Expr> all = formats.children();
+        long withOffset = all.stream()
+                .filter(format ->
+                        format instanceof Expr.Literal literal && literal.text().contains("%z"))
+                .count();
+        if (!isList || withOffset == 0 || withOffset == all.size() || text.contains(Functions::isVolatile)) {
+            return call;
+        }
+        Stream<Expr> tries =
+                all.stream().map(format -> Expr.Cast.of(Call.of("try_strptime", text, format), "TIMESTAMPTZ"));
+        return new Expr.Operation(
+                Operator.COALESCE, Stream.concat(tries, Stream.of(call)).toList());
     }
 
     /** The estimate starts with a greatest value of zero, which is what a high quantile of negative values then is. */
@@ -121,7 +163,7 @@ final class FaultyExpressions {
     }
 
     /** The same value, of which the optimizer knows nothing. */
-    private static Expr opaque(Expr value) {
+    static Expr opaque(Expr value) {
         return Call.of("list_last", Call.of("list_value", value));
     }
 }

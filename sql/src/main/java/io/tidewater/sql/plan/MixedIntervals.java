@@ -3,19 +3,26 @@ package io.tidewater.sql.plan;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Functions;
+import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Query;
+import java.util.Collection;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /**
  * An interval's months are added to a time before its hours. DuckDB does it the other way round for a TIMESTAMPTZ, if any part is
- * negative, and so can miss by days at the end of a month. An interval that is written beside the time, and may have both, is
- * therefore added in two steps.
+ * negative, and so can miss by days at the end of a month. An interval that may have both is therefore added in two
+ * steps. One that is written beside the time is known by its form, and any other by its type.
  */
 final class MixedIntervals {
     private static final int NO_INTERVAL = 0;
     private static final int MONTHS = 1;
     private static final int SHORTER = 2;
     private static final int BOTH = MONTHS | SHORTER;
+
+    private static final String TIME = "TIMESTAMP WITH TIME ZONE";
+    private static final String INTERVAL = "INTERVAL";
+    private static final Expr MONTH = Expr.Literal.of("month");
 
     private static final Pattern LONG_UNIT = Pattern.compile("(?i)mon|(?<!da)y|q|dec|cen|millen|p");
     private static final Pattern ONE_UNIT = Pattern.compile("\\s*-?\\d+\\s*[A-Za-z]+\\s*");
@@ -27,15 +34,69 @@ final class MixedIntervals {
                 block, node -> node instanceof Expr.Call call ? split(call) : node));
     }
 
+    /** The query must bind. DuckDB is asked about its sums only if months can arise in it. */
+    static Query applyByType(Query query, Collection<Source> sources, Binder binder) {
+        boolean hasMonths = query.allNodes().anyMatch(node -> (partsOf(node) & MONTHS) != 0)
+                || sources.stream()
+                        .flatMap(source -> source.columns().stream())
+                        .anyMatch(column -> column.sqlType().contains("INTERVAL"));
+        if (!hasMonths) {
+            return query;
+        }
+        List<Expr.Call> sums = query.allNodes()
+                .filter(Expr.Call.class::isInstance)
+                .map(Expr.Call.class::cast)
+                .filter(MixedIntervals::mayHideInterval)
+                .distinct()
+                .toList();
+        Query mended = query;
+        for (Expr.Call sum : sums) {
+            if (hasTypes(mended, sum, TIME + INTERVAL + "|" + INTERVAL + TIME, binder)) {
+                mended = replace(mended, sum, inTwoSteps(sum, hasTypes(mended, sum, INTERVAL + TIME, binder)));
+            }
+        }
+        return mended;
+    }
+
+    private static boolean mayHideInterval(Expr.Call call) {
+        return isSum(call)
+                && call.children().stream().noneMatch(Expr.Literal.class::isInstance)
+                && call.children().stream().allMatch(side -> partsOf(side) == NO_INTERVAL || !Functions.isPerRow(side))
+                && !call.contains(Functions::isVolatile)
+                && !call.argument(1).contains(MixedIntervals::isMonthsOfInterval);
+    }
+
+    /** Whether the names of the operands' types, one after the other, match. The field that is asked for exists only if they do. */
+    private static boolean hasTypes(Query query, Expr.Call sum, String pattern, Binder binder) {
+        Expr types =
+                Expr.Call.of("||", Expr.Call.of("typeof", sum.argument(0)), Expr.Call.of("typeof", sum.argument(1)));
+        Expr field = Expr.Cast.of(Expr.Call.of("regexp_full_match", types, Expr.Literal.of(pattern)), "TEXT");
+        Expr holder = Expr.Call.of("struct_pack").withArguments(List.of(new Item(sum, "true")));
+        return binder.columnsAlone(replace(query, sum, Expr.Call.of("struct_extract", holder, field)))
+                .isPresent();
+    }
+
+    private static Query replace(Query query, Expr old, Expr other) {
+        return query.rewrite(
+                block -> FaultyExpressions.rewriteKeepingNames(block, node -> node.equals(old) ? other : node));
+    }
+
+    private static boolean isSum(Expr.Call call) {
+        return List.of("+", "-", "date_add").contains(call.name())
+                && call.arguments().size() == 2
+                && call.arguments().stream()
+                        .allMatch(argument -> argument.name().isEmpty());
+    }
+
+    private static boolean isMonthsOfInterval(Expr node) {
+        return Exprs.isCall(node, "date_trunc") && node.children().contains(MONTH);
+    }
+
     private static Expr.Call split(Expr.Call call) {
-        boolean adds = call.name().equals("+") || call.name().equals("date_add");
-        if ((!adds && !call.name().equals("-"))
-                || call.arguments().size() != 2
-                || call.arguments().stream()
-                        .anyMatch(argument -> !argument.name().isEmpty())) {
+        if (!isSum(call)) {
             return call;
         }
-        boolean isTurned = adds && partsOf(call.argument(0)) != NO_INTERVAL;
+        boolean isTurned = !call.name().equals("-") && partsOf(call.argument(0)) != NO_INTERVAL;
         Expr time = call.argument(isTurned ? 1 : 0);
         Expr interval = call.argument(isTurned ? 0 : 1);
         // Copies of an interval that has been split itself would multiply.
@@ -45,8 +106,15 @@ final class MixedIntervals {
                 || interval.contains(node -> Exprs.isCall(node, "date_trunc"))) {
             return call;
         }
-        String operator = adds ? "+" : "-";
-        Expr months = Expr.Call.of("date_trunc", Expr.Literal.of("month"), interval);
+        return inTwoSteps(call, isTurned);
+    }
+
+    /** @param isTurned whether the interval comes first */
+    private static Expr.Call inTwoSteps(Expr.Call sum, boolean isTurned) {
+        Expr time = sum.argument(isTurned ? 1 : 0);
+        Expr interval = sum.argument(isTurned ? 0 : 1);
+        String operator = sum.name().equals("-") ? "-" : "+";
+        Expr months = Expr.Call.of("date_trunc", MONTH, interval);
         return Expr.Call.of(operator, Expr.Call.of(operator, time, months), Expr.Call.of("-", interval, months));
     }
 

@@ -279,11 +279,11 @@ public final class Planner {
         List<ResultColumn> columns =
                 shape.statement().withPostgresTypes(binder.describe(query).columns());
         shape.statement().clockWords().refuseMade(query, columns, binder);
-        Query filtered = InnerFilters.apply(
-                        LateConversions.apply(RepeatedKeys.apply(query, binder), sources, binder), sources)
+        Query stepwise = MixedIntervals.applyByType(RepeatedKeys.apply(query, binder), sources.values(), binder);
+        Query filtered = InnerFilters.apply(LateConversions.apply(stepwise, sources, binder), sources)
                 .rewriteExpressions(Planner::narrowExists);
-        return new Bound(
-                FaultyJoins.apply(FaultyExpressions.apply(FaultyBlocks.apply(filtered))), sources, columns, binder);
+        Query mended = FaultyExpressions.apply(FaultyCollations.apply(FaultyBlocks.apply(filtered)));
+        return new Bound(FaultyJoins.apply(mended), sources, columns, binder);
     }
 
     private Plan plan(Shape shape, Arguments arguments, Deadline deadline) {

@@ -101,9 +101,13 @@ public final class Parser {
             throw SqlErrors.invalid("Send exactly one statement in each request");
         }
         JsonNode statement = answer.path("statements").path(0).path("node");
-        return SqlDialect.of(sql) == SqlDialect.POSTGRES
+        Query query = SqlDialect.of(sql) == SqlDialect.POSTGRES
                 ? PostgresSyntax.read(statement, select, isNew)
                 : QueryReader.read(statement);
+        if (isNew) {
+            FaultySyntax.refuse(select, query);
+        }
+        return query;
     }
 
     private JsonNode serialize(String call, String sql, ObjectMapper json, Deadline deadline) {
