@@ -44,6 +44,8 @@ curl -fs --retry 60 --retry-all-errors --retry-delay 1 -o /dev/null -X PUT -H 'C
   "http://$worker/connectors/readings/config" -d '{
     "connector.class": "io.tidewater.kafka.TidewaterSinkConnector",
     "topics": "readings",
+    "value.converter": "io.tidewater.kafka.ExactJsonConverter",
+    "value.converter.schemas.enable": "false",
     "consumer.override.isolation.level": "read_committed",
     "tidewater.addresses": "127.0.0.1:'$((port + 2))'",
     "tidewater.kafka.bootstrap.servers": "'"$broker"'",

@@ -68,9 +68,6 @@ final class ConnectValues {
     static void add(ColumnBuilder column, @Nullable Schema schema, Object value, @Nullable TimeUnit epochUnit) {
         Kind kind = column.column().type().kind();
         boolean isTime = kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
-        if (kind != Kind.REAL && kind != Kind.DOUBLE && !(isTime && keepsMicros(value, epochUnit))) {
-            requireAsSent(schema, value);
-        }
         if (isTime) {
             column.addLong(microsOf(schema, value, epochUnit));
         } else if (kind == Kind.DATE) {
@@ -86,6 +83,12 @@ final class ConnectValues {
             addText(column, text);
         } else if (value instanceof Fraction(String text) && TAKE_FRACTIONS.contains(kind)) {
             addText(column, text);
+        } else if (schema == null
+                && value instanceof Double number
+                && TAKE_FRACTIONS.contains(kind)
+                && kind != Kind.DOUBLE) {
+            // It stands for the digits that were sent, and not for the binary fraction nearest to them.
+            addText(column, number.toString());
         } else if (kind == Kind.TEXT && (value instanceof byte[] || value instanceof ByteBuffer)) {
             throw new IllegalArgumentException(
                     "bytes need a BLOB column, or a converter that gives text, such as StringConverter");
@@ -120,19 +123,6 @@ final class ConnectValues {
                     case STRING, ARRAY, MAP, STRUCT -> ColumnType.TEXT;
                 };
         };
-    }
-
-    /** No schema says that this double was sent as one, and 7.0 is also what becomes of 7.00000000000000001. */
-    private static void requireAsSent(@Nullable Schema schema, @Nullable Object value) {
-        if (schema == null && value instanceof Double) {
-            throw new IllegalArgumentException(
-                    "the converter may have rounded " + value + ". Use ByteArrayConverter, or send it as a string");
-        }
-    }
-
-    /** Whether it is a double whose rounding has cost only digits beyond the microsecond, which no time keeps. */
-    private static boolean keepsMicros(Object value, @Nullable TimeUnit unit) {
-        return unit != null && value instanceof Double count && Math.ulp(count) * (double) unit.toNanos(1) < 1_000;
     }
 
     private static boolean isCount(String text, @Nullable TimeUnit unit) {
@@ -187,7 +177,6 @@ final class ConnectValues {
     }
 
     private static JsonNode jsonOf(@Nullable Schema schema, @Nullable Object value) {
-        requireAsSent(schema, value);
         return switch (value) {
             case null -> JSON.nullNode();
             case Struct _, Map<?, ?> _ -> {

@@ -25,14 +25,25 @@ final class JsonBytes {
 
     /** @throws DataException unless the bytes are one JSON object */
     static Map<?, ?> parse(byte[] json) {
+        if (parseAny(json) instanceof Map<?, ?> object) {
+            return object;
+        }
+        throw new DataException("It is not one JSON object");
+    }
+
+    /** @throws DataException unless the bytes are one JSON value */
+    static @Nullable Object parseAny(byte[] json) {
         try (JsonParser parser = JSON.createParser(json)) {
-            if (parser.nextToken() != null && read(parser) instanceof Map<?, ?> object && parser.nextToken() == null) {
-                return object;
+            if (parser.nextToken() != null) {
+                Object value = read(parser);
+                if (parser.nextToken() == null) {
+                    return value;
+                }
             }
         } catch (IOException e) {
             throw new DataException("It is not valid JSON. " + e.getMessage(), e);
         }
-        throw new DataException("It is not one JSON object");
+        throw new DataException("It is not one JSON value");
     }
 
     private static @Nullable Object read(JsonParser parser) throws IOException {

@@ -27,12 +27,16 @@ final class RecordFields {
             ofValue(record.valueSchema(), record.value(), visitor);
         }
         if (!keyColumn.isEmpty()) {
+            if (record.key() instanceof ExactJsonConverter.Unreadable(String reason)) {
+                throw new DataException("Its key cannot be read. " + reason);
+            }
             visitor.visit(keyColumn, record.keySchema(), record.key());
         }
     }
 
     static void ofValue(@Nullable Schema schema, Object value, Visitor visitor) {
         switch (value) {
+            case ExactJsonConverter.Unreadable(String reason) -> throw new DataException(reason);
             case Map<?, ?> map -> {
                 Schema ofValues = schema == null ? null : schema.valueSchema();
                 for (Map.Entry<?, ?> field : map.entrySet()) {

@@ -103,6 +103,7 @@ final class SinkConfig extends AbstractConfig {
             throw new ConfigException(
                     "errors.tolerance=all would drop bad records in silence. Set errors.deadletterqueue.topic.name or errors.log.enable");
         }
+        new ConverterRules(settings).check();
         if (isolationLevel().isEmpty()) {
             throw new ConfigException(
                     "Connect would deliver the records of aborted transactions. Set consumer.override.isolation.level=read_committed, or give the workers' own level in "

@@ -49,6 +49,7 @@ final class FakeWorker implements SinkTaskContext {
         Map<String, String> all = new HashMap<>(
                 Map.of("name", "sink", SinkConfig.ADDRESSES, "127.0.0.1:1", SinkConfig.BOOTSTRAP, "127.0.0.1:2"));
         all.put("consumer.override.isolation.level", "read_committed");
+        all.putAll(Stack.CONVERTERS);
         all.putAll(own);
         return all;
     }

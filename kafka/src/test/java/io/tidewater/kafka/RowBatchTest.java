@@ -8,7 +8,6 @@ import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -28,7 +27,6 @@ import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.data.Time;
 import org.apache.kafka.connect.data.Timestamp;
 import org.apache.kafka.connect.errors.DataException;
-import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.Test;
 
@@ -142,44 +140,17 @@ class RowBatchTest {
                 .contains("(\"kw\" DOUBLE, \"ms\" TIMESTAMP)");
     }
 
-    /** Connect's JSON converter has made a double of each, and a short double says nothing of the digits that were sent. */
     @Test
-    void aNumberThatMayHaveBeenRoundedFitsOnlyAColumnThatRounds() {
-        Double rounded = Double.valueOf("7.00000000000000001");
-        Stream.of(ColumnType.decimal(38, 18), ColumnType.BIGINT, ColumnType.INTEGER, ColumnType.TEXT, ColumnType.DATE)
-                .forEach(type ->
-                        assertThatThrownBy(() -> stored("s", type, rounded)).hasMessageContaining("rounded"));
-        assertThatThrownBy(() -> stored("v", ColumnType.TEXT, Map.of("a", List.of(rounded))))
-                .hasMessageContaining("rounded");
-
-        assertThat(stored("v", ColumnType.DOUBLE, rounded)).isEqualTo(7.0);
+    void aTypedDoubleFitsADecimal() {
         Struct typed = new Struct(SchemaBuilder.struct().field("v", Schema.FLOAT64_SCHEMA)).put("v", 1.25);
         assertThat(storedFrom("v", ColumnType.decimal(5, 2), typed)).isEqualTo(new BigDecimal("1.25"));
     }
 
     @Test
-    void aDoubleIsATimeWhileItTellsMicrosecondsApart() {
+    void aDoubleIsTheTimeThatItsDigitsSpell() {
         Stream.of("1799143200.25", "1799143200.000001", "1799143200.999999", "-0.000001")
                 .forEach(sent -> assertThat(stored("s", ColumnType.TIMESTAMP, Double.valueOf(sent)))
                         .isEqualTo(stored("s", ColumnType.TIMESTAMP, sent)));
-        assertThatThrownBy(() -> stored("s", ColumnType.TIMESTAMP, Double.valueOf("17991432000.000001")))
-                .hasMessageContaining("rounded");
-    }
-
-    @Test
-    void expectedFailureAWholeNumberThatJsonConverterHasWrappedIsStored() throws IOException {
-        try (JsonConverter converter = new JsonConverter()) {
-            converter.configure(Map.of("schemas.enable", false), false);
-            Object wrapped = converter
-                    .toConnectData("t", "{\"v\": 18446744073709551617}".getBytes(UTF_8))
-                    .value();
-
-            assertThat(wrapped)
-                    .isEqualTo(converter
-                            .toConnectData("t", "{\"v\": 1}".getBytes(UTF_8))
-                            .value());
-            assertThat(storedFrom("v", ColumnType.decimal(38, 0), wrapped)).isEqualTo(BigDecimal.ONE);
-        }
     }
 
     @Test

@@ -1,13 +1,50 @@
 package io.tidewater.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
+import org.apache.kafka.connect.json.JsonConverter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SinkConfigTest {
+    static final class Derived extends JsonConverter {}
+
+    @ParameterizedTest
+    @CsvSource({
+        "value.converter, com.example.AvroConverter",
+        "key.converter, ''",
+        "header.converter, ''",
+        "transforms.t.type, org.apache.kafka.connect.transforms.Cast$Value"
+    })
+    void badRecordsAreToleratedOnlyWhereNothingCanFailBeforeTheSink(String name, String value) {
+        Map<String, String> settings = FakeWorker.settings(Map.of(
+                "errors.tolerance",
+                "all",
+                "errors.log.enable",
+                "true",
+                "transforms",
+                "t",
+                "transforms.t.type",
+                "org.apache.kafka.connect.transforms.Filter"));
+        assertThatCode(() -> new SinkConfig(settings)).doesNotThrowAnyException();
+
+        settings.put(name, value);
+        assertThatThrownBy(() -> new SinkConfig(settings)).hasMessageContainingAll("errors.tolerance=all", name);
+    }
+
+    @Test
+    void aKeysConverterMattersOnceTheKeyIsStored() {
+        Map<String, String> settings = FakeWorker.settings(Map.of("key.converter", "JsonConverter"));
+        assertThatCode(() -> new SinkConfig(settings)).doesNotThrowAnyException();
+
+        settings.put(SinkConfig.KEY_COLUMN, "meter");
+        assertThatThrownBy(() -> new SinkConfig(settings)).hasMessageContaining("key.converter is Connect's");
+    }
+
     @Test
     void theFirstPatternThatMatchesATopicNamesItsTable() {
         var config = new SinkConfig(
@@ -27,6 +64,11 @@ class SinkConfigTest {
         "tidewater.epoch.fields, ts:ms, millis",
         "tidewater.tabels, a:b, There is no setting tidewater.tabels",
         "consumer.override.isolation.level, '', Set consumer.override.isolation.level=read_committed",
+        "value.converter, '', Set value.converter in the connector",
+        "value.converter, org.apache.kafka.connect.json.JsonConverter, ExactJsonConverter",
+        "value.converter, Json, ExactJsonConverter",
+        "value.converter, io.tidewater.kafka.SinkConfigTest$Derived, ExactJsonConverter",
+        "value.converter.delegate.converter.type, org.apache.kafka.connect.json.JsonConverter, ExactJsonConverter",
         "errors.tolerance, all, in silence"
     })
     void aBadSettingIsRefusedBeforeAnythingStarts(String name, String value, String message) {

@@ -256,18 +256,6 @@ class SinkTaskTest extends SinkFixture {
         assertThat(cluster.markers).containsEntry(questions, 3);
     }
 
-    /** Connect gives a task neither that record nor its report, so to the sink it is one that a filter has dropped. */
-    @Test
-    void expectedFailureABookmarkPassesARecordThatTheConverterRefusedBeforeItsReportIsStored() {
-        FakeWorker worker = running();
-        worker.deadLetter = new CompletableFuture<>();
-        topic.append(FakeTopic.FILTERED);
-        topic.appendRows(1);
-        settle(worker);
-
-        assertThat(cluster.ids()).containsExactly(1L);
-    }
-
     @Test
     void aBadRecordStopsATaskWithoutADeadLetterQueue() {
         FakeWorker worker = running();

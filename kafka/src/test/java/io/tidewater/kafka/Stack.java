@@ -40,6 +40,12 @@ import org.apache.kafka.common.serialization.StringSerializer;
  * jars, and find the sink as a plugin. Closing it kills them all.
  */
 final class Stack implements AutoCloseable {
+    static final Map<String, String> CONVERTERS = Map.of(
+            "value.converter", ExactJsonConverter.class.getName(),
+            "value.converter.schemas.enable", "false",
+            "key.converter", "org.apache.kafka.connect.storage.StringConverter",
+            "header.converter", "org.apache.kafka.connect.converters.ByteArrayConverter");
+
     static final String BROKER = "broker";
 
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -179,6 +185,7 @@ final class Stack implements AutoCloseable {
                 key,
                 SinkConfig.CA_FILE,
                 cluster.plan().caFile().toString()));
+        settings.putAll(CONVERTERS);
         settings.putAll(own);
         return settings;
     }
