@@ -180,7 +180,10 @@ final class Spellings {
         }
         String nanos = (Objects.requireNonNullElse(parts.group("fraction"), "") + "000000000").substring(0, 9);
         String zone = Objects.requireNonNullElse(parts.group("zone"), "");
-        return LocalTime.of(hour, number(parts, "minute"), number(parts, "second"), Integer.parseInt(nanos))
+        LocalTime time = LocalTime.of(
+                hour == 24 ? 0 : hour, number(parts, "minute"), number(parts, "second"), Integer.parseInt(nanos));
+        // A write takes 24:00 for the next day's midnight, and refuses any later time.
+        return (hour == 24 ? "24" + time.toString().substring(2) : time.toString())
                 + (!zone.isEmpty() && Character.isLetter(zone.charAt(0)) ? "Z" : zone);
     }
 

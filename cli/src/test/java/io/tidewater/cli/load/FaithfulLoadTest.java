@@ -278,10 +278,18 @@ class FaithfulLoadTest {
 
     /** The load should ask about them. */
     @Test
-    void expectedFailureSubtotalsUnderAnUnlistedWordAreLoaded() throws IOException {
+    void subtotalsUnderAnUnlistedWordAreRows() throws IOException {
         String rows = "x,12¶y,31¶Yht,43¶p,7¶q,9¶Yht,16¶r,2";
 
         assertThat(load(write("rows.csv", "s,v¶" + rows), null, null)).isEqualTo(rows);
+    }
+
+    @Test
+    void theEndOfADayIsTheNextDaysMidnight() throws IOException {
+        assertThat(load(write("rows.csv", "ts¶31.12.2026 24:00¶2026-12-31 24:00:00"), "ts TIMESTAMP", null))
+                .isEqualTo(load(write("rows.csv", "ts¶2027-01-01 00:00¶2027-01-01 00:00"), "ts TIMESTAMP", null));
+        assertThatThrownBy(() -> load(write("rows.csv", "ts¶31.12.2026 24:15"), "ts TIMESTAMP", null))
+                .hasMessageContaining("line 2, column ts");
     }
 
     @Test

@@ -27,7 +27,7 @@ public final class IsoTime {
 
     /**
      * Microseconds since 1970 of {@code 2027-01-05T14:30:00.25+01:00}. A space may stand for the T. Without an offset
-     * the time is UTC, and digits beyond the microsecond are dropped.
+     * the time is UTC, and digits beyond the microsecond are dropped. {@code 24:00} is the next day's midnight.
      */
     public static long parseTimestamp(char[] text, int start, int end) {
         int next = Math.min(start + DATE_LENGTH, end);
@@ -38,7 +38,8 @@ public final class IsoTime {
         require(end - next >= 6
                 && (text[next] == 'T' || text[next] == ' ' || text[next] == 't')
                 && text[next + 3] == ':');
-        seconds += twoDigits(text, next + 1, 23) * 3_600L + twoDigits(text, next + 4, 59) * 60L;
+        long midnight = (seconds + 86_400) * 1_000_000;
+        seconds += twoDigits(text, next + 1, 24) * 3_600L + twoDigits(text, next + 4, 59) * 60L;
         next += 6;
         long fraction = 0;
         if (end - next >= 3 && text[next] == ':') {
@@ -51,6 +52,7 @@ public final class IsoTime {
                 }
             }
         }
+        require(seconds * 1_000_000 + fraction <= midnight);
         return (seconds - offsetSeconds(text, next, end)) * 1_000_000 + fraction;
     }
 

@@ -208,12 +208,21 @@ class RowFormatTest {
         for (String bad : List.of(
                 "2027-02-29",
                 "01/02/2007",
-                "2027-01-05T24:00",
+                "2027-01-05T24:01",
+                "2027-01-05T24:00:00.000001",
                 "2027-01-05T10:00:00.",
                 "2027-01-05T10:00 UTC",
                 "2027-00-01")) {
             assertThatThrownBy(() -> IsoTime.parseTimestamp(bad.toCharArray(), 0, bad.length()))
                     .isInstanceOf(IllegalArgumentException.class);
+        }
+    }
+
+    @Test
+    void theEndOfADayIsTheNextDaysMidnight() {
+        for (String end : List.of("2026-12-31T24:00", "2026-12-31 24:00:00.000Z", "2026-12-31T24:00:00+00:00")) {
+            assertThat(IsoTime.parseTimestamp(end.toCharArray(), 0, end.length()))
+                    .isEqualTo(Instant.parse("2027-01-01T00:00:00Z").toEpochMilli() * 1_000);
         }
     }
 
