@@ -4,6 +4,7 @@ import io.tidewater.bench.workload.Target;
 import io.tidewater.cli.load.Convention;
 import io.tidewater.cli.load.LoadOptions;
 import io.tidewater.cli.load.Loader;
+import io.tidewater.cli.load.RepeatGuard;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Level;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Parameters;
         description = "Loads CSV, JSON Lines or Parquet files, also gzipped. Running it again adds nothing twice.")
 final class LoadCommand extends Subcommand {
     private static final int MAX_FOOTER_ROWS = 1_000;
+    private static final long DESCRIBE_MILLIS = 30_000;
 
     @Parameters(index = "0", paramLabel = "TABLE")
     private String table;
@@ -110,6 +112,14 @@ final class LoadCommand extends Subcommand {
             description = "A column of the files to leave out, or '' for those without a name. May be repeated.")
     private List<String> skippedColumns = new ArrayList<>();
 
+    @Option(
+            names = "--again",
+            description = "Adds a file whole where the load would stop because the table has only some of its rows.")
+    private boolean again;
+
+    @Option(names = "--allow-missing", description = "Goes on although the table lacks rows that were written.")
+    private boolean allowMissing;
+
     @Mixin
     private ClusterOptions cluster;
 
@@ -149,7 +159,8 @@ final class LoadCommand extends Subcommand {
         Target target = cluster.target();
         Loader.warmUp(files);
         try (TidewaterClient client = target.newClient().build()) {
-            new Loader(client, table, options, out(), err()).load(files);
+            RepeatGuard guard = new RepeatGuard(client, cluster.api(DESCRIBE_MILLIS), options, again, allowMissing);
+            new Loader(client, table, options, guard, out(), err()).load(files);
         }
         return 0;
     }

@@ -4,13 +4,16 @@ import io.tidewater.client.Producer;
 import io.tidewater.client.Table;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.protocol.WriteAck;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -27,6 +30,7 @@ final class FileSender {
     private final Producer producer;
     private final LoadOptions options;
     private final Conversion conversion;
+    private final List<CompletableFuture<WriteAck>> acknowledgments = new ArrayList<>();
     private EarlierLoad earlier = new EarlierLoad(0, true, PrefixDigest.EMPTY);
 
     /** The file, read as far as earlier runs have written it. */
@@ -61,6 +65,20 @@ final class FileSender {
 
     long skippedRows() {
         return earlier.rows();
+    }
+
+    /** Once the file is sent: all its batches, or none if an earlier run wrote some. */
+    List<WriteAck> allBatches() {
+        return earlier.rows() > 0
+                ? List.of()
+                : acknowledgments.stream().map(CompletableFuture::join).toList();
+    }
+
+    /** In place of {@link #send}. */
+    void abandon() throws IOException {
+        if (rest != null) {
+            rest.close();
+        }
     }
 
     /** Sends no row that the check has not seen, and returns a token for all that it has. */
@@ -107,9 +125,9 @@ final class FileSender {
     private void send(Stream<ColumnBatch> batches, Consumer<String> progress) {
         AtomicReference<PrefixDigest> digest = new AtomicReference<>(earlier.digest());
         batches.forEachOrdered(batch -> {
-            producer.send(
+            acknowledgments.add(producer.send(
                     batch,
-                    digest.updateAndGet(before -> before.followedBy(batch)).bookmark());
+                    digest.updateAndGet(before -> before.followedBy(batch)).bookmark()));
             sentRows += batch.rowCount();
             progress.accept(String.format(
                     Locale.ROOT,
@@ -125,7 +143,7 @@ final class FileSender {
                 String.format(
                         Locale.ROOT,
                         ("%s %s. The first %,d of its %,d rows were sent. Load the same content again to add the rest;"
-                                + " other content counts as another file, and is loaded whole"),
+                                + " other content counts as another file"),
                         file,
                         why,
                         sentRows,

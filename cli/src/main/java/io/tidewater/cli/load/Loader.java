@@ -9,6 +9,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.scan.engine.duck.EmbeddedDatabase;
 import java.io.Closeable;
@@ -52,7 +53,19 @@ public final class Loader {
     private static final long MAX_KEPT_BYTES = 1L << 30;
 
     /** A file with its producer's ID, and the one that it would have without its folders. */
-    private record Identity(FileVersion version, String plainId, String id) {}
+    private record Identity(FileVersion version, String plainId, String id) {
+        /** A producer without batches, which every load of a file with this name and these folders opens. */
+        String nameMarker() {
+            Path file = version.path();
+            return "load-name-"
+                    + HexFormat.of()
+                            .formatHex(
+                                    digestOfName(file, FolderRecords.foldersOf(file))
+                                            .digest(),
+                                    0,
+                                    16);
+        }
+    }
 
     private sealed interface Prepared {
         Identity identity();
@@ -65,22 +78,29 @@ public final class Loader {
 
     private record Sent(Token token, List<String> summary) {}
 
-    private record Sending(String plainId, int partition, CompletableFuture<Sent> result) {}
+    private record Sending(Identity identity, int partition, CompletableFuture<Sent> result) {}
 
     private final Queue<Sending> sending = new ArrayDeque<>();
     private final TidewaterClient client;
     private final String tableName;
     private final LoadOptions options;
+    private final RepeatGuard guard;
     private final PrintWriter out;
     private final PrintWriter progress;
     private final TokenSet loaded = new TokenSet();
     private long progressNanos = System.nanoTime();
 
     public Loader(
-            TidewaterClient client, String tableName, LoadOptions options, PrintWriter out, PrintWriter progress) {
+            TidewaterClient client,
+            String tableName,
+            LoadOptions options,
+            RepeatGuard guard,
+            PrintWriter out,
+            PrintWriter progress) {
         this.client = client;
         this.tableName = tableName;
         this.options = options;
+        this.guard = guard;
         this.out = out;
         this.progress = progress;
     }
@@ -194,7 +214,9 @@ public final class Loader {
 
     private void startSending(Prepared prepared, Table table) throws IOException {
         // A second holder of a producer's ID would fence the first.
-        finishThrough(other -> other.plainId().equals(prepared.identity().plainId()));
+        Identity file = prepared.identity();
+        finishThrough(other -> other.identity().plainId().equals(file.plainId())
+                || other.identity().nameMarker().equals(file.nameMarker()));
         sending.add(
                 switch (prepared) {
                     case Passed passed -> send(passed, table);
@@ -203,21 +225,40 @@ public final class Loader {
     }
 
     private Sending send(Passed passed, Table table) throws IOException {
+        return send(
+                passed, table, producerOf(passed.identity(), passed.checked().hasFolderColumns(), table));
+    }
+
+    private Sending send(Passed passed, Table table, Producer producer) throws IOException {
         ValidatedFile checked = passed.checked();
-        Producer producer = producerOf(passed.identity(), checked.hasFolderColumns(), table);
         FileSender sender = new FileSender(checked, table, producer, options);
+        List<String> notes = new ArrayList<>(checked.notes());
         try {
             finishThrough(other -> other.partition() == producer.partition());
             sender.skipWhatIsWritten();
+            Optional<String> removed = guard.findRemoved(checked, sender.skippedRows(), table, producer.partition());
+            if (removed.isPresent() && guard.loadsAgain()) {
+                sender.abandon();
+                producer.close();
+                return send(passed, table, table.producer(successorOf(producer.id())));
+            } else if (removed.isPresent()) {
+                notes.add(guard.requireAllowed(checked.path(), removed.get()));
+            } else if (producer.nextSequence() == 0) {
+                guard.requireNoRepeat(checked, passed.identity().nameMarker(), table);
+            }
+            table.producer(passed.identity().nameMarker()).close();
         } catch (IOException | RuntimeException e) {
+            sender.abandon();
             producer.close();
             throw e;
         }
-        return new Sending(passed.identity().plainId(), producer.partition(), inBackground(() -> {
+        return new Sending(passed.identity(), producer.partition(), inBackground(() -> {
             try (producer) {
                 Token token = sender.send(this::report);
+                guard.requireVisible(checked, sender.allBatches(), table, producer.partition())
+                        .ifPresent(notes::add);
                 long rowCount = checked.findings().rowCount();
-                return new Sent(token, summaryOf(checked.version(), rowCount, sender.skippedRows(), checked.notes()));
+                return new Sent(token, summaryOf(checked.version(), rowCount, sender.skippedRows(), notes));
             }
         }));
     }
@@ -240,11 +281,12 @@ public final class Loader {
                         done.writtenRows(),
                         done.rowCount()));
             }
+            Optional<String> removed = guard.findRemoved(table);
+            List<String> notes = removed.isEmpty() ? List.of() : List.of(guard.requireAllowed(file, removed.get()));
             Sent sent = new Sent(
                     FileSender.flush(file, table, producer),
-                    summaryOf(version, done.rowCount(), done.rowCount(), List.of()));
-            return new Sending(
-                    lacking.identity().plainId(), producer.partition(), CompletableFuture.completedFuture(sent));
+                    summaryOf(version, done.rowCount(), done.rowCount(), notes));
+            return new Sending(lacking.identity(), producer.partition(), CompletableFuture.completedFuture(sent));
         }
     }
 
@@ -278,14 +320,14 @@ public final class Loader {
         lines.addFirst(String.format(Locale.ROOT, "loaded %,d rows", rowCount - skipped)
                 + (skipped == 0 ? "" : String.format(Locale.ROOT, "; an earlier run had loaded %,d", skipped)));
         if (!version.isCurrent()) {
-            lines.add("it has changed since those rows were read, so another run would load it whole again");
+            lines.add("it has changed since those rows were read, so another run will take it for another file");
         }
         return lines.stream().map(line -> version.path() + ": " + line).toList();
     }
 
     /** Files that differ only in their {@code column=value} folders hold different rows. Releases before 0.3.0 ignored those. */
     private static Producer producerOf(Identity file, boolean hasFolderColumns, Table table) throws IOException {
-        Producer plain = table.producer(file.plainId());
+        Producer plain = latestProducer(file.plainId(), table);
         if (file.id().equals(file.plainId()) || (plain.nextSequence() > 0 && !hasFolderColumns)) {
             return plain;
         }
@@ -296,7 +338,23 @@ public final class Loader {
                                 .formatted(file.version().path()));
             }
         }
-        return table.producer(file.id());
+        return latestProducer(file.id(), table);
+    }
+
+    /** A file gets the next of a series of IDs each time that {@code --again} loads it anew. */
+    private static Producer latestProducer(String id, Table table) {
+        Producer producer = table.producer(id);
+        if (producer.nextSequence() == 0
+                || !Deadline.awaitWithoutLimit(table.status(successorOf(id), StatusRequest.LATEST_SEQUENCE))
+                        .written()) {
+            return producer;
+        }
+        producer.close();
+        return latestProducer(successorOf(id), table);
+    }
+
+    private static String successorOf(String id) {
+        return "load-again-" + DigestUtils.sha256Hex(id).substring(0, 32);
     }
 
     private static <T> CompletableFuture<T> inBackground(IOSupplier<T> work) {
@@ -334,10 +392,14 @@ public final class Loader {
         }
     }
 
-    static String producerId(Path file, List<String> folders) throws IOException {
+    private static MessageDigest digestOfName(Path file, List<String> folders) {
         MessageDigest digest = DigestUtils.getSha256Digest();
         folders.forEach(folder -> DigestUtils.updateDigest(digest, folder + "/"));
-        DigestUtils.updateDigest(digest, file.getFileName().toString().replaceFirst("(?i)\\.gz$", "") + "/");
+        return DigestUtils.updateDigest(digest, file.getFileName().toString().replaceFirst("(?i)\\.gz$", "") + "/");
+    }
+
+    static String producerId(Path file, List<String> folders) throws IOException {
+        MessageDigest digest = digestOfName(file, folders);
         try (InputStream content = RecordReader.bytesOf(file)) {
             return "load-1-" + HexFormat.of().formatHex(DigestUtils.digest(digest, content), 0, 16);
         }

@@ -244,15 +244,80 @@ class WholeFilesTest {
         assertThat(cluster.command("load", "regions", file).out()).contains("an earlier run had loaded 1");
     }
 
-    @Test
-    void aLoadedFileStaysLoadedAfterADelete() throws IOException {
-        cluster.sql("CREATE TABLE thinned (id INTEGER)");
+    @ParameterizedTest
+    @ValueSource(strings = {"DELETE", "ERASE"})
+    void rowsThatWereRemovedAreNotReportedAsLoaded(String verb) throws IOException {
+        String table = "thinned_" + verb;
+        cluster.sql("CREATE TABLE %s (id INTEGER)".formatted(table));
         String file = write("thinned.csv", "id\n1\n2\n");
-        cluster.command("load", "thinned", file);
-        cluster.sql("DELETE FROM thinned WHERE id = 2");
+        cluster.command("load", table, file);
+        cluster.sql("%s FROM %s WHERE id = 2".formatted(verb, table));
 
-        assertThat(cluster.command("load", "thinned", file).out()).contains("an earlier run had loaded 2");
-        assertThat(rowsOf("FROM thinned")).isEqualTo("[[1]]");
+        assertThat(cluster.command("load", table, file).err()).contains("no longer has 1 of the 2", "--again");
+        assertThat(cluster.command("load", table, file, "--allow-missing").out())
+                .contains("no longer has 1 of the 2");
+        assertThat(rowsOf("FROM " + table)).isEqualTo("[[1]]");
+
+        cluster.sql("%s FROM %s WHERE id = 1".formatted(verb, table));
+        assertThat(cluster.command("load", table, file, "--again").out()).contains("loaded 2 rows");
+        assertThat(cluster.command("load", table, file, "--again").out()).contains("loaded 0 rows");
+        assertThat(rowsOf("FROM %s ORDER BY 1".formatted(table))).isEqualTo("[[1],[2]]");
+    }
+
+    @Test
+    void anInterruptedLoadOfAnyTypeGoesOnAfterADeleteOfOtherRows() throws IOException {
+        cluster.sql(
+                "CREATE TABLE typed (id BIGINT, b BOOLEAN, r REAL, d DOUBLE, m DECIMAL(38,20), day DATE, ts TIMESTAMP,"
+                        + " tz TIMESTAMPTZ, t TEXT, raw BLOB, u UUID, nothing TEXT)");
+        String file = write(
+                "typed.csv",
+                "id,b,r,d,m,day,ts,tz,t,raw,u,nothing\n1,,,NaN,,,,,,,,\n"
+                        + ("2,true,0.1,1e-300,123456789012345678.12345678901234567891,2027-01-05,2027-01-05 10:00:00.000001,"
+                                        + "2027-01-05 10:00:00+02,it's,AP8=,f0e1d2c3-b4a5-9687-7869-5a4b3c2d1e0f,\n")
+                                .repeat(5_000));
+        begin("typed", file, 1, false);
+        cluster.sql("INSERT INTO typed (id) VALUES (3)");
+        cluster.sql("DELETE FROM typed WHERE id = 3");
+
+        TestCluster.Result again = cluster.command("load", "typed", file);
+
+        assertThat(again.exitCode()).as(again.err()).isZero();
+        assertThat(rowsOf("SELECT count(*) FROM typed")).isEqualTo("[[5001]]");
+    }
+
+    @Test
+    void anotherFileOfALoadedNameIsAddedOnlyIfItsRowsAreNew() throws IOException {
+        cluster.sql("CREATE TABLE exports (id BIGINT)");
+        cluster.command("load", "exports", write("export.csv", "id\n1\n2\n"));
+
+        for (String changed : List.of("id\n1\n2\n3\n", "id\n0\n2\n", "id\n1\n" + "7\n".repeat(70_000))) {
+            assertThat(cluster.command("load", "exports", write("export.csv", changed))
+                            .err())
+                    .contains("of this one's rows already", "--again");
+        }
+        assertThat(cluster.command("load", "exports", write("export.csv", "id\n3\n"))
+                        .exitCode())
+                .isZero();
+        cluster.command("load", "exports", write("export.csv", "id\n3\n4\n"), "--again");
+
+        assertThat(rowsOf("FROM exports ORDER BY 1")).isEqualTo("[[1],[2],[3],[3],[4]]");
+    }
+
+    @Test
+    void rowsThatLoseToADeletedKeyAreNotReportedAsLoaded() throws IOException {
+        cluster.sql("CREATE TABLE restated (id BIGINT PRIMARY KEY, wh BIGINT, v BIGINT) WITH (version = 'v')");
+        String first = write("first.csv", "id,wh,v\n1,5,1\n2,5,1\n2,6,1\n2,7,2\n");
+        TestCluster.Result loaded =
+                cluster.command("load", "restated", first, first, write("same.csv", "id,wh,v\n1,5,1\n"));
+        assertThat(loaded.exitCode()).as(loaded.err()).isZero();
+        cluster.sql("DELETE FROM restated WHERE id = 1");
+
+        assertThat(cluster.command("load", "restated", write("first.csv", "id,wh,v\n1,9,1\n3,9,1\n"))
+                        .err())
+                .contains("1 of its 2 rows are written but not visible", "higher v");
+        assertThat(cluster.command("load", "restated", write("first.csv", "id,wh,v\n1,9,2\n"))
+                        .exitCode())
+                .isZero();
     }
 
     @Test
