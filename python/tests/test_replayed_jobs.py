@@ -145,7 +145,9 @@ def test_a_difference_in_the_first_of_many_parts_is_noticed():
         partition.open().write(as_arrow(range(256)))
     other = [-1, *range(1, 256)]
 
-    partition.open().write(as_arrow(other))
+    with pytest.raises(TidewaterError, match="allow_duplicates"):
+        partition.open().write(as_arrow(other))
+    partition.open().write(as_arrow(other), allow_duplicates=True)
 
     assert partition.rows == [*range(204), *other]
 
@@ -157,7 +159,7 @@ def test_rows_that_were_not_repeated_in_their_turn_are_new_rows(restarts):
     with pytest.raises(Killed):
         partition.open().write(as_arrow(range(8)))
     producer = partition.open()
-    producer.write(as_arrow([100]))
+    producer.write(as_arrow([100]), allow_duplicates=True)
 
     (partition.open() if restarts else producer).write(as_arrow(range(8)))
 

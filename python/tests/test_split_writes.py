@@ -92,13 +92,17 @@ def test_a_job_that_dies_after_every_batch_writes_each_row_once(client, table, m
     assert stored(client, table) == list(range(820))
 
 
-def test_other_rows_after_half_a_write_are_all_written(client, table, monkeypatch):
+def test_other_rows_after_half_a_write_are_written_only_on_request(client, table, monkeypatch):
     fail_once(monkeypatch, 1, arrives=True)
     with pytest.raises(TidewaterError):
         client.producer(table, "job").write(as_arrow(range(400)))
     other = [-1, *range(1, 400)]
 
-    client.producer(table, "job").write(as_arrow(other))
+    for differing in (other, range(150), [7]):
+        with pytest.raises(TidewaterError, match="allow_duplicates") as refusal:
+            client.producer(table, "job").write(as_arrow(differing))
+        assert (refusal.value.outcome, stored(client, table)) == ("not_written", list(range(200)))
+    client.producer(table, "job").write(as_arrow(other), allow_duplicates=True)
 
     assert stored(client, table) == [*range(200), *other]
     assert client.producer(table, "job").next_sequence == 1
@@ -269,7 +273,16 @@ def test_a_write_goes_on_after_changes_to_other_columns(client, table, monkeypat
 def die_at(client, table, monkeypatch, batch, ids):
     fail_once(monkeypatch, batch, arrives=True)
     with pytest.raises(TidewaterError, match="No answer"):
-        client.producer(table, "job").write(as_arrow(ids))
+        client.producer(table, "job").write(as_arrow(ids), allow_duplicates=True)
+
+
+def test_other_rows_are_written_once_those_of_half_a_write_are_deleted(client, table, monkeypatch):
+    die_at(client, table, monkeypatch, 1, range(400))
+    client.query(f"DELETE FROM {table} WHERE id < 400")
+
+    client.producer(table, "job").write(as_arrow(range(1, 400)))
+
+    assert stored(client, table) == list(range(1, 400))
 
 
 @pytest.mark.parametrize("steps", ["wrong delete right", "wrong right delete", "right wrong delete"])

@@ -5,10 +5,13 @@ from dataclasses import dataclass, field, replace
 
 from tidewater.digest import Digest
 from tidewater.encoding import Sliceable
+from tidewater.errors import TidewaterError
 
 _MAX_CHARACTERS = 512
 # As many as fit in them.
 MAX_PIECES = 20
+# Earlier releases pass over an item without rows.
+_UNWRITTEN = "0:u"
 
 
 @dataclass(frozen=True)
@@ -68,6 +71,8 @@ class Bookmark:
     inherited: tuple[Piece, ...] = ()
     #: Those that this process has written or repeated since it last finished a write. The last one grows.
     own: tuple[Piece, ...] = ()
+    #: Digests of the rows that failed calls left unwritten. A call with just these rows repeats no piece.
+    unwritten: tuple[str, ...] = ()
 
     @staticmethod
     def parse(text: str, batches: int) -> "Bookmark":
@@ -80,7 +85,8 @@ class Bookmark:
             if rows != "0":
                 inherited.append(Piece(int(rows), digest, origin=origin))
             origin = Origin.parse(item)
-        bookmark = Bookmark(int(extra_batches), int(last_write), tuple(inherited))
+        unwritten = tuple(item.removeprefix(_UNWRITTEN) for item in items if item.startswith(_UNWRITTEN))
+        bookmark = Bookmark(int(extra_batches), int(last_write), tuple(inherited), unwritten=unwritten)
         return bookmark.after_writes(batches - int(extra_batches))
 
     def __str__(self) -> str:
@@ -90,6 +96,9 @@ class Bookmark:
         for back, piece in enumerate(reversed(pieces), 1):
             if piece.origin and len(",".join([*items, str(piece.origin)])) <= _MAX_CHARACTERS:
                 items[-back] = f"{piece.origin},{items[-back]}"
+        for digest in reversed(self.unwritten if pieces else ()):
+            if len(",".join([*items, _UNWRITTEN + digest])) <= _MAX_CHARACTERS:
+                items.insert(3, _UNWRITTEN + digest)
         return ",".join(items)
 
     @property
@@ -120,4 +129,23 @@ class Bookmark:
         )
 
     def after_writes(self, finished: int) -> "Bookmark":
-        return replace(self, inherited=self.inherited if finished <= self.last_write else (), own=())
+        if finished <= self.last_write:
+            return replace(self, own=())
+        return replace(self, inherited=(), own=(), unwritten=())
+
+    def after_failure(self, rest: Sliceable) -> "Bookmark":
+        digest = _digest_of(rest)
+        if digest is None or digest in self.unwritten:
+            return self
+        return replace(self, unwritten=(*self.unwritten[-MAX_PIECES:], digest))
+
+    def was_left_unwritten(self, rows: Sliceable) -> bool:
+        return bool(self.unwritten) and _digest_of(rows) in self.unwritten
+
+
+def _digest_of(rows: Sliceable) -> str | None:
+    """None for rows that cannot be encoded."""
+    try:
+        return NO_ROWS.followed_by(rows).digest
+    except (TidewaterError, TypeError, ValueError):
+        return None

@@ -50,6 +50,7 @@ class _Write:
     """A call of `write` that has not ended for good."""
 
     level: Level
+    whole: Sliceable
     #: What is still to be written, last rows first.
     parts: list[Sliceable]
     rows_written: int = 0
@@ -110,19 +111,25 @@ class Producer:
         #: Whether the stored bookmark still has pieces that were given up.
         self._has_forgotten = False
 
-    def write(self, rows: Rows, level: Level = "replicated") -> Ack:
+    def write(self, rows: Rows, level: Level = "replicated", *, allow_duplicates: bool = False) -> Ack:
         """Writes dicts, a pandas DataFrame or Arrow data as one batch, whole or not at all.
 
         Rows that are too many for one batch are split into several, in order, and the last one's Ack covers them all.
         They count as one write, and one bad row refuses them all. If this raises an error whose outcome is "unknown",
         or is interrupted, call `settle` before anything else.
+
+        If an earlier process ended within a split write, rows that do not begin with those that it wrote are refused,
+        since they could repeat some. `allow_duplicates` writes them all the same.
         """
         if self._write:
             raise RuntimeError("The last write's outcome is unknown; call settle() first")
         whole = to_sequence(
             rows, lambda name: any(name.lower() == column["name"].lower() for column in self._columns())
         )
+        pending = self._bookmark.inherited
         write = self._begin(whole, level)
+        if pending and self._bookmark.inherited == pending and not allow_duplicates:
+            self._require_no_repeat(whole)
         # A call that goes on with a failed one needs a piece of its own only for a job that restarts from that call.
         if len(self._bookmark.pieces) >= MAX_PIECES and self._bookmark.own and len(whole) == self._rows_left:
             write.extends = True
@@ -156,6 +163,7 @@ class Producer:
             write.level = "durable" if level == "durable" else write.level
             return self._finish(write)
         self._write = None
+        self._note_failure(write)
         # The write is settled first, since accepted batches before it may be lost for good.
         self.flush()
         return None
@@ -209,7 +217,7 @@ class Producer:
     def _begin(self, whole: Sliceable, level: Level) -> _Write:
         """Skips the inherited pieces with which the rows begin, and forgets those that cannot stand for their rows."""
         while True:
-            write, bookmark = _Write(level, [whole]), self._bookmark
+            write, bookmark = _Write(level, whole, [whole]), self._bookmark
             while bookmark.inherited and (further := bookmark.repeating(rest := whole[write.rows_written :])):
                 bookmark = further
                 write.skip(rest, bookmark.own[-1].rows)
@@ -219,6 +227,34 @@ class Producer:
                 return write
             self._bookmark = replace(self._bookmark, inherited=bookmark.inherited)
             self._has_forgotten = True
+
+    def _require_no_repeat(self, rows: Sliceable) -> None:
+        """For rows that begin with no inherited piece, though a changed copy of one may be among them."""
+        bookmark = self._bookmark
+        if bookmark.was_left_unwritten(rows):
+            return
+        self.flush()
+        try:
+            table = self._describe()
+            if table.get("has_primary_key") or (
+                may_have_lost(table, bookmark.inherited)
+                and not self._earlier.are_live(table, bookmark.inherited, bookmark, self._batches)
+            ):
+                return
+        except TidewaterError as error:
+            if error.is_transient:
+                error.outcome = "not_written"
+                raise
+        raise TidewaterError(
+            "INVALID_REQUEST",
+            f"An earlier process left {sum(piece.rows for piece in bookmark.inherited)} rows of an unfinished write, "
+            "and these rows do not begin with them. Write the same rows as it did, or delete its rows, "
+            "or pass allow_duplicates=True to add these beside them",
+            outcome="not_written",
+        )
+
+    def _note_failure(self, write: _Write) -> None:
+        self._bookmark = self._bookmark.after_failure(write.whole[write.rows_written :])
 
     def _may_skip(self, pieces: tuple[Piece, ...], rows: Sliceable) -> bool:
         """Whether the pieces can stand for their rows. If not, writing those again doubles none."""
@@ -251,6 +287,8 @@ class Producer:
                 error.rows_written = write.rows_written
                 if not write.uncertain:
                     self._write = None
+                    if write.parts:
+                        self._note_failure(write)
                     if write.parts and write.rows_written:
                         error.outcome = "partly_written"
                         self._rows_left = sum(map(len, write.parts))
@@ -328,7 +366,7 @@ class Producer:
             after = after.after_part(rows, sequence, self.next_sequence + self._open_calls - 1)
         else:
             after = before.after_writes(self.next_sequence + 1)
-        if after != before or self._has_forgotten:
+        if str(after) != str(before) or self._has_forgotten:
             arguments["bookmark"] = str(after)
         return _Batch(sequence, body, content_type, arguments, len(rows), after)
 
