@@ -154,6 +154,24 @@ def test_a_lost_batch_is_not_sent_again_into_other_columns(client, table, monkey
     assert client.producer(table, "job").next_sequence == 0
 
 
+def test_a_lost_batch_is_not_sent_into_columns_that_change_after_their_check(client, table, monkeypatch):
+    client.query(f"CREATE TABLE {table} (a INTEGER, b INTEGER) WITH (partitions = 1)")
+    producer = client.producer(table, "job")
+    lose_accepted(client, table, producer, monkeypatch)
+    send, swaps = Transport.send, [swap_names]
+
+    def swap_first(transport, path, *arguments, **named):
+        if path.endswith("/rows") and swaps:
+            swaps.pop()(client, table)
+        return send(transport, path, *arguments, **named)
+
+    monkeypatch.setattr(Transport, "send", swap_first)
+    with pytest.raises(TidewaterError, match=r"POSITION_LOST.*the column a"):
+        producer.flush()
+
+    assert client.query(f"FROM {table}").to_dicts() == []
+
+
 def test_a_lost_batch_is_sent_again_if_its_columns_changed_before_it(client, table, monkeypatch):
     client.query(f"CREATE TABLE {table} (a INTEGER, b INTEGER) WITH (partitions = 1)")
     producer = client.producer(table, "job")

@@ -139,6 +139,22 @@ def test_a_write_is_recognised_however_often_it_had_to_go_on():
     assert partition.rows == list(range(400))
 
 
+def test_a_difference_in_the_piece_of_a_call_that_went_on_is_noticed():
+    faults = iter([None, "refused", "killed after"])
+    partition = Partition(lambda _: next(faults, None))
+    producer = partition.open()
+    done = write(producer, as_arrow(range(16)))
+    with pytest.raises(Killed):
+        producer.write(as_arrow(range(done, 16)))
+    restarted = partition.open()
+
+    with pytest.raises(TidewaterError, match="allow_duplicates"):
+        restarted.write(as_arrow([*range(5), -1, *range(6, 16)]))
+    restarted.write(as_arrow(range(16)))
+
+    assert partition.rows == list(range(16))
+
+
 def test_a_difference_in_the_first_of_many_parts_is_noticed():
     partition = Partition(lambda rows: "killed after" if 200 in rows and len(partition.batches) < 60 else None)
     with pytest.raises(Killed):

@@ -12,6 +12,7 @@ _MAX_CHARACTERS = 512
 MAX_PIECES = 20
 # Earlier releases pass over an item without rows.
 _UNWRITTEN = "0:u"
+_CONTINUED = "-"
 
 
 @dataclass(frozen=True)
@@ -72,6 +73,7 @@ class Bookmark:
     #: Those that this process has written or repeated since it last finished a write. The last one grows.
     own: tuple[Piece, ...] = ()
     #: Digests of the rows that failed calls left unwritten. A call with just these rows repeats no piece.
+    #: After `_CONTINUED`, those of pieces whose call another went on with, in the next piece.
     unwritten: tuple[str, ...] = ()
 
     @staticmethod
@@ -138,6 +140,13 @@ class Bookmark:
         if digest is None or digest in self.unwritten:
             return self
         return replace(self, unwritten=(*self.unwritten[-MAX_PIECES:], digest))
+
+    def with_last_piece_continued(self) -> "Bookmark":
+        return replace(self, unwritten=(*self.unwritten[-MAX_PIECES:], _CONTINUED + self.own[-1].digest))
+
+    @property
+    def is_last_piece_continued(self) -> bool:
+        return bool(self.own) and _CONTINUED + self.own[-1].digest in self.unwritten
 
     def was_left_unwritten(self, rows: Sliceable) -> bool:
         return bool(self.unwritten) and _digest_of(rows) in self.unwritten

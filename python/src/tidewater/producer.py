@@ -126,10 +126,16 @@ class Producer:
         whole = to_sequence(
             rows, lambda name: any(name.lower() == column["name"].lower() for column in self._columns())
         )
-        pending = self._bookmark.inherited
+        before = self._bookmark
         write = self._begin(whole, level)
-        if pending and self._bookmark.inherited == pending and not allow_duplicates:
-            self._require_no_repeat(whole)
+        left = self._bookmark.inherited
+        stops_short = write.rows_written > 0 and self._bookmark.is_last_piece_continued
+        if left and (left == before.inherited or stops_short) and not allow_duplicates:
+            try:
+                self._require_no_repeat(whole)
+            except TidewaterError:
+                self._bookmark = before if stops_short else self._bookmark
+                raise
         # A call that goes on with a failed one needs a piece of its own only for a job that restarts from that call.
         if len(self._bookmark.pieces) >= MAX_PIECES and self._bookmark.own and len(whole) == self._rows_left:
             write.extends = True
@@ -188,13 +194,30 @@ class Producer:
     def _send_again(self, batch: _Batch, token: str) -> None:
         name = batch.schema_version and replaced_column(self._describe(), batch.names, batch.schema_version)
         if not name:
-            self._send(batch, "replicated")
-        elif self._any_is_lost([token]):
+            name = self._send_under_its_schema(batch)
+        if name and self._any_is_lost([token]):
             raise TidewaterError(
                 "POSITION_LOST",
                 f"Batch {batch.sequence} was lost, and the column {name} has since been replaced or widened. "
                 "Open the producer again, and go on from its next_sequence",
             )
+
+    def _send_under_its_schema(self, batch: _Batch) -> str | None:
+        """The node checks the columns once more, as an ALTER may come at any time. Gives one that it finds replaced."""
+        version = batch.schema_version
+        checked = {"schema_version": str(version)} if version else {}
+        try:
+            self._send(replace(batch, arguments=batch.arguments | checked), "replicated")
+        except TidewaterError as error:
+            if "no argument 'schema_version'" in error.message:  # The node is of 0.5.0.
+                self._send(batch, "replicated")
+            elif version and error.code == "INVALID_ROW":
+                if name := replaced_column(self._describe(), batch.names, version):
+                    return name
+                raise
+            else:
+                raise
+        return None
 
     def _any_is_lost(self, tokens: list[str]) -> bool:
         """If not, all are replicated."""
@@ -229,7 +252,7 @@ class Producer:
             self._has_forgotten = True
 
     def _require_no_repeat(self, rows: Sliceable) -> None:
-        """For rows that begin with no inherited piece, though a changed copy of one may be among them."""
+        """For rows among which a changed copy of an inherited piece may be."""
         bookmark = self._bookmark
         if bookmark.was_left_unwritten(rows):
             return
@@ -362,6 +385,8 @@ class Producer:
             if not write.extends:
                 table = self._describe()
                 origin = Origin(range(sequence, sequence), table.get("last_removal", 0), table.get("last_expiry", 0))
+                if after.own and len(write.whole) == self._rows_left:
+                    after = after.with_last_piece_continued()
                 after = after.with_new_piece(origin)
             after = after.after_part(rows, sequence, self.next_sequence + self._open_calls - 1)
         else:

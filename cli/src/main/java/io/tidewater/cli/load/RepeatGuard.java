@@ -4,7 +4,6 @@ import io.tidewater.cli.api.Api;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.StatusRequest;
@@ -16,6 +15,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ public final class RepeatGuard {
     private final LoadOptions options;
     private final boolean loadsAgain;
     private final boolean allowsMissing;
+
+    /** The markers that this run is the first to set. Files that are given together are not versions of one. */
+    private final Set<String> newNames = ConcurrentHashMap.newKeySet();
 
     // Guarded by this.
     private @Nullable RowSearch search;
@@ -52,11 +56,12 @@ public final class RepeatGuard {
 
     /** For a file of which nothing is written. Its marker's generation tells whether a load has met its name before. */
     void requireNoRepeat(ValidatedFile file, String marker, Table table) throws IOException {
-        if (loadsAgain
-                || Deadline.awaitWithoutLimit(table.status(marker, StatusRequest.LATEST_SEQUENCE))
-                                .generation()
-                        == 0
-                || isKeyed(table)) {
+        if (Deadline.awaitWithoutLimit(table.status(marker, StatusRequest.LATEST_SEQUENCE))
+                        .generation()
+                == 0) {
+            newNames.add(marker);
+        }
+        if (loadsAgain || newNames.contains(marker) || isKeyed(table)) {
             return;
         }
         String found;
@@ -125,13 +130,17 @@ public final class RepeatGuard {
         }
         RowSearch in = searchOf(table);
         long rows = file.findings().rowCount();
+        if (!in.facts().isReadable()) {
+            return Optional.of(
+                    "without the read right, it is not known whether its rows won over others with their keys");
+        }
         long hidden;
         try {
             hidden = in.facts().versionColumn() == null || in.provesLive(sent)
                     ? 0
                     : rows - count(file, rows, table, OptionalInt.of(partition));
         } catch (TidewaterException e) {
-            if (e.code() != ErrorCode.FORBIDDEN && !allowsMissing) {
+            if (!allowsMissing) {
                 throw new IOException(
                         "%s: its rows are written, but could not be looked up (%s). Run the load again, or pass --allow-missing"
                                 .formatted(file.path(), e.getMessage()),

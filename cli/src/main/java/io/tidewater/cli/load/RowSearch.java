@@ -2,15 +2,20 @@ package io.tidewater.cli.load;
 
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.tidewater.client.Query;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.core.batch.IsoTime;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType.Kind;
 import io.tidewater.core.schema.Identifiers;
+import java.math.BigDecimal;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -48,12 +53,20 @@ record RowSearch(TidewaterClient client, Table table, TableFacts facts) {
             List<Object> sorted = BOUNDED.contains(column.type().kind()) && !vector.hasNulls()
                     ? values.stream().map(Objects::requireNonNull).sorted().toList()
                     : List.of();
-            params.add(values);
-            lists.add("unnest($%s::%s[]) AS %s".formatted(params.size(), column.type(), name));
-            boolean identifies =
-                    facts.primaryKey().isEmpty() || facts.primaryKey().contains(column.name());
-            (identifies ? conditions : sameValues).add("t.%s IS NOT DISTINCT FROM f.%s".formatted(name, name));
-            if (identifies && !sorted.isEmpty()) {
+            // The planner would take seconds over a list with a parameter for each value.
+            params.add(jsonOf(values));
+            lists.add((column.type().kind() == Kind.BLOB ? "from_base64(%s) AS %s" : "%s::" + column.type() + " AS %s")
+                    .formatted("unnest(json_extract_string($%s::TEXT, '$[*]'))".formatted(params.size()), name));
+            boolean isKeyed = !facts.primaryKey().isEmpty();
+            boolean identifies = !isKeyed || facts.primaryKey().contains(column.name());
+            String same = (!isKeyed && facts.wasReal(column)
+                            ? "TRY_CAST(t.%s AS REAL) IS NOT DISTINCT FROM TRY_CAST(f.%s AS REAL)"
+                            : "t.%s IS NOT DISTINCT FROM f.%s")
+                    .formatted(name, name);
+            boolean mayBeUnfilled = !isKeyed && facts.wasAdded(column);
+            (identifies ? conditions : sameValues)
+                    .add(mayBeUnfilled ? "(t.%s IS NULL OR %s)".formatted(name, same) : same);
+            if (identifies && !mayBeUnfilled && !sorted.isEmpty()) {
                 params.addAll(List.of(sorted.getFirst(), sorted.getLast()));
                 conditions.add("t.%s BETWEEN $%s AND $%s".formatted(name, params.size() - 1, params.size()));
             }
@@ -106,6 +119,20 @@ record RowSearch(TidewaterClient client, Table table, TableFacts facts) {
                                 Identifiers.quote(table.name()),
                                 batches.getFirst().partition(),
                                 positions)));
+    }
+
+    private static String jsonOf(List<@Nullable Object> values) {
+        ArrayNode array = JsonNodeFactory.instance.arrayNode(values.size());
+        for (Object value : values) {
+            switch (value) {
+                case null -> array.addNull();
+                case byte[] bytes -> array.add(bytes);
+                case BigDecimal number -> array.add(number.toPlainString());
+                case LocalDateTime time -> array.add(IsoTime.format(time));
+                default -> array.add(value.toString());
+            }
+        }
+        return array.toString();
     }
 
     private long count(Query query) {

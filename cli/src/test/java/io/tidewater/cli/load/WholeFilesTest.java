@@ -304,6 +304,21 @@ class WholeFilesTest {
     }
 
     @Test
+    void aGrownFileIsRecognisedAfterItsTableWasAltered() throws IOException {
+        cluster.sql("CREATE TABLE altered (id BIGINT, kw REAL)");
+        String file = write("altered.csv", "id,kw,b\n1,0.1,x\n");
+        cluster.command("load", "altered", file, "--skip", "b");
+        cluster.sql("ALTER TABLE altered ALTER COLUMN kw TYPE DOUBLE");
+        cluster.sql("ALTER TABLE altered ADD COLUMN b TEXT");
+
+        assertThat(cluster.command("load", "altered", file, "--skip", "b").out())
+                .contains("loaded 0 rows");
+        assertThat(cluster.command("load", "altered", write("altered.csv", "id,kw,b\n1,0.1,x\n2,0.7,y\n"))
+                        .err())
+                .contains("has 1 of this one's rows");
+    }
+
+    @Test
     void rowsThatLoseToADeletedKeyAreNotReportedAsLoaded() throws IOException {
         cluster.sql("CREATE TABLE restated (id BIGINT PRIMARY KEY, wh BIGINT, v BIGINT) WITH (version = 'v')");
         String first = write("first.csv", "id,wh,v\n1,5,1\n2,5,1\n2,6,1\n2,7,2\n");

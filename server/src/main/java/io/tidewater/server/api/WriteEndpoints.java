@@ -89,6 +89,7 @@ public final class WriteEndpoints {
                     "incarnation",
                     "bookmark",
                     "blobs",
+                    "schema_version",
                     "table_id");
             requireTime(exchange, arguments.deadline());
             write = parse(exchange, arguments, names.getFirst());
@@ -121,6 +122,8 @@ public final class WriteEndpoints {
         int generation = arguments.has("generation") ? (int) arguments.number("generation", Integer.MAX_VALUE) : 0;
         Level level = arguments.level();
         BlobColumns blobs = arguments.has("blobs") ? BlobColumns.parse(arguments.text("blobs")) : null;
+        int readUnder =
+                arguments.has("schema_version") ? (int) arguments.number("schema_version", Integer.MAX_VALUE) : 0;
         TablePlacement placement = services.tables()
                 .byNameOrId(tableName, arguments.tableId(), deadline)
                 .join();
@@ -142,6 +145,21 @@ public final class WriteEndpoints {
                     ColumnBatch batch = decode(exchange, schema, deadline);
                     if (blobs != null) {
                         blobs.verify(batch, schema);
+                    }
+                    if (readUnder > 0) {
+                        // The schema may be later than any that this node had when the request came.
+                        RowLosses.requireSameColumns(
+                                batch,
+                                schema,
+                                services.tables()
+                                        .withSchema(
+                                                placement.definition().id(),
+                                                Math.max(readUnder, schema.version()),
+                                                deadline)
+                                        .join()
+                                        .definition()
+                                        .schemas(),
+                                readUnder);
                     }
                     return batch;
                 }));

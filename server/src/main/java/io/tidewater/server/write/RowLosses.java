@@ -2,13 +2,18 @@ package io.tidewater.server.write;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +37,23 @@ public record RowLosses(int lastRemoval, long lastExpiry, Map<String, Integer> r
                 replaced.values().stream().reduce(lastStatement, Math::max),
                 wouldExpireAgain ? 0 : table.floorCount(),
                 replaced);
+    }
+
+    /** Fails with INVALID_ROW unless each of the batch's names has meant the same column since an earlier version. */
+    public static void requireSameColumns(ColumnBatch batch, Schema schema, List<Schema> all, int version) {
+        Schema then =
+                all.stream().filter(one -> one.version() <= version).toList().getLast();
+        for (int index = 0; index < batch.columnCount(); index++) {
+            Column now = schema.find(batch.fieldId(index)).orElseThrow();
+            boolean isSame =
+                    then.find(now.name()).filter(was -> keepsValues(was, now)).isPresent();
+            if (!isSame && !IntStream.range(0, batch.rowCount()).allMatch(batch.column(index)::isNull)) {
+                throw new TidewaterException(
+                        ErrorCode.INVALID_ROW,
+                        "Column %s has been replaced or widened since schema version %s"
+                                .formatted(now.name(), version));
+            }
+        }
     }
 
     private static Map<String, Integer> replacedColumnsOf(TableDefinition table) {
