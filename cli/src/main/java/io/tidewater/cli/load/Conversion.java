@@ -100,10 +100,7 @@ record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions opti
     private static void copy(ColumnVector vector, ColumnBuilder target) {
         ColumnType type = target.column().type();
         if (vector.type().equals(type) || (TIMES.contains(vector.type()) && TIMES.contains(type))) {
-            target.addRows(
-                    new ColumnVector(vector.bytes(), type, vector.rowCount(), vector.hasNulls(), vector.bodyOffset()),
-                    0,
-                    vector.rowCount());
+            target.addRows(vector.as(type), 0, vector.rowCount());
             return;
         }
         for (int row = 0; row < vector.rowCount(); row++) {

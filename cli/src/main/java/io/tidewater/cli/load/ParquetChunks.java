@@ -57,7 +57,7 @@ final class ParquetChunks {
         for (int count = batch.rowCount(); end < count && weight < wanted; end++) {
             weight += fixedWeight;
             for (ColumnVector column : variable) {
-                weight += column.intAt(end + 1) - column.intAt(end);
+                weight += column.lengthAt(end);
             }
         }
         builder = builder == null ? new BatchBuilder(Results.storedColumnsOf(batch)) : builder;

@@ -3,11 +3,8 @@ package io.tidewater.columns.parquet;
 import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.log.HotBatch;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.List;
 
 /** Loads the columns of some hot rows. One thread uses it. */
@@ -15,16 +12,13 @@ final class HotLoader implements Slice.Loader {
     /** So many batches are read ahead at a time. */
     private static final int AHEAD = 32;
 
-    private static final int LINE_BYTES = 64;
-
     /** Beyond this, the processor sees a stream and reads ahead by itself. */
-    private static final int AHEAD_BYTES = 8 * LINE_BYTES;
+    private static final int AHEAD_BYTES = 512;
 
     private final FileColumns columns;
     private final HotBatch[] batches;
 
-    private final long[] aheadFrom = new long[AHEAD];
-    private final long[] aheadTo = new long[AHEAD];
+    private final long[] spans = new long[AHEAD];
     private int likelyIndex;
 
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
@@ -68,23 +62,11 @@ final class HotLoader implements Slice.Loader {
             if (at == from) {
                 likelyIndex = Math.max(0, batch.indexOf(fieldId));
             }
-            aheadTo[at - from] = 0;
-            if (likelyIndex < batch.columnCount() && batch.fieldId(likelyIndex) == fieldId) {
-                ColumnVector column = batch.column(likelyIndex);
-                long valueBytes = (long) Math.max(Integer.BYTES, column.type().widthBytes()) * column.rowCount();
-                aheadFrom[at - from] = column.bodyOffset();
-                aheadTo[at - from] = Math.min(
-                        Math.min(column.bodyOffset() + AHEAD_BYTES, batch.sizeBytes()),
-                        column.valuesOffset() + valueBytes);
-            }
+            boolean isThere = likelyIndex < batch.columnCount() && batch.fieldId(likelyIndex) == fieldId;
+            spans[at - from] = isThere ? batch.spanOf(likelyIndex, AHEAD_BYTES) : ColumnBatch.NO_SPAN;
         }
         for (int at = from; at < to; at++) {
-            MemorySegment bytes = batches[at].batch().bytes();
-            long end = aheadTo[at - from];
-            for (long offset = aheadFrom[at - from]; offset < end; offset += LINE_BYTES) {
-                sum += bytes.get(ValueLayout.JAVA_BYTE, offset);
-            }
-            sum += bytes.get(ValueLayout.JAVA_BYTE, Math.max(0, end - 1));
+            sum += batches[at].batch().touchSpan(spans[at - from]);
         }
         readAhead = sum;
     }

@@ -8,8 +8,6 @@ import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRowChunker;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,7 +22,6 @@ final class TinyBatches {
     /** Bounds the builder, which holds a run up to twice more. */
     private static final int MAX_RUN_BYTES = 2 << 20;
 
-    private static final int LINE_BYTES = 64;
     private static final int MAX_TOUCHED_BYTES = 2_048;
 
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
@@ -72,10 +69,7 @@ final class TinyBatches {
     private static int touch(List<HotBatch> run) {
         int sum = 0;
         for (HotBatch rows : run) {
-            MemorySegment bytes = rows.batch().bytes();
-            for (int at = 0, end = (int) Math.min(MAX_TOUCHED_BYTES, bytes.byteSize()); at < end; at += LINE_BYTES) {
-                sum += bytes.get(ValueLayout.JAVA_BYTE, at);
-            }
+            sum += rows.batch().touchStart(MAX_TOUCHED_BYTES);
         }
         return sum;
     }

@@ -9,7 +9,6 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.log.HotBatch;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -237,12 +236,11 @@ public final class ColumnValues {
 
     public void add(ColumnVector source, int from, int count) {
         int first = grow(count);
-        int width = source.type().widthBytes();
-        long offset = source.valuesOffset() + (long) (width == 0 ? 4 : width) * from;
-        switch (width) {
-            case 8 -> MemorySegment.copy(source.bytes(), ColumnBatch.LONG, offset, words, first, count);
+        switch (source.type().widthBytes()) {
+            case 8 -> source.copyLongs(from, count, words, first);
             case 4 -> {
-                int[] narrow = readInts(source, offset, count);
+                int[] narrow = ints(count);
+                source.copyInts(from, count, narrow);
                 for (int row = 0; row < count; row++) {
                     words[first + row] = narrow[row];
                 }
@@ -252,8 +250,8 @@ public final class ColumnValues {
                     words[first + row] = source.booleanAt(from + row) ? 1 : 0;
                 }
             }
-            case 16 -> addWide(source.bytes(), offset, first);
-            default -> addVariable(source, readInts(source, offset, count + 1), first);
+            case 16 -> addWide(source, from, first);
+            default -> addVariable(source, from, first);
         }
         if (source.hasNulls()) {
             markNulls(source, from, first);
@@ -288,17 +286,16 @@ public final class ColumnValues {
         }
     }
 
-    private int[] readInts(ColumnVector source, long offset, int count) {
+    private int[] ints(int count) {
         if (ints.length < count) {
             ints = new int[count];
         }
-        MemorySegment.copy(source.bytes(), ColumnBatch.INT, offset, ints, 0, count);
         return ints;
     }
 
-    private void addWide(MemorySegment bytes, long offset, int first) {
+    private void addWide(ColumnVector source, int from, int first) {
         heap.reserve(16 * (size - first));
-        MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, heap.array, heap.at, 16 * (size - first));
+        source.copyValues(from, size - first, heap.array, heap.at);
         byte[] array = heap.array;
         for (int row = first, at = heap.at; row < size; row++, at += 16) {
             long low = (long) Bytes.LONG.get(array, at);
@@ -309,11 +306,12 @@ public final class ColumnValues {
         heap.at += 16 * (size - first);
     }
 
-    private void addVariable(ColumnVector source, int[] ends, int first) {
+    private void addVariable(ColumnVector source, int from, int first) {
+        int[] ends = ints(size - first + 1);
+        source.copyStarts(from, size - first + 1, ends);
         int length = ends[size - first] - ends[0];
         heap.reserve(length);
-        MemorySegment.copy(
-                source.bytes(), ValueLayout.JAVA_BYTE, source.dataOffset() + ends[0], heap.array, heap.at, length);
+        source.copyData(ends[0], length, heap.array, heap.at);
         for (int row = 0; first + row < size; row++) {
             words[first + row] = span(heap.at + ends[row] - ends[0], ends[row + 1] - ends[row]);
         }

@@ -36,10 +36,14 @@ public final class ColumnBatch {
     /** The stamp of the first schema, and of all from the 256th on. */
     public static final int LAST_STAMP = 255;
 
+    /** A {@linkplain #spanOf span} of no bytes. */
+    public static final long NO_SPAN = 0;
+
     static final int VERSION = 1;
     static final int HEADER_BYTES = 8;
     static final int ENTRY_BYTES = 12;
 
+    private static final int LINE_BYTES = 64;
     private static final ColumnType.Kind[] KINDS = ColumnType.Kind.values();
     private static final ColumnType[] PLAIN_TYPES = Arrays.stream(KINDS)
             .map(kind -> kind == ColumnType.Kind.DECIMAL ? null : ColumnType.of(kind))
@@ -123,6 +127,43 @@ public final class ColumnBatch {
         long body = bytes.get(INT, entry(index) + 8);
         return bytes.get(ValueLayout.JAVA_BYTE, Math.min(last, body))
                 + bytes.get(ValueLayout.JAVA_BYTE, Math.min(last, body + 63));
+    }
+
+    /** Names the first bytes of a column for {@link #touchSpan}. It reads only the header. */
+    public long spanOf(int index, int maxBytes) {
+        ColumnVector column = column(index);
+        long valueBytes = (long) Math.max(Integer.BYTES, column.type().widthBytes()) * column.rowCount();
+        long end = Math.min(Math.min(column.bodyOffset() + maxBytes, sizeBytes()), column.valuesOffset() + valueBytes);
+        return column.bodyOffset() << 32 | end;
+    }
+
+    /** Brings a {@linkplain #spanOf span}, or {@link #NO_SPAN}, into the cache. The result means nothing. */
+    public int touchSpan(long span) {
+        int end = (int) span;
+        return touchLines((int) (span >>> 32), end) + bytes.get(ValueLayout.JAVA_BYTE, Math.max(0, end - 1));
+    }
+
+    /** Brings the batch's first bytes into the cache. The result means nothing. */
+    public int touchStart(int maxBytes) {
+        return touchLines(0, Math.min(maxBytes, sizeBytes()));
+    }
+
+    private int touchLines(int from, int to) {
+        int sum = 0;
+        for (int at = from; at < to; at += LINE_BYTES) {
+            sum += bytes.get(ValueLayout.JAVA_BYTE, at);
+        }
+        return sum;
+    }
+
+    /**
+     * The stored bytes of the header, which is part 0, or of one column after it. The caller says how many columns there are, so
+     * that it can check a header before it trusts it.
+     */
+    public MemorySegment part(int columnCount, int part) {
+        long start = part == 0 ? 0 : column(part - 1).bodyOffset();
+        long end = part == columnCount ? sizeBytes() : column(part).bodyOffset();
+        return bytes.asSlice(start, end - start);
     }
 
     /** The stamp of a batch that is made under this version of the schema. */

@@ -21,17 +21,58 @@ import org.jspecify.annotations.Nullable;
  * <p>DATE is days and timestamps are microseconds since 1970. DECIMAL is the unscaled value. A 16-byte value has its
  * low 64 bits first.
  *
- * @param bytes the whole batch
- * @param bodyOffset where the validity bits start, or the values if there are no nulls
+ * <p>Only this package knows where and how the values are stored. Others read one row at a time, or many with the {@code copy}
+ * methods, which allocate nothing.
  */
-public record ColumnVector(MemorySegment bytes, ColumnType type, int rowCount, boolean hasNulls, long bodyOffset) {
+public final class ColumnVector {
+    private final MemorySegment bytes;
+    private final ColumnType type;
+    private final int rowCount;
+    private final boolean hasNulls;
+    private final long bodyOffset;
+
+    ColumnVector(MemorySegment bytes, ColumnType type, int rowCount, boolean hasNulls, long bodyOffset) {
+        this.bytes = bytes;
+        this.type = type;
+        this.rowCount = rowCount;
+        this.hasNulls = hasNulls;
+        this.bodyOffset = bodyOffset;
+    }
+
+    public ColumnType type() {
+        return type;
+    }
+
+    public int rowCount() {
+        return rowCount;
+    }
+
+    public boolean hasNulls() {
+        return hasNulls;
+    }
+
+    /** The same bits, taken as another type of the same width. */
+    public ColumnVector as(ColumnType other) {
+        return new ColumnVector(bytes, other, rowCount, hasNulls, bodyOffset);
+    }
+
+    /** The whole batch. */
+    MemorySegment bytes() {
+        return bytes;
+    }
+
+    /** Where the validity bits start, or the values if there are no nulls. */
+    long bodyOffset() {
+        return bodyOffset;
+    }
+
     /** Where the fixed-width values start, or the offsets of TEXT and BLOB. */
-    public long valuesOffset() {
+    long valuesOffset() {
         return bodyOffset + (hasNulls ? validityBytes(rowCount) : 0);
     }
 
     /** Where the bytes of TEXT and BLOB start. */
-    public long dataOffset() {
+    long dataOffset() {
         return valuesOffset() + 4L * (rowCount + 1L);
     }
 
@@ -62,6 +103,15 @@ public record ColumnVector(MemorySegment bytes, ColumnType type, int rowCount, b
         return bytes.get(ColumnBatch.LONG, valuesOffset() + 8L * row);
     }
 
+    /** The high half of a 16-byte value. */
+    public long highAt(int row) {
+        return longAt(2 * row + 1);
+    }
+
+    public long lowAt(int row) {
+        return longAt(2 * row);
+    }
+
     public float floatAt(int row) {
         return Float.intBitsToFloat(intAt(row));
     }
@@ -70,10 +120,20 @@ public record ColumnVector(MemorySegment bytes, ColumnType type, int rowCount, b
         return Double.longBitsToDouble(longAt(row));
     }
 
+    /** Where a value starts in the <i>data</i> of TEXT or BLOB, which is all values end to end. One row past the last gives the end. */
+    public int startAt(int row) {
+        return bytes.get(ColumnBatch.INT, valuesOffset() + 4L * row);
+    }
+
+    /** The size in bytes of a TEXT or BLOB value. */
+    public int lengthAt(int row) {
+        return startAt(row + 1) - startAt(row);
+    }
+
     /** The bytes of a TEXT or BLOB value, not copied. */
     public MemorySegment sliceAt(int row) {
-        int start = intAt(row);
-        return bytes.asSlice(dataOffset() + start, intAt(row + 1) - start);
+        int start = startAt(row);
+        return bytes.asSlice(dataOffset() + start, startAt(row + 1) - start);
     }
 
     public String textAt(int row) {
@@ -87,10 +147,8 @@ public record ColumnVector(MemorySegment bytes, ColumnType type, int rowCount, b
         if (type.widthBytes() == 8) {
             return BigDecimal.valueOf(longAt(row), type.scale());
         }
-        byte[] bigEndian = ByteBuffer.allocate(16)
-                .putLong(longAt(2 * row + 1))
-                .putLong(longAt(2 * row))
-                .array();
+        byte[] bigEndian =
+                ByteBuffer.allocate(16).putLong(highAt(row)).putLong(lowAt(row)).array();
         return new BigDecimal(new BigInteger(bigEndian), type.scale());
     }
 
@@ -114,8 +172,54 @@ public record ColumnVector(MemorySegment bytes, ColumnType type, int rowCount, b
             case TIMESTAMPTZ -> instantAt(row);
             case TEXT -> textAt(row);
             case BLOB -> sliceAt(row).toArray(ValueLayout.JAVA_BYTE);
-            case UUID -> new UUID(longAt(2 * row + 1), longAt(2 * row));
+            case UUID -> new UUID(highAt(row), lowAt(row));
         };
+    }
+
+    /** Copies values of 8 bytes. */
+    public void copyLongs(int fromRow, int count, long[] into, int at) {
+        MemorySegment.copy(bytes, ColumnBatch.LONG, valuesOffset() + 8L * fromRow, into, at, count);
+    }
+
+    /** Copies values of 4 bytes to the array's start. */
+    public void copyInts(int fromRow, int count, int[] into) {
+        MemorySegment.copy(bytes, ColumnBatch.INT, valuesOffset() + 4L * fromRow, into, 0, count);
+    }
+
+    /** Copies values of any fixed width, little-endian and end to end. */
+    public void copyValues(int fromRow, int count, byte[] into, int at) {
+        int width = type.widthBytes();
+        MemorySegment.copy(
+                bytes, ValueLayout.JAVA_BYTE, valuesOffset() + (long) width * fromRow, into, at, width * count);
+    }
+
+    public void copyValues(int fromRow, int count, MemorySegment into, long at) {
+        long width = type.widthBytes();
+        MemorySegment.copy(bytes, valuesOffset() + width * fromRow, into, at, width * count);
+    }
+
+    /** Copies {@link #startAt} of some rows to the array's start. */
+    public void copyStarts(int fromRow, int count, int[] into) {
+        MemorySegment.copy(bytes, ColumnBatch.INT, valuesOffset() + 4L * fromRow, into, 0, count);
+    }
+
+    /** Copies a part of the {@linkplain #startAt data}. */
+    public void copyData(int start, int length, byte[] into, int at) {
+        MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, dataOffset() + start, into, at, length);
+    }
+
+    public void copyData(int start, int length, MemorySegment into, long at) {
+        MemorySegment.copy(bytes, dataOffset() + start, into, at, length);
+    }
+
+    /** What {@code copyValues} gives for these rows, or else their data. It is only for reading, and need not be part of the batch. */
+    public MemorySegment slice(int fromRow, int count) {
+        long width = type.widthBytes();
+        if (width > 0) {
+            return bytes.asSlice(valuesOffset() + width * fromRow, width * count);
+        }
+        int start = startAt(fromRow);
+        return bytes.asSlice(dataOffset() + start, startAt(fromRow + count) - start);
     }
 
     private Instant instantAt(int row) {

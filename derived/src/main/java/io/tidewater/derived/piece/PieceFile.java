@@ -144,13 +144,6 @@ public final class PieceFile implements Piece.Body {
         return (int) crc.getValue();
     }
 
-    /** A batch's parts are its header, which is part 0, and then each column's body. */
-    static MemorySegment part(ColumnBatch batch, int columnCount, int part) {
-        long start = part == 0 ? 0 : batch.column(part - 1).bodyOffset();
-        long end = part == columnCount ? batch.sizeBytes() : batch.column(part).bodyOffset();
-        return batch.bytes().asSlice(start, end - start);
-    }
-
     @Override
     public long sizeBytes() {
         return bytes.byteSize();
@@ -175,7 +168,7 @@ public final class PieceFile implements Piece.Body {
 
     private static boolean isWhole(ColumnBatch batch, int[] checksums, int part) {
         try {
-            return checksum(part(batch, checksums.length - 1, part)) == checksums[part];
+            return checksum(batch.part(checksums.length - 1, part)) == checksums[part];
         } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
             return false;
         }

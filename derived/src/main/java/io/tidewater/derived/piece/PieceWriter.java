@@ -268,7 +268,7 @@ public final class PieceWriter implements AutoCloseable {
     }
 
     private void write(ColumnBatch rows, int[] checksums, Output out) throws IOException {
-        Arrays.setAll(checksums, part -> PieceFile.checksum(PieceFile.part(rows, columns.size(), part)));
+        Arrays.setAll(checksums, part -> PieceFile.checksum(rows.part(columns.size(), part)));
         out.write(rows.bytes());
         out.write(new byte[padded(rows) - rows.sizeBytes()]);
     }

@@ -199,12 +199,12 @@ public final class RowCopier {
                 longs[index] = isNarrow ? column.intAt(rows[index]) : column.longAt(rows[index]);
             }
         } else if (isNarrow) {
-            MemorySegment.copy(column.bytes(), ColumnBatch.INT, column.valuesOffset(), ints, 0, rowCount);
+            column.copyInts(0, rowCount, ints);
             for (int index = 0; index < count; index++) {
                 longs[index] = ints[rows[index]];
             }
         } else {
-            MemorySegment.copy(column.bytes(), ColumnBatch.LONG, column.valuesOffset(), longs, 0, rowCount);
+            column.copyLongs(0, rowCount, longs, 0);
             for (int index = 0; count < rowCount && index < count; index++) {
                 longs[index] = longs[rows[index]];
             }

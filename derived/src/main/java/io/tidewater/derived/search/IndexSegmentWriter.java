@@ -143,8 +143,7 @@ final class IndexSegmentWriter implements Closeable {
             }
         }
         ColumnVector all = lengths.build().column(0);
-        byte[] bytes =
-                all.bytes().asSlice(all.valuesOffset(), 4L * all.rowCount()).toArray(ValueLayout.JAVA_BYTE);
+        byte[] bytes = all.slice(0, all.rowCount()).toArray(ValueLayout.JAVA_BYTE);
         out.addSection(IndexSegment.LENGTHS, stream -> stream.write(bytes));
     }
 

@@ -225,7 +225,7 @@ class IndexSegmentTest {
     private Piece index(List<String> texts, boolean isForStore) throws IOException {
         try (PieceWriter out = writer(isForStore);
                 IndexSegmentWriter split = new IndexSegmentWriter(out, Stemming.NONE, heapBytes(out))) {
-            out.addInOrder(new ColumnBatch(column(texts).bytes()));
+            out.addInOrder(batch(texts));
             split.add(column(texts));
             split.finish();
             return out.finish(PositionRanges.EMPTY, Floors.NO_TIME, 3);
@@ -238,9 +238,13 @@ class IndexSegmentTest {
     }
 
     private static ColumnVector column(List<String> texts) {
+        return batch(texts).column(0);
+    }
+
+    private static ColumnBatch batch(List<String> texts) {
         BatchBuilder rows = new BatchBuilder(COLUMNS);
         texts.forEach(rows::addRow);
-        return rows.build().column(0);
+        return rows.build();
     }
 
     private PieceWriter writer(boolean isForStore) {

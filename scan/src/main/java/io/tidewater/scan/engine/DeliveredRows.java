@@ -99,20 +99,17 @@ public final class DeliveredRows {
         private long ofLengths;
 
         void add(ColumnVector column, int rows, long rowsBefore) {
-            long width = column.type().widthBytes();
+            boolean hasLengths = column.type().hasVariableLength();
             for (int from = 0, to; from < rows; from = to + 1) {
                 to = Math.min(rows, column.nextNull(from));
                 if (to < rows) {
                     ofNulls = mix(ofNulls, rowsBefore + to);
                 }
-                if (to > from && width > 0) {
-                    add(column.bytes().asSlice(column.valuesOffset() + width * from, width * (to - from)));
-                } else if (to > from) {
-                    for (int row = from; row < to; row++) {
-                        ofLengths = mix(ofLengths, column.intAt(row + 1) - column.intAt(row));
-                    }
-                    int start = column.intAt(from);
-                    add(column.bytes().asSlice(column.dataOffset() + start, column.intAt(to) - start));
+                for (int row = from; hasLengths && row < to; row++) {
+                    ofLengths = mix(ofLengths, column.lengthAt(row));
+                }
+                if (to > from) {
+                    add(column.slice(from, to - from));
                 }
             }
         }

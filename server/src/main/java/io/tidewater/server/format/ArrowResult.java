@@ -99,8 +99,8 @@ final class ArrowResult {
         }
         if (sameLayout) {
             int bytes = rows * column.type().widthBytes();
-            MemorySegment.ofBuffer(vector.getDataBuffer().nioBuffer(0, bytes))
-                    .copyFrom(column.bytes().asSlice(column.valuesOffset(), bytes));
+            column.copyValues(
+                    0, rows, MemorySegment.ofBuffer(vector.getDataBuffer().nioBuffer(0, bytes)), 0);
         }
     }
 }

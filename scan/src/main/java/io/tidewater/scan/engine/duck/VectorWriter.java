@@ -32,8 +32,7 @@ final class VectorWriter {
         if (type.hasVariableLength()) {
             copyStrings(source, from, count);
         } else if (widthBytes == type.widthBytes()) {
-            long offset = source.valuesOffset() + (long) widthBytes * from;
-            MemorySegment.copy(source.bytes(), offset, MEMORY, data, (long) widthBytes * count);
+            source.copyValues(from, count, MEMORY, data);
             for (int row = 0; type.kind() == ColumnType.Kind.UUID && row < count; row++) {
                 // DuckDB flips the top bit, so that UUIDs sort as signed numbers.
                 MEMORY.set(LONG, data + 16L * row + 8, MEMORY.get(LONG, data + 16L * row + 8) ^ Long.MIN_VALUE);
@@ -53,21 +52,20 @@ final class VectorWriter {
     }
 
     private void copyStrings(ColumnVector source, int from, int count) {
-        long bytesOffset = source.dataOffset();
         for (int row = 0; row < count; row++) {
-            int start = source.intAt(from + row);
-            int length = source.intAt(from + row + 1) - start;
+            int start = source.startAt(from + row);
+            int length = source.startAt(from + row + 1) - start;
             if (length <= VectorReader.MAX_INLINE_BYTES) {
                 long string = data + 16L * row;
                 MEMORY.set(LONG, string, length);
                 MEMORY.set(LONG, string + 8, 0);
-                MemorySegment.copy(source.bytes(), bytesOffset + start, MEMORY, string + 4, length);
+                source.copyData(start, length, MEMORY, string + 4);
             } else {
                 if (scratch.byteSize() < length) {
                     scratch =
                             arena.allocate(length < EngineLauncher.LARGE_BYTES ? Math.max(2L * length, 1024) : length);
                 }
-                MemorySegment.copy(source.bytes(), bytesOffset + start, scratch, 0, length);
+                source.copyData(start, length, scratch, 0);
                 Duck.UNSAFE_VECTOR_ASSIGN_STRING_ELEMENT_LEN.call(vector, row, scratch.address(), length);
             }
         }

@@ -59,7 +59,7 @@ public final class BinaryFormat {
             case DATE -> out.writeInt((int) rebase(column.intAt(row), EPOCH_DAYS, Integer.MAX_VALUE));
             case TIMESTAMP, TIMESTAMPTZ -> out.writeLong(rebase(column.longAt(row), EPOCH_MICROS, Long.MAX_VALUE));
             case TIME, INTERVAL -> writeInterval(column.textAt(row), type == PostgresType.INTERVAL, out);
-            case UUID -> out.writeLong(column.longAt(2 * row + 1)).writeLong(column.longAt(2 * row));
+            case UUID -> out.writeLong(column.highAt(row)).writeLong(column.lowAt(row));
             case JSON -> TextFormat.write(type, column, row, out);
             case BYTEA, TEXT, NAME, BPCHAR, VARCHAR -> TextFormat.copy(column.sliceAt(row), out);
         }
