@@ -26,7 +26,7 @@ public final class Piece implements AutoCloseable {
     /**
      * Some of a piece's rows. Rows are numbered through the piece, from 0.
      *
-     * @param checksums CRC32C of each of the batch's {@link PieceFile#part parts}, in a file
+     * @param checksums CRC32C of each of the batch's {@link ColumnBatch#part parts}, in a file
      */
     public record Block(long offset, int sizeBytes, int firstRow, int rowCount, RowBounds bounds, int[] checksums) {}
 
