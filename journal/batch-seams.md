@@ -40,7 +40,7 @@ scans of 8-row batches had slowed (69 to 114 ns against 66 to 75). So old and ne
 | The same, 125 rows | 67, 46, 70, 42 | 65, 46, 70, 58 |
 | The same, 5,000 rows | 51, 49, 60, 39 | 55, 51, 61, 47 |
 | `SealMeasurements SENSORS`, median of the last three seals | 194, 204, 241 | 168, 193, 204 |
-| `SealMeasurements TINY`, the same | 244, 242, 260 | 263, 250, 275 |
+| `SealMeasurements TINY`, the same | 244, 242, 260, 270, 297, 259 | 263, 250, 275, 275, 280, 275 |
 
 | `EngineMeasurements`, ms of both processes' CPU | Old | New |
 |---|---|---|
@@ -48,6 +48,7 @@ scans of 8-row batches had slowed (69 to 114 ns against 66 to 75). So old and ne
 | Hot text | 172, 166, 234 | 177, 208, 201 |
 
 Lookups are no slower, and allocate the same: 10.3, 1.0 and 0.4 bytes a row. Elsewhere these runs cannot show a change of less than about a tenth.
+Seals of tiny batches were slower in five pairs of six, by 3% on average, so that may be real.
 
 Scans allocated 56 more bytes a row in some runs of either build: three of seven old ones and four of seven new ones, all on one shared core.
 The compiler probably failed to remove an object there. That explains the old build's lead in the fourth pair.
