@@ -3,7 +3,7 @@
 **Problem.** A tester (a model) ran DuckDB's later test files against our 2.0.0, and found seven kinds of everyday SQL with wrong answers. Two of them made a DELETE take rows that did not match.
 Our own comparisons could not see any of this, since their judge was the same DuckDB with the same optimizer.
 
-**Decision.** Take 2.0.1, the newest release. Keep each remaining fault from DuckDB by the narrowest rewrite that is sound, and refuse no SQL. Add judges that do not share the optimizer.
+**Decision.** Take 2.0.1, the newest release. Keep each remaining fault from DuckDB by the narrowest rewrite that is sound, and refuse only rare syntax that has no rewrite. Add judges that do not share the optimizer.
 
 ## What 2.0.1 changed
 
@@ -37,7 +37,7 @@ cluster of three processes, but not in the test's cluster, for a reason that we 
 | `5ab7a94a118` | `date_trunc('hour', a_date)` in a comparison | `MendingMacros` |
 | `b0281f2a0a6` | `date_sub` of months is bounded by a file's first and last time | `MendingMacros` |
 | `782fbe7b434` | `(?:)` in a pattern acts as an anchor | `MendingMacros` |
-| `5710880cf22` | `a_timestamptz - INTERVAL '1 month 1 hour'` takes the hour first, and can miss by days | `MixedIntervals`, if the interval is written beside the time. The PostgreSQL port was right |
+| `5710880cf22` | `a_timestamptz - INTERVAL '1 month 1 hour'` takes the hour first, and can miss by days | `MixedIntervals`. The PostgreSQL port was right |
 | `4a108f2e878`, `b6cc6f52d6b`, `f73b7955116` | One key of GROUP BY in two spellings; several empty grouping sets | `RepeatedKeys` |
 | `a310298318b` | The first row of each group of a join shows the key for a window's column | `FaultyExpressions` |
 | `5ec4842ba32` | `IN` with a subquery among its elements drops rows | `FaultyExpressions` |
@@ -47,6 +47,12 @@ cluster of three processes, but not in the test's cluster, for a reason that we 
 | `7e20e7fc6e9`, `ebbef0460e8` | Two `random()` in a WHERE are one; a random filter moves below an `unnest` | `FaultyBlocks` |
 | `1806fd54440`, `27631ae488c` | DISTINCT sees only the first field of an unnested struct; a LIMIT on a union in a recursion | `FaultyBlocks` |
 | `19f15b91081`, `f975ffbb96e` | An aggregate that is moved below a join makes a decimal sum 100 times too large, or a `product` NaN | `partial_aggregate_pushdown` is off. Only the second could be shown on Parquet |
+| `173319b3334` | `'0.0000000001234e10'` as a narrow DECIMAL is 0 | `FaultyExpressions`, if it is a constant in a cast |
+| `a7ceaafaf0c`, `3c1e71c80a0` | `ts::DATE = 'infinity'` inside an OR; `strptime` keeps the offset of the row before | `FaultyExpressions`, if the day and the formats are constants. We could show the first only in a select list |
+| `969d33d9df5` | `ORDER BY #2` beside an unnested struct | `FaultyBlocks` |
+| `e03aca01813`, `dfb65d6d153`, `9db5b3dab15` | Collations with a filter above EXCEPT, in a list's ORDER BY, and in `prefix` and `suffix` | `FaultyCollations` |
+| `a4367d99c64`, `8bbc6e9fcd0` | The parser drops a part of `a IN (b IN (SELECT ...))`, and one of two WITH clauses | `FaultySyntax` refuses them by their tokens, since the tree no longer shows them |
+| `8cc761c6353`, `ccbf1f45d43`, `f49305aecde`, `422942ddb83` | `lead` and `lag` with their own ORDER BY and IGNORE NULLS; ANY under a language's collation; `COLUMNS(lambda ...)` over FULL JOIN USING | `FaultySyntax` refuses them |
 
 ### Out of reach
 
@@ -60,20 +66,20 @@ cluster of three processes, but not in the test's cluster, for a reason that we 
 
 ### Reachable, and not guarded
 
-These need rare syntax or extreme values. A guard would have to know types, or replace the function. Look at them again with the next release.
+These need rare syntax or extreme values. Each is in `duckdb-open-faults.txt` with its wrong answer, and [the manual](../docs/sql.md#known-faults-of-duckdb) lists them.
 
-| DuckDB's fix | Fault |
-|---|---|
-| `5710880cf22` | The same interval of months and hours, if it comes as a column, a subquery or a parameter, or is the step of `range` |
-| `9ee2271f31b` | `median` and `quantile_cont` of a DECIMAL of 16 to 18 digits can be off in the last ones |
-| `8cc761c6353`, `ccbf1f45d43`, `94a94435f44`, `0c65d29ae34` | `lead` and `lag` with both an ORDER BY of their own and IGNORE NULLS; `fill` of TINYINT; a running `list` of fixed arrays |
-| `969d33d9df5`, `ae08bafd775`, `422942ddb83` | ORDER BY beside an unnested struct; `unnest` of an aggregate in a correlated subquery; `COLUMNS(lambda ...)` over FULL JOIN USING |
-| `f49305aecde`, `e03aca01813`, `dfb65d6d153`, `9db5b3dab15` | Collations with ANY and ALL, with a filter above EXCEPT, in an aggregate's ORDER BY, and in `prefix` and `suffix` |
-| `a4367d99c64`, `8bbc6e9fcd0`, `3b6384fe040` | The parser: `a IN (b IN (SELECT ...))`, two WITH clauses on one query, and `~` before another operator |
-| `a7ceaafaf0c`, `c14062d5e48`, `7439f6a7953`, `a7c4f8ccfc6` | Casts of infinite times and of years past 294,000 in a comparison; quarters before the year 1; TIMESTAMP_NS to TIMESTAMP_S |
-| `173319b3334`, `3c1e71c80a0` | `'0.0000000001234e10'` as a DECIMAL; `strptime` with a list of formats of which only some have an offset |
-| `7c5445c3774`, `f75023d839a`, `6f485c957b6` | Intervals that compare as equal: inside constant structs, in `entropy`, and in `min(x, n)` |
-| `52b59b7729e`, `d216a4f94a7`, `f612bbf8efb`, `2ac1f8d2778`, `dff7d2cab96`, `b9a4326224b` | `json_merge_patch` of a non-object; a JSON key of digits in brackets; `regexp_extract` with option `k`; `strip_accents` with a zero byte; a field of a NULL from `list_select`; the text of `-nan` |
+| DuckDB's fix | Fault | Why it stays |
+|---|---|---|
+| `9ee2271f31b` | `median` and `quantile_cont` of a DECIMAL with values of 16 to 18 digits | Widening every such column took 317-332 ms against 185-241 for 5M rows. It also rounds where the narrow form truncates, which changed 2,437 of 10,000 everyday medians |
+| `173319b3334` | The exponent, in a column or a parameter | Every cast to DECIMAL would need a test of its text |
+| `5710880cf22` | A step of months and hours in `range` | The function would have to be replaced |
+| `c14062d5e48`, `7439f6a7953` | TRY_CAST of years past 294,000 in a comparison; quarters before the year 1 | A guard would slow the same forms for ordinary years |
+| `f49305aecde`, `9db5b3dab15` | ANY and `suffix`, if the collation comes with a subquery's column | The expression does not show it |
+| `94a94435f44`, `0c65d29ae34`, `ae08bafd775`, `3b6384fe040` | `fill` of TINYINT; a running `list` of fixed arrays; `unnest` of an aggregate in a correlated subquery; `5 + ~2 & 12` | Rare |
+| `7c5445c3774`, `f75023d839a`, `6f485c957b6` | Intervals that compare as equal: inside constant lists, in `entropy`, and in `min(x, n)` | Rare |
+| `52b59b7729e`, `d216a4f94a7`, `f612bbf8efb`, `2ac1f8d2778`, `dff7d2cab96` | `json_merge_patch` of a non-object; a JSON key of digits in brackets; `regexp_extract` with option `k`; `strip_accents` with a zero byte; a field of a NULL from `list_select` | Rare |
+
+Two entries of the first list had no wrong answer to pin. TIMESTAMP_NS to TIMESTAMP_S (`a7c4f8ccfc6`) is an error, and we could not show the text of `-nan` (`b9a4326224b`) without a table of DuckDB's own.
 
 The sign of a floating-point zero can also change in a join or a correlated subquery. To SQL they are one value.
 
@@ -97,6 +103,16 @@ Plain DuckDB on four shared cores, with 5M rows of Parquet. Each figure is the b
 correlated subquery as a WITH query, and uses no IEJoin inside one. That makes EXISTS safe, and quadratic. ANTI has a fast form that is right. SEMI has none, so it now costs what the same question as `WHERE EXISTS` always did.
 
 Replacing the operator `TIMESTAMPTZ + INTERVAL` through the C API works, and would catch every interval. We dropped it, since stored DELETEs hold such constants, and would have taken other rows after the upgrade.
+
+## Guards that need a type
+
+Our first guard for `date_trunc` was a macro with an overload for DATE. It was worse than the fault. DuckDB picks an overload before it can bind an aggregate, a window, an `unnest` or an alias, and lets the unknown type match DATE.
+So `date_trunc('hour', lag(ts) OVER ())` gave midnight, and a DELETE took rows that did not match. A tester (a model) found it before any release. Our tests had given the function only columns.
+The macro now has no types. It asks `typeof`, and turns a DATE's hour into its day. It agreed with DuckDB without its optimizer in 1,188 comparisons of 33 parts.
+
+An interval in a column can be told from a number only by its type. `MixedIntervals` asks the binder: it wraps a sum in a struct, and takes a field whose name is right only if `typeof` gives the wanted types.
+So the whole statement binds or not, and aliases, lambdas and correlated names need no code of ours. That is one more binding for each distinct sum without a constant, and only in a statement in which months can arise. COSTLINE
+It misses a sum that has two types in two blocks under the same text, one that GROUP BY spells differently, and one with a volatile operand.
 
 ## The new judges
 
