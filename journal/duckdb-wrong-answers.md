@@ -111,7 +111,8 @@ So `date_trunc('hour', lag(ts) OVER ())` gave midnight, and a DELETE took rows t
 The macro now has no types. It asks `typeof`, and turns a DATE's hour into its day. It agreed with DuckDB without its optimizer in 1,188 comparisons of 33 parts.
 
 An interval in a column can be told from a number only by its type. `MixedIntervals` asks the binder: it wraps a sum in a struct, and takes a field whose name is right only if `typeof` gives the wanted types.
-So the whole statement binds or not, and aliases, lambdas and correlated names need no code of ours. That is one more binding for each distinct sum without a constant, and only in a statement in which months can arise. COSTLINE
+So the whole statement binds or not, and aliases, lambdas and correlated names need no code of ours. That is one more binding for each distinct sum without a constant, and only if months can reach it.
+At first any month in the statement was enough. On a busy machine, that took a new statement with two sums from 24 to 30 ms, so months that only a WHERE makes no longer count for other sums.
 It misses a sum that has two types in two blocks under the same text, one that GROUP BY spells differently, and one with a volatile operand.
 
 ## The new judges

@@ -4,7 +4,9 @@ import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Functions;
 import io.tidewater.sql.tree.Item;
+import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Select;
 import java.util.Collection;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -34,19 +36,17 @@ final class MixedIntervals {
                 block, node -> node instanceof Expr.Call call ? split(call) : node));
     }
 
-    /** The query must bind. DuckDB is asked about its sums only if months can arise in it. */
+    /** The query must bind. DuckDB is asked about its sums only if months can reach them. */
     static Query applyByType(Query query, Collection<Source> sources, Binder binder) {
-        boolean hasMonths = query.allNodes().anyMatch(node -> (partsOf(node) & MONTHS) != 0)
+        boolean namesMayHaveMonths = query.blocks().anyMatch(MixedIntervals::mayNameMonths)
                 || sources.stream()
                         .flatMap(source -> source.columns().stream())
                         .anyMatch(column -> column.sqlType().contains("INTERVAL"));
-        if (!hasMonths) {
-            return query;
-        }
         List<Expr.Call> sums = query.allNodes()
                 .filter(Expr.Call.class::isInstance)
                 .map(Expr.Call.class::cast)
                 .filter(MixedIntervals::mayHideInterval)
+                .filter(sum -> namesMayHaveMonths || sum.contains(MixedIntervals::hasMonths))
                 .distinct()
                 .toList();
         Query mended = query;
@@ -56,6 +56,22 @@ final class MixedIntervals {
             }
         }
         return mended;
+    }
+
+    /** Only a lambda's parameter can stand for an interval that a WHERE makes. */
+    private static boolean mayNameMonths(Query block) {
+        Query naming = block.body() instanceof Select select
+                        && select.where() != null
+                        && !select.where()
+                                .contains(node -> Exprs.isOperation(node, Operator.LAMBDA)
+                                        || Exprs.isOperation(node, Operator.ARROW))
+                ? block.withBody(select.withWhere(null))
+                : block;
+        return naming.expressions().stream().anyMatch(expr -> expr.contains(MixedIntervals::hasMonths));
+    }
+
+    private static boolean hasMonths(Expr node) {
+        return (partsOf(node) & MONTHS) != 0;
     }
 
     private static boolean mayHideInterval(Expr.Call call) {
