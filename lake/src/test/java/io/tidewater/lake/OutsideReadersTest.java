@@ -98,6 +98,7 @@ class OutsideReadersTest {
     }
 
     private static void assertHasNoHistory(Table table) {
+        assertThat(table.snapshots()).allMatch(snapshot -> snapshot.summary().containsKey("total-records"));
         for (IncrementalScan<?, ?, ?> scan :
                 List.of(table.newIncrementalAppendScan(), table.newIncrementalChangelogScan())) {
             assertThatThrownBy(() -> scan.planFiles().forEach(_ -> {}))

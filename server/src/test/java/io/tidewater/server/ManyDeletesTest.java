@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.Query;
 import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.Build;
 import io.tidewater.core.Token;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -47,7 +48,7 @@ class ManyDeletesTest {
                             () -> cluster.sql(node, "SELECT feature_level FROM system.nodes")
                                             .at("/rows/0/0")
                                             .asInt()
-                                    == 6));
+                                    == Build.STABLE_LEVEL));
             deleteUpTo.accept(20);
             client.query("ALTER TABLE t ADD COLUMN note TEXT").toList();
             Token erased = client.query("ERASE FROM t WHERE id = 0").cut();

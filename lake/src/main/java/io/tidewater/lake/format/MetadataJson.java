@@ -154,14 +154,7 @@ public final class MetadataJson {
                 .put(
                         "manifest-list",
                         locate.apply(ObjectKeys.manifestList(root.table().id(), snapshot.commit())))
-                .putObject("summary")
-                .put("operation", snapshot.operation())
-                .put("total-data-files", Long.toString(snapshot.totalFiles()))
-                .put("total-records", Long.toString(snapshot.totalRows()))
-                .put("total-files-size", Long.toString(snapshot.totalBytes()))
-                .put("total-delete-files", "0")
-                .put("total-position-deletes", "0")
-                .put("total-equality-deletes", "0"));
+                .set("summary", summary(snapshot, snapshot.operation())));
         // The log may have no gaps, or time travel would give a stale answer, so it holds the current snapshot alone.
         json.putArray("snapshot-log")
                 .addObject()
@@ -183,7 +176,18 @@ public final class MetadataJson {
                 .put("timestamp-ms", child.timestampMillis() - 1)
                 .put("schema-id", IcebergTable.schemaId(child.schemaVersion()))
                 .put("manifest-list", NO_HISTORY)
-                .putObject("summary")
-                .put("operation", "append");
+                .set("summary", summary(child, "append"));
+    }
+
+    private static ObjectNode summary(IcebergSnapshot snapshot, String operation) {
+        return JsonNodeFactory.instance
+                .objectNode()
+                .put("operation", operation)
+                .put("total-data-files", Long.toString(snapshot.totalFiles()))
+                .put("total-records", Long.toString(snapshot.totalRows()))
+                .put("total-files-size", Long.toString(snapshot.totalBytes()))
+                .put("total-delete-files", "0")
+                .put("total-position-deletes", "0")
+                .put("total-equality-deletes", "0");
     }
 }
