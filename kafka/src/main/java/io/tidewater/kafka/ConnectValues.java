@@ -88,7 +88,7 @@ final class ConnectValues {
                 && TAKE_FRACTIONS.contains(kind)
                 && kind != Kind.DOUBLE) {
             // It stands for the digits that were sent, and not for the binary fraction nearest to them.
-            addText(column, number.toString());
+            addText(column, digitsOf(number));
         } else if (kind == Kind.TEXT && (value instanceof byte[] || value instanceof ByteBuffer)) {
             throw new IllegalArgumentException(
                     "bytes need a BLOB column, or a converter that gives text, such as StringConverter");
@@ -98,6 +98,15 @@ final class ConnectValues {
         } else {
             column.add(value instanceof ByteBuffer buffer ? bytesOf(buffer) : value);
         }
+    }
+
+    /** Its shortest digits, with an exponent only where JSON's writers use one too. */
+    private static String digitsOf(double number) {
+        if (!(Math.abs(number) >= 1e-7 && Math.abs(number) < 1e21)) {
+            return Double.toString(number);
+        }
+        BigDecimal digits = BigDecimal.valueOf(number).stripTrailingZeros();
+        return digits.setScale(Math.max(1, digits.scale())).toPlainString();
     }
 
     private static void addText(ColumnBuilder column, String text) {
@@ -196,6 +205,8 @@ final class ConnectValues {
             case String text -> JSON.textNode(text);
             case Fraction(String text) -> JSON.rawValueNode(new RawValue(text));
             case Boolean truth -> JSON.booleanNode(truth);
+            case Double number
+            when schema == null && Double.isFinite(number) -> JSON.rawValueNode(new RawValue(digitsOf(number)));
             case Double number -> JSON.numberNode(number);
             case Float number -> JSON.numberNode(number);
             case Number number -> JSON.numberNode(new BigDecimal(number.toString()));

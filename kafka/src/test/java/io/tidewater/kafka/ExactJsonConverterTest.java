@@ -39,6 +39,14 @@ class ExactJsonConverterTest {
     }
 
     @Test
+    void aFractionInTextGainsNoExponent() {
+        for (String sent : List.of("12345678.5", "0.0000001", "-0.0", "20000000.0", "[12345678.5]")) {
+            assertThat(stored(ColumnType.TEXT, PLAIN, "{\"v\": %s}".formatted(sent)))
+                    .isEqualTo(sent);
+        }
+    }
+
+    @Test
     void transformsGetTypesThatTheyKnow() {
         assertThat(convert(
                                 Map.of("schemas.enable", "false", "long.numbers.as.text", "true"),
