@@ -28,6 +28,10 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [cache-misses](cache-misses.md) | What a small batch costs in the kernel and in Java, why prefetching was removed, and the compiler's flags |
 | [disk-traffic](disk-traffic.md) | Why the burst stalled on one disk, and a shorter ring, late writeback and held merges |
 | [row-path-roofline](row-path-roofline.md) | What stops each CPU target, part by part; less inlining; twelve nodes; costs against 0.4.0 |
+| [status-index](status-index.md) | A status call finds an old batch in a hash index |
+| [writes-after-a-swap](writes-after-a-swap.md) | A write carries the name that its writer used; equal versions keep their order |
+| [batch-seams](batch-seams.md) | A batch's identity is apart from its stored bytes, and only `core.batch` knows their layout |
+| [other-shapes](other-shapes.md) | Four workloads that differ from `halyard`, and how far they are from their limits |
 
 ## Overload and outages
 
@@ -59,6 +63,9 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [definitions-lease](definitions-lease.md) | Why a node serves clients only under a lease on its names and keys |
 | [cluster-identity](cluster-identity.md) | Keeping replaced nodes, second clusters and wrong stores out |
 | [history-ids](history-ids.md) | A timeline ID for each restore, and what it made needless |
+| [cold-start](cold-start.md) | After most voters restart, the controller waits for the store and every listed node, or for an operator |
+| [tokens-without-a-history](tokens-without-a-history.md) | A client's token must name its history, and saved ones are adopted |
+| [still-running-at-level-5](still-running-at-level-5.md) | Why the branches for feature level 5 are still there |
 
 ## The lake and the object store
 
@@ -82,6 +89,9 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [seal-once](seal-once.md) | Two chains of seals, the pacer, and why large seals stalled the disk |
 | [merges-for-lookups](merges-for-lookups.md) | Files are merged once lookups have paid for it |
 | [published](published.md) | Position deletes lie beside a version, and are made when a reader asks |
+| [edits](edits.md) | A simulated protocol for atomic changes of any size, and how reads learn of one |
+| [incremental-readers](incremental-readers.md) | Why each Iceberg snapshot has a parent that cannot be read |
+| [clocks-and-outside-readers](clocks-and-outside-readers.md) | Leases and the tag `stable` go by a majority's clocks |
 
 ## Reads
 
@@ -104,6 +114,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [two-read-paths](two-read-paths.md) | Why a trip became the general path's first round, and what is still written twice |
 | [decode-once](decode-once.md) | Why shared chunks of hot rows were not built, and what was cut instead |
 | [reads-on-saturated-cores](reads-on-saturated-cores.md) | Why the checker stalls on full cores, slower lookups there, and a warm-up that did not end |
+| [since-across-removed-rows](since-across-removed-rows.md) | `since` fails when retention or an ERASE has taken its rows, found by counting |
 
 ## SQL
 
@@ -124,6 +135,9 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [erase](erase.md) | Where an ERASE's condition lies, and what the search for a marker found |
 | [resolved](resolved.md) | Lists of dead rows, for scans, views and search |
 | [create-table-as](create-table-as.md) | Why CREATE TABLE AS fills a table that is stored as a dropped one, and what it costs |
+| [duckdb-wrong-answers](duckdb-wrong-answers.md) | DuckDB's own faults: a newer release, guards, and two other judges |
+| [only-a-sync-follows-a-delete](only-a-sync-follows-a-delete.md) | Why a DELETE must end its batch on the PostgreSQL port |
+| [checks-in-postgres-dialect](checks-in-postgres-dialect.md) | Failing where PostgreSQL fails, without breaking guarded SQL |
 
 ## Views and search
 
@@ -138,6 +152,8 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [search-index-holds-rows](search-index-holds-rows.md) | Why the index holds whole rows |
 | [indexing-on-the-heap](indexing-on-the-heap.md) | Indexing small steps on the heap, and ranking where the index is |
 | [changing-the-words](changing-the-words.md) | Changing what a word is, and stemming |
+| [uncomputed-ranges](uncomputed-ranges.md) | A piece names the rows on which its view failed, and reads compute them |
+| [views-made-again-at-level-7](views-made-again-at-level-7.md) | The raise to level 7 rebuilds the views that may be wrong, in the same edit |
 
 ## Large clusters
 
@@ -167,6 +183,8 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [histograms-and-the-last-hour](histograms-and-the-last-hour.md) | Histograms, lag as a metric, and the console's history |
 | [text-ingest](text-ingest.md) | What JSON Lines, CSV and `COPY` cost to decode, and why a million rows for each CPU-second is still missed |
 | [load-speed](load-speed.md) | Typed Parquet, one pass, and why DuckDB does not read CSV |
+| [load-looks-rows-up](load-looks-rows-up.md) | `load` and Python neither report missing rows nor repeat earlier ones |
+| [exact-json-converter](exact-json-converter.md) | The sink refuses `JsonConverter`, and has its own |
 
 ## Testing
 

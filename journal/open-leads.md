@@ -10,12 +10,10 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Store | A node that takes its store for a copy cannot be cleared while no other can confirm it | Reading |
 | Store | A copy of the store is told apart by its address only. One that is served under an address that the original has or had passes, and so does any for a node from a 0.3.0 folder that joined during an outage, until its proof. The voters refuse its commits. The nodes' greeting has no incarnation | Reading |
 | Store | A restore does not hear a running survivor that knows none of the new voters' addresses for the store and cannot prove it anew. It goes ahead as if that node were stopped | Reading |
-| Store | A saved catalog version from before 0.4.0 names no incarnation, so it is still used after a restore, until the node has saved another | Reading |
 | Log | A leader that has not heard of a replacement, and has never heard the successor, still counts the replaced process if that has its address. So might a follower | Reading |
 | Store | Two stores that replicate to each other within one request's time pass for one | Reading |
 | Store | While the voters move to a copy of the store, a node that is left running can commit its own table to the old one. The new store is then refused for that table, and named. A `PURGE` on an old copy leaves the table's files in the right store | Seen once; reading |
 | Store | A store that was moved under 0.3.0, and committed to since, can keep manifests that name the old place, so outside readers fail. Backup and restore mends it | Reading |
-| Retention | A table whose only floors are from 0.3.0 is read without them while its catalog cannot be read | Reading |
 | Controller | A partition could not be reached for 60 s after a node came back empty. The run kept no logs | Seen once |
 | Controller | Voters keep an old address of the store as an alias for good | Reading |
 | Links | A relayed merge waits out its whole time if the relay's link goes silent after the direct one was mended. The Java client throws for a member that an earlier release registered under a bad name | Reading |
@@ -71,12 +69,10 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Part | Lead | From |
 |---|---|---|
 | Views | During an upgrade, or while lost lists are made again, a view read at a cut at which a failing row still lived can lack that row instead of failing | Reading; 360 comparisons did not show it |
-| Views | Retention and ERASE give no changes, so a client's copy of a view goes stale in the groups that they reach | Reading |
 | Store | A copy from the middle of an ERASE's rewrite passes if it is put in place before that ERASE has reached `erased` | Reading |
 | ERASE | A node that went from 0.4.0 through the preview scrubs tables that 0.4.0 purged only when someone waits for one. | Reading |
-| Outside readers | Those of a plain table see rows that retention hides until their files are rewritten. A publication uses an earlier delete file without looking for it | Reading |
+| Outside readers | A publication uses an earlier delete file without looking for it | Reading |
 | Kafka | A second principal's connector is not stopped if the rows are an earlier release's and their principal has no key. A principal that never wrote may keep a producer ID for good | Reading |
-| Python | An ALTER that runs while a lost batch is being sent again can come between the check of its names and the write | Reading |
 | Tokens | Leaders of the preview do not hold back expiring rows, so retention can revive a row while two builds run | Reading |
 | Log | A leader with a full disk that lacks many records cannot fetch them | Reading |
 | Views | A resting cursor can outlive a replaced piece. After a restart in an outage, `resolved` waits if the table's files are in no cache. A view that does not compile stops DROP COLUMN | Reading |
@@ -90,7 +86,6 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | PostgreSQL | Refused: `jsonb`, `json_agg`, `#>>`, `to_date`, `make_interval`, `initcap`, `width_bucket`, `every`, `LIKE ANY`, `OVERLAPS`, `unnest(a, b)`, ISO 8601 intervals, `'today'`, `date_part($1, ts)` and `EXISTS (SELECT FROM ...)` | Seen |
 | PostgreSQL | DDL and session statements are compared only by examples. The label of a rewritten call on intervals can differ in its spaces | Reading |
 | Outages | A replica that is made anew in a long outage may lead before it has sorted copies. Many tables on one narrow link, and backlogs of over 1 GB a node, have not been run with seals that are cut to fit | Reading |
-| Retention | A leader with a slow clock that has missed one floor being dropped and a later one proposed might let in a row that the floor must reach | Reading |
 | Views | `follow` with `changes` on a plain view is refused even without `since`, once its table has had a DELETE | Seen |
 | Outside readers | A filter on `REAL = inf` misses rows in pyiceberg and polars, perhaps by their own fault | Seen |
 | Controller | With three voters, moving one to a new address fails writes while the next restarts | Seen once |
@@ -102,7 +97,6 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Views | Each different dead row on which a view fails still takes one small statement | Reading |
 | Memory | `MemoryCeiling` may refuse a statement that reserves much and touches little | Reading |
 | SQL | `OuterAsOfJoins` can go with a DuckDB that has its commit `fe9ee98b391`. 2.0.1.0 lacks it, and still averages intervals wrongly | Reading |
-| Tokens | `/v1/progress` can say `waiting` for `erased` again, for a cut after an ERASE and an ALTER, once another ERASE has come | Reading |
 | Overload | That 9,500 arriving followers no longer get a node marked slow is not confirmed on real nodes. With thread priorities on, [one flood](runs-floods.md) of 24 starved nodes did not recover | Reading; seen once |
 | Restores | On an old copy from before the raise to level 6 that also lacks an ERASE, rows of an earlier DELETE may return, since its positions omit the erased rows | Reading |
 | ERASE | One with 4,900 values and a row that fails its cast timed out in place of giving the error | Seen once |
@@ -117,7 +111,7 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Lake | After a planned restart, the committer found a file of the restarted node missing from the store, and had it made again. No row was lost | Seen once |
 | Producers | For a producer that names no `incarnation`, a generation that another restore of the same backup gave out can equal a new one by chance, and a status call with a higher one takes another's batch for its own | Reading |
 | Kafka | With 200 partitions in one task and Kafka 20 ms away, no partition opened in 120 s. The proxy was not ruled out | Seen |
-| PostgreSQL | The catalog shows a `varchar(n)` column as `text`. Cursors of several connections that one thread uses still wait for each other | Reading |
+| PostgreSQL | Cursors of several connections that one thread uses still wait for each other | Reading |
 | Follow | With round trips of 600 to 840 ms, most `follow` calls and 135 of 339 reads got `UNAVAILABLE`. Beside 48 followers on a busy machine, three of five DELETEs failed. A follower that joins leaves its group's last wait running at the leaders | Seen once each; reading |
 | Memory | A sort that fits was once refused for lack of memory, 0.4 s after another had been closed in mid-result on the same SQL process. The cause was not shown. `EngineLimitsTest` met it while its tests shared one process. It did not repeat in 155 rounds of closing a sort and running the next, or in 471 of the sort alone | Seen once |
 | Disks | A node whose disk hangs while its log has nothing to write is not found impaired, so its seal or merge may wait until it has | Reading |
@@ -128,6 +122,23 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Producers | After an older backup was restored, 9 of 40 holders from the abandoned cluster were told that they do not hold their ID, though nobody did | Seen once |
 | Retention | At level 5, a leader that restarts in an outage while a floor is due may refuse fresh rows too. Waivers were not tried with most voters' disks lost | Reading |
 | ERASE | A node that was down across the raise to level 6, and starts in an outage, does not use its cached copy of a condition | Reading |
-| ERASE | `erased` does not wait for an old DELETE's conversion, so its values go only with an ERASE that follows that. Voters' `control-unused-*` folders are not scrubbed | Reading |
-| PostgreSQL | `\s` matches a no-break space, which it does not in PostgreSQL under libc's `C.UTF-8` | Seen |
-| Cuts | `stale_ok` may trust a committer that restarted in the same term while its pointer's PUT was in flight. The script that showed an unfenced predecessor now ends without a verdict, since its write times out | Reading; three runs |
+
+## From the fixes of feature level 7
+
+| Part | Lead | From |
+|---|---|---|
+| Writes | A producer that followed a plain rename is not stopped by a later swap of the second name. Rows that arrive between a swap's two renames go to the old table | Reading |
+| Keys | Between equal versions from different producers the higher partition wins, also for `load` and Python's generated IDs. Other writers than `load` are not told that their rows lose to a deleted key | Reading |
+| Loading | A file that is loaded into a copy of its table is doubled. A key that may only write is not told of rows that retention took. A full Python bookmark drops the note that one piece continues another | Reading |
+| Views | A bucket of time that lies across a retention floor shrinks without a change being reported | Reading |
+| Views | Below level 7, an earlier release's piece can lack a failing dead row at an old cut. A view that fails on a live row shows only in its reads | Reading |
+| Views | No test covers the expiry of a piece with uncomputed ranges, or their limit of 1,024. `UncomputedRangesTest` assumes exact filters, which real scans do not promise | Reading |
+| Positions | A stored condition that DuckDB 2.0.0 misread takes the intended rows after the upgrade, and so other rows than it took. One that cannot be converted outlasts `erased` | Reading |
+| Outside readers | Metadata that is found through the pointer shows expired rows until their files are rewritten, and gains its unreadable parent only with the next commit. `backup` dates its lease by its own clock | Reading |
+| Outside readers | No test rotates the tag `stable` under a wrong clock with the real driver. DuckDB and Flink have not read the made-up parent | Reading |
+| Controller | At level 6, a log that trails every saved placement is noticed only approximately. If a leap makes a ring anew, its nodes get replicas a moment before the record lists them. About 1,000 cold starts take positions past 2^53 | Reading |
+| Controller | RATIS-2902 looks unreachable, and was not reproduced. The reflection in `RaftMember.close` can go with a Ratis after 3.3.1 | Reading |
+| Tokens | A cluster of 0.2.0 has no history until its first leader has read the record, and tokens that it gives before that are refused | Reading |
+| Retention | `since` expires without need if a floor and a finished ERASE both lie in its range and it passes only `without_erased` | Reading |
+| SQL | DuckDB's later test files raise 385 internal errors on 2.0.1, and its slow ones were not run. A correlated EXISTS over two inequalities compares nearly all pairs | Seen |
+| Log | Packed batches still need a widened size for heap budgets. A scan of hot rows allocates 56 more bytes a row in some runs of the JVM | Reading; seen |
