@@ -52,10 +52,12 @@ The mark that stands for an untyped string has an `e` in it, so it was taken for
 | `extra_float_digits` below 1 | Refused | Casts to text happen in views and on other nodes, which see no connection |
 | A column declared as `F` | The port folds it | The catalog need not know about quotes |
 | A view's `*` | Is spelled out in the stored text | A list of columns beside the text would need a level, and would miss inner stars, as in `count(*)` over `SELECT DISTINCT *` |
+| A view's `TABLE t` and `NATURAL JOIN` | Are stored as `SELECT` with columns, and as `USING`. The parser confirms each place, since both words can be labels | Printing the tree would lose the text as it was written. The cost is a few parses in `CREATE VIEW`, and none in a read |
 | `\s` | Leaves out the three no-break spaces and U+0085 | PostgreSQL itself differs by locale. The comparison ran under its built-in one, but most databases use the C library's |
 | `ALTER ... TYPE varchar(n)` of `text` | `0A000` | Stored rows may be longer, and the retry of a written batch must still pass |
 
 **What stays.** A result that is too small becomes 0, and a `sum` or `avg` of floats that passes 1e308 is infinite. Telling that from an infinite input needs a second aggregate in every sum, which the paths without DuckDB do not have.
+A star stays over a join with `USING` that repeats a name, since no list of names stands for it. A `NATURAL JOIN` stays if a side repeats a name or needs the query around it, or if shared names differ in case.
 Views that exist keep their stars, and columns their capitals.
 
 **Test.** `postgres_domains.sql` against PostgreSQL, `PostgresLeniencyTest`, `PostgresLengthsTest` and `TranslatorTest`.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -105,5 +107,64 @@ class PostgresLeniencyTest extends PostgresFixture {
             select.setString(1, "infinity");
             assertThat((Throwable) failure(select::executeQuery)).hasMessageContaining("infinite");
         }
+    }
+
+    @Test
+    void aViewNeitherShowsNorJoinsOnLaterColumns() throws SQLException {
+        run("CREATE TABLE lefts (id INTEGER, a INTEGER); CREATE TABLE rights (b INTEGER, id INTEGER)");
+        run("INSERT INTO lefts VALUES (1, 2), (4, 5)");
+        run("INSERT INTO rights VALUES (3, 1), (6, 7)");
+        List<String> queries = List.of(
+                "TABLE lefts",
+                "WITH w AS (TABLE lefts) TABLE w UNION ALL TABLE rights",
+                "SELECT l.table, 1 AS natural FROM (SELECT a AS table FROM lefts) l",
+                "SELECT * FROM lefts NATURAL JOIN rights",
+                "SELECT * FROM lefts l NATURAL FULL OUTER JOIN public.rights AS r WHERE id > 0",
+                "SELECT a, b FROM lefts NATURAL LEFT JOIN rights NATURAL JOIN lefts again -- the end",
+                "SELECT a, b FROM lefts NATURAL JOIN (rights NATURAL JOIN lefts again), (VALUES (1)) v",
+                "WITH w AS (TABLE rights) SELECT (SELECT count(*) FROM lefts NATURAL JOIN rights NATURAL JOIN w)");
+        for (int index = 0; index < queries.size(); index++) {
+            run("CREATE VIEW kept%d AS %s".formatted(index, queries.get(index)));
+        }
+        List<List<String>> before = new ArrayList<>();
+        for (String query : queries) {
+            before.add(run(query));
+        }
+
+        run("ALTER TABLE lefts ADD COLUMN later INTEGER");
+        run("ALTER TABLE rights ADD COLUMN later INTEGER");
+
+        for (int index = 0; index < queries.size(); index++) {
+            assertThat(run("SELECT * FROM kept" + index))
+                    .as(queries.get(index))
+                    .isNotEmpty()
+                    .containsExactlyInAnyOrderElementsOf(before.get(index));
+        }
+    }
+
+    /** PostgreSQL counts 1. The join has two columns called a, so no list of names can stand for its star. */
+    @Test
+    void expectedFailureAStarOverUsingWithARepeatedNameTakesALaterColumn() throws SQLException {
+        run("CREATE TABLE twice (id INTEGER, a INTEGER); INSERT INTO twice VALUES (1, 2)");
+        run("CREATE VIEW doubled AS SELECT count(*) FROM (SELECT DISTINCT * FROM twice x JOIN twice y USING (id)) q");
+        run("ALTER TABLE twice ADD COLUMN later INTEGER");
+        run("INSERT INTO twice VALUES (1, 2, 3)");
+
+        assertThat(run("SELECT * FROM doubled")).containsExactly("4");
+    }
+
+    /** PostgreSQL fails with 22003. */
+    @ParameterizedTest
+    @ValueSource(strings = {"sum", "avg"})
+    void expectedFailureAnAggregateOfFloatsOverflowsToInfinity(String aggregate) throws SQLException {
+        assertThat(run("SELECT %s(x) FROM (VALUES (1e308::float8), (1e308::float8)) v(x)".formatted(aggregate)))
+                .containsExactly("Infinity");
+    }
+
+    /** PostgreSQL fails with 22003. */
+    @Test
+    void expectedFailureAFloatUnderflowsToZero() throws SQLException {
+        assertThat(run("SELECT x FROM (VALUES (1e-200::float8)) v(x) WHERE x * x = 0"))
+                .hasSize(1);
     }
 }

@@ -4,6 +4,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Identifiers;
+import io.tidewater.sql.statement.Shorthands;
 import io.tidewater.sql.statement.SqlTokenizer;
 import io.tidewater.sql.statement.SqlTokenizer.Span;
 import io.tidewater.sql.tree.Expr;
@@ -11,18 +12,20 @@ import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Writes the columns that a view's stars stand for into its text, as PostgreSQL does, so that it takes in none that is added later. A star
- * over a subquery stays, since the subquery's own are spelled out.
+ * over a subquery stays, since the subquery's own are spelled out. {@code TABLE t} is a star too, and a NATURAL JOIN gets its USING.
  *
  * @param describer gives a query's columns
  */
@@ -31,6 +34,60 @@ record SpelledStars(Function<String, Query> parser, Function<Query, List<ResultC
     private static final String MARK = "star ";
 
     String in(String select) {
+        String text = select;
+        for (Span word : Shorthands.tablesIn(text)) {
+            String longer = replace(text, List.of(word), _ -> "SELECT * FROM");
+            if (ifValid(() -> parser.apply(longer)).equals(Optional.of(parser.apply(text)))) {
+                text = longer;
+            }
+        }
+        for (Span word : Shorthands.naturalsIn(text)) {
+            text = withUsing(text, word);
+        }
+        return withColumns(text);
+    }
+
+    private String withUsing(String text, Span natural) {
+        int end = natural.end() + Shorthands.endOfJoin(text.substring(natural.end()));
+        Function<String, String> using = columns -> "%s%s USING (%s)%s"
+                .formatted(
+                        text.substring(0, natural.start()),
+                        text.substring(natural.end(), end),
+                        columns,
+                        text.substring(end));
+        List<String> shared = new ArrayList<>();
+        return ifValid(() -> parser.apply(using.apply(Identifiers.quote(MARK))))
+                .map(query -> query.rewriteWithCtes(List.of(), (block, outer) -> {
+                    if (block.body() instanceof Select body) {
+                        List<Query.Cte> ctes = Stream.concat(outer.stream(), block.ctes().stream())
+                                .toList();
+                        joinsOf(body.from())
+                                .filter(join -> join.using().equals(List.of(MARK)))
+                                .forEach(join -> shared.addAll(sharedBy(join, ctes)));
+                    }
+                    return block;
+                }))
+                .filter(_ -> !shared.isEmpty())
+                .map(_ -> using.apply(quoted("", shared)))
+                .orElse(text);
+    }
+
+    /** Empty if the columns are not known, or if two differ only in case, which PostgreSQL tells apart. */
+    private List<String> sharedBy(Relation.Join join, List<Query.Cte> ctes) {
+        List<String> right = describe(join.right(), ctes).orElse(List.of());
+        List<String> shared = describe(join.left(), ctes).orElse(List.of()).stream()
+                .filter(name -> right.stream().anyMatch(other -> Identifiers.same(name, other)))
+                .toList();
+        return right.containsAll(shared) ? shared : List.of();
+    }
+
+    private static Stream<Relation.Join> joinsOf(Relation from) {
+        return from instanceof Relation.Join join
+                ? Stream.concat(Stream.of(join), Stream.concat(joinsOf(join.left()), joinsOf(join.right())))
+                : Stream.empty();
+    }
+
+    private String withColumns(String select) {
         List<Span> stars = SqlTokenizer.starsIn(select);
         if (stars.isEmpty()) {
             return select;
@@ -101,8 +158,16 @@ record SpelledStars(Function<String, Query> parser, Function<Query, List<ResultC
                 && join.type() != Relation.Join.Type.ANTI;
     }
 
-    /** Empty if no names tell the columns apart, or if the relation means nothing without the query around it. */
     private Optional<String> names(String prefix, Relation from, List<Query.Cte> ctes) {
+        return describe(from, ctes).map(names -> quoted(prefix, names));
+    }
+
+    private static String quoted(String prefix, List<String> names) {
+        return names.stream().map(name -> prefix + Identifiers.quote(name)).collect(Collectors.joining(", "));
+    }
+
+    /** Empty if no names tell the columns apart, or if the relation means nothing without the query around it. */
+    private Optional<List<String>> describe(Relation from, List<Query.Cte> ctes) {
         Query probe = Query.of(Select.of(List.of(Item.of(Expr.Star.ALL)), from, null));
         for (Query.Cte cte : ctes.reversed()) {
             // One WITH for each, since an inner one may have an outer one's name.
@@ -110,14 +175,16 @@ record SpelledStars(Function<String, Query> parser, Function<Query, List<ResultC
             probe = (probe.ctes().isEmpty() ? probe : Query.of(Select.of(List.of(Item.of(Expr.Star.ALL)), inner, null)))
                     .withCtes(List.of(cte));
         }
+        Query whole = probe;
+        return ifValid(() ->
+                        describer.apply(whole).stream().map(ResultColumn::name).toList())
+                .filter(names ->
+                        names.stream().map(Identifiers::fold).distinct().count() == names.size());
+    }
+
+    private static <T> Optional<T> ifValid(Supplier<T> attempt) {
         try {
-            List<String> names =
-                    describer.apply(probe).stream().map(ResultColumn::name).toList();
-            return names.stream().map(Identifiers::fold).distinct().count() < names.size()
-                    ? Optional.empty()
-                    : Optional.of(names.stream()
-                            .map(name -> prefix + Identifiers.quote(name))
-                            .collect(Collectors.joining(", ")));
+            return Optional.of(attempt.get());
         } catch (TidewaterException e) {
             if (e.code() != ErrorCode.INVALID_SQL) {
                 throw e;
