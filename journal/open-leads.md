@@ -138,6 +138,8 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Outside readers | No test rotates the tag `stable` under a wrong clock with the real driver. DuckDB and Flink have not read the made-up parent | Reading |
 | Controller | At level 6, a log that trails every saved placement is noticed only approximately. If a leap makes a ring anew, its nodes get replicas a moment before the record lists them. About 1,000 cold starts take positions past 2^53 | Reading |
 | Controller | RATIS-2902 looks unreachable, and was not reproduced. The reflection in `RaftMember.close` can go with a Ratis after 3.3.1 | Reading |
+| PostgreSQL | The checks of floats cost scans 10 to 35%, a guarded FILTER 80%, and a formula with a subquery 6.5 times its time | Seen |
+| SQL | No test shows that a stored view may still use the five forms that new statements may not | Reading |
 | Tokens | A cluster of 0.2.0 has no history until its first leader has read the record, and tokens that it gives before that are refused | Reading |
 | Retention | `since` expires without need if a floor and a finished ERASE both lie in its range and it passes only `without_erased` | Reading |
 | SQL | DuckDB's later test files raise 385 internal errors on 2.0.1, and its slow ones were not run. A correlated EXISTS over two inequalities compares nearly all pairs | Seen |
