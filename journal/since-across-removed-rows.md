@@ -63,4 +63,6 @@ An independent tester's (a model's) checker of recorded calls modelled the old r
 
 One run of 80 s, on three nodes and without faults, had 14,505 calls. The new rules held for 397 answers with `since` and 35 expiries. No follower was stopped by retention, though three in eight batches of its table came at or past their age.
 The run still failed, by a gap in the model that this change did not touch. An ERASE of a keyed table that also takes late losers answers with a later cut than its condition's boundary, and the checker takes all matching rows up to that cut for erased.
-The rows that it missed had all been written while that ERASE ran. The model was left as it is.
+The rows that it missed had all been written while that ERASE ran. A second tester (a model) confirmed that the checker was wrong, and mended it: that run then went from 215 violations to none.
+
+Another tester's script compared `changes` across an ERASE with the old rule. Its copy passes `without_erased` for that comparison, and demands that the same read without the option fails if an earlier row was erased.
