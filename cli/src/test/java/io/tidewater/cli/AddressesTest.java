@@ -14,6 +14,14 @@ class AddressesTest {
     @ValueSource(
             strings = {
                 "backup s3://bucket/copy",
+                "backup s3:bucket",
+                "backup s3:2027/copy",
+                "backup nas:copies",
+                "backup nas01:10-copies",
+                "backup nas.example:",
+                "backup 10.0.0.5:copies",
+                "backup [::1]:copies",
+                "backup ann@nas:10:30",
                 "backup nas:/copies",
                 "backup ann@nas:copies",
                 "restore gs://bucket/copy",
@@ -33,7 +41,17 @@ class AddressesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"./s3:/bucket/copy", "/backups/a:/b", "readings-10:30.csv", "backups/ann@10:30"})
+    @ValueSource(
+            strings = {
+                "./s3:/bucket/copy",
+                "/backups/a:/b",
+                "readings-10:30.csv",
+                "backups/ann@10:30",
+                "./s3:bucket",
+                "copy-2027-01-10T02:13:06",
+                "9:30",
+                "sales: May.csv"
+            })
     void aPathMayHaveAColon(String path) {
         assertThat(LocalPaths.parse(path)).isEqualTo(Path.of(path));
     }

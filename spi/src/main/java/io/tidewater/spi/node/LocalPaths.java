@@ -14,6 +14,12 @@ public final class LocalPaths {
     /** As in {@code s3://bucket}, {@code host:/folder} and {@code user@host:folder}. */
     private static final Pattern ADDRESS = Pattern.compile("[^/]+:/|[^/@]+@[^/@:]+:|arn:aws");
 
+    /** As in {@code s3:bucket}, {@code host:folder} and {@code [::1]:folder}. */
+    private static final Pattern SHORT_ADDRESS = Pattern.compile("([\\w.-]+|\\[[^/\\]]+]):(?!\\s)");
+
+    /** A name whose first colon is in a time of day, as in {@code readings-10:30.csv} and {@code 2027-01-10T02:13}. */
+    private static final Pattern TIME_OF_DAY = Pattern.compile("([^:]*([-_.]|\\dT))?\\d+:[0-5]\\d(?!\\d)");
+
     private static final String MODE = "unix:mode";
     private static final int GROUP_AND_OTHERS = 0b000_111_111;
     private static final int STICKY = 1 << 9;
@@ -22,7 +28,10 @@ public final class LocalPaths {
 
     /** Refuses an address, which would otherwise name a local folder such as {@code s3:}. */
     public static Path parse(String text) {
-        if (ADDRESS.matcher(text.strip()).lookingAt()) {
+        String name = text.strip();
+        if (ADDRESS.matcher(name).lookingAt()
+                || (SHORT_ADDRESS.matcher(name).lookingAt()
+                        && !TIME_OF_DAY.matcher(name).lookingAt())) {
             throw new IllegalArgumentException(
                     "This is an address, and only a path on this machine can be used. If it is one, put ./ before it");
         }
