@@ -11,7 +11,18 @@ A backup holds the keys of its moment. A key that was revoked afterwards, perhap
 
 The operator is not locked out, because the admin key is in the nodes' settings. A client with such a key gets an error that names the command, but only after it has proved the key.
 
-A restore renames each credential to `restored/NAME`. That needs no new format, and an earlier build ignores such a name, so the key is off there too. Confirming takes two edits: it adds the plain name and then removes the other.
-So if one admin confirms a key while another revokes it, the key can end up on, and `key list` then shows it.
+A restore renames each credential to `restored/NAME`. That needs no new format, and an earlier build ignores such a name, so the key is off there too.
+
+At first, confirming added the plain name and removed the other, without a condition. So a confirmation that had read the key before another admin revoked it switched the key on again.
+
+| Option | Result |
+|---|---|
+| A conditional rename at the controller | A new message, so it needs level 7. A cluster that is restored from a release's backup is below that |
+| Add the name, and take it back if the restored entry has gone | The key works in between, or for good after a crash. Two confirmations would delete the key |
+| Keep the restored entry, and require both | A key that an earlier build revokes would be listed as unconfirmed again |
+| Revoking leaves `revoked/key/ID`, which switches the key off whatever else is there | Chosen. It works at every level |
+
+Only keys that came from a backup get that mark, so there are few. `confirmed/key/ID` remembers which those are. Marks and removals are exempt from the limit on credentials, and a restore drops the marks.
+A confirmation that finds the mark removes what it added and fails. Until then a node of an earlier build accepts the key, and a revocation that such a node serves leaves no mark. `KeyEntriesTest` puts each call between the other's edits.
 
 A restore from the cluster's own store, after the loss of every disk, keeps its keys on: a revocation reaches that record before it returns.

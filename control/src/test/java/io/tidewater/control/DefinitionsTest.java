@@ -7,6 +7,7 @@ import static io.tidewater.spi.testing.Waiting.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
@@ -167,6 +168,19 @@ class DefinitionsTest extends ClusterFixture {
         nodes.catalog.failure = null;
         nodes.store.setDown(false);
         nodes.awaitState("it is made", state -> state.tables().containsKey(12L));
+    }
+
+    @Test
+    void aMarkFitsWhenCredentialsAreFull() {
+        nodes.start(VOTERS);
+        ControlPart part = nodes.part("n1");
+        get(part.putCredential("a", "x".repeat((1 << 20) - 4), soon()));
+        assertFails(part.putCredential("b", "x", soon()), ErrorCode.TOO_LARGE, "credentials");
+
+        get(part.putCredential("mark", ClusterRecord.MARK, soon()));
+        get(part.removeCredential("b", soon()));
+
+        assertThat(part.credentials()).containsOnlyKeys("a", "mark");
     }
 
     @Test

@@ -304,10 +304,9 @@ public final class Backups implements AutoCloseable {
 
     private static Summary summarize(BackupFolder.Index index, int copiedFiles) {
         return new Summary(
-                index.takenAt(),
-                index.tables().size(),
-                index.objects().size(),
-                copiedFiles,
-                index.cluster().credentials().size());
+                index.takenAt(), index.tables().size(), index.objects().size(), copiedFiles, (int)
+                        index.cluster().credentials().values().stream()
+                                .filter(value -> !value.equals(ClusterRecord.MARK))
+                                .count());
     }
 }

@@ -59,7 +59,13 @@ final class DefinitionEdits {
             case Command.DropTable _ -> null;
             case Command.RaiseLevel(int level) -> refusalOfLevel(level, draft);
             case Command.SetCredential credential ->
-                credential.applyTo(draft.credentials()).toString().length() > MAX_CREDENTIAL_CHARACTERS
+                credential.value() != null
+                                && !credential.value().equals(ClusterRecord.MARK)
+                                && credential
+                                                .applyTo(draft.credentials())
+                                                .toString()
+                                                .length()
+                                        > MAX_CREDENTIAL_CHARACTERS
                         ? Problem.of(
                                 ErrorCode.TOO_LARGE,
                                 String.format(

@@ -57,6 +57,9 @@ public record ClusterRecord(
     /** A restore puts this before the name of each credential in a backup, since any of them may have been removed since. */
     public static final String RESTORED_PREFIX = "restored/";
 
+    /** The value of a credential that only says something about another. It always has room, and a restore leaves it out. */
+    public static final String MARK = "";
+
     /** Stands for a store that has said definitely that it has no record. */
     public static final ClusterRecord NONE = noneAt(Build.STABLE_LEVEL);
 
@@ -167,6 +170,7 @@ public record ClusterRecord(
             next.credentials = new TreeMap<>();
             credentials.forEach((name, value) ->
                     next.credentials.put(name.startsWith(RESTORED_PREFIX) ? name : RESTORED_PREFIX + name, value));
+            next.credentials.values().removeIf(MARK::equals);
             next.clusterId = newClusterId;
             next.voters = Map.of();
             next.claim = 0;

@@ -3,7 +3,6 @@ package io.tidewater.server.auth;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidewater.control.ControlPart;
-import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -26,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 /** The cluster's API keys, as this node last heard them from the controller. Only changing them blocks. */
 public final class KeyRing {
     private static final ObjectMapper JSON = Records.configure(new ObjectMapper());
-    private static final String CREDENTIAL_PREFIX = "key/";
-    private static final String RESTORED_PREFIX = ClusterRecord.RESTORED_PREFIX + CREDENTIAL_PREFIX;
     private static final String TEXT_PREFIX = "tw_";
     private static final int ID_BYTES = 6;
 
@@ -71,7 +68,7 @@ public final class KeyRing {
                 by,
                 "create key %s of %s".formatted(id, principal),
                 () -> control.putCredential(
-                                CREDENTIAL_PREFIX + id, JSON.valueToTree(key).toString(), deadline)
+                                KeyEntries.WORKING + id, JSON.valueToTree(key).toString(), deadline)
                         .join());
         return new Issued(key, text);
     }
@@ -79,20 +76,19 @@ public final class KeyRing {
     /** Returns once no node accepts the key. */
     public void revoke(String id, Access by, Deadline deadline) {
         long version = cluster().refresh(deadline).join().version();
-        Parsed known = parsed();
-        ApiKey key = known.byId().getOrDefault(id, known.restored().get(id));
-        if (key == null) {
+        // Marks are ignored here, so that a repeated call finishes one that gave up.
+        Map<String, String> credentials = control.credentials();
+        String stored = credentials.getOrDefault(KeyEntries.WORKING + id, credentials.get(KeyEntries.RESTORED + id));
+        if (stored == null) {
             // An earlier call may have revoked it and given up waiting.
             cluster().whenSettled(version, deadline).join();
             // What was given may be a whole key, so it is not repeated.
             throw new TidewaterException(ErrorCode.NOT_FOUND, "No key has this ID; it may be revoked already");
         }
-        AuditLog.run(by, "revoke key %s of %s".formatted(id, key.principal()), () -> {
-            if (known.restored().containsKey(id)) {
-                control.removeCredential(RESTORED_PREFIX + id, deadline).join();
-            }
-            control.removeCredential(CREDENTIAL_PREFIX + id, deadline).join();
-        });
+        AuditLog.run(
+                by,
+                "revoke key %s of %s".formatted(id, parse(stored).principal()),
+                () -> KeyEntries.revoke(credentialsUntil(deadline), id));
     }
 
     /** Switches on a key that came from a backup, and returns once every node accepts it. It may be repeated. */
@@ -101,10 +97,11 @@ public final class KeyRing {
         Parsed known = parsed();
         ApiKey key = known.restored().get(id);
         if (key != null) {
-            String stored = Objects.requireNonNull(known.credentials().get(RESTORED_PREFIX + id));
+            String stored = Objects.requireNonNull(known.credentials().get(KeyEntries.RESTORED + id));
             AuditLog.run(by, "confirm key %s of %s".formatted(id, key.principal()), () -> {
-                control.putCredential(CREDENTIAL_PREFIX + id, stored, deadline).join();
-                control.removeCredential(RESTORED_PREFIX + id, deadline).join();
+                if (!KeyEntries.confirm(credentialsUntil(deadline), id, stored)) {
+                    throw new TidewaterException(ErrorCode.NOT_FOUND, "The key was revoked meanwhile");
+                }
             });
         } else if (!known.byId().containsKey(id)) {
             throw new TidewaterException(ErrorCode.NOT_FOUND, "No key has this ID; it may be revoked");
@@ -167,6 +164,23 @@ public final class KeyRing {
         return control.cluster();
     }
 
+    private KeyEntries.Credentials credentialsUntil(Deadline deadline) {
+        return new KeyEntries.Credentials() {
+            @Override
+            public Map<String, String> read() {
+                return control.credentials();
+            }
+
+            @Override
+            public void set(String name, @Nullable String value) {
+                (value == null
+                                ? control.removeCredential(name, deadline)
+                                : control.putCredential(name, value, deadline))
+                        .join();
+            }
+        };
+    }
+
     private Map<String, ApiKey> byId() {
         return parsed().byId();
     }
@@ -178,7 +192,7 @@ public final class KeyRing {
         Map<String, String> credentials = control.credentials();
         if (credentials != known.credentials()) {
             known = new Parsed(
-                    credentials, keysIn(credentials, CREDENTIAL_PREFIX), keysIn(credentials, RESTORED_PREFIX));
+                    credentials, keysIn(credentials, KeyEntries.WORKING), keysIn(credentials, KeyEntries.RESTORED));
             quotas.keySet().retainAll(known.byId().keySet());
             parsed = known;
         }
@@ -189,6 +203,7 @@ public final class KeyRing {
         return credentials.entrySet().stream()
                 .filter(entry -> entry.getKey().startsWith(prefix))
                 .map(entry -> parse(entry.getValue()))
+                .filter(key -> !KeyEntries.isRevoked(credentials, key.id()))
                 // A later format may restrict a key in ways that this version cannot see.
                 .filter(key -> key.format() == ApiKey.PLAIN_FORMAT || key.format() == ApiKey.LIMITED_FORMAT)
                 .collect(Collectors.toMap(ApiKey::id, key -> key));
