@@ -47,6 +47,8 @@ On six real nodes, we moved all replicas off the voters, revoked a key, wrote 1,
 Three nodes went from release 0.5.0 to this build, back, and forward again, one at a time and during an outage, with no wait and no leap.
 `down` and then `up` on four shared cores took 11.6, 10.2 and 12.4 s on 0.5.0, and 11.1, 10.4 and 13.2 s on this build, in alternation. A token, a cut and a producer's retry stayed valid each time.
 
+**Testers' scripts.** Four of them restart all nodes in an outage and expect service at once. Copies of three now first demand that every node names `trust-disks`, give it, and go on unchanged.
+
 **What is left.**
 
 - Level 6 has no room for the logs' epochs or the listed spares. There, rule 4 is only approximated, and a leader that is elected in an outage uses no spares until the store is back.

@@ -140,6 +140,8 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Controller | RATIS-2902 looks unreachable, and was not reproduced. The reflection in `RaftMember.close` can go with a Ratis after 3.3.1 | Reading |
 | PostgreSQL | The checks of floats cost scans 10 to 35%, a guarded FILTER 80%, and a formula with a subquery 6.5 times its time | Seen |
 | SQL | No test shows that a stored view may still use the five forms that new statements may not | Reading |
+| Views | A read that is filtered by time skips the DELETEs of other times (`DeadRows.mayHide`), but a scan's filters are inexact, so the view's SQL still meets those dead rows. To see it, group by minute and `CAST(note AS INTEGER)`, insert good rows at 10:00 and `'x'` at 09:00, delete the `'x'`, and read from 10:00 on. The likely fix applies the bounds exactly in `ViewReads.fromRows`, `Buckets.partials`, `LiveViews` and `UnerasedReaders` | Seen; reading |
+| Keys | A revocation that a node of 0.5.0 serves leaves no mark, so a simultaneous `key confirm` can undo it | Reading |
 | Tokens | A cluster of 0.2.0 has no history until its first leader has read the record, and tokens that it gives before that are refused | Reading |
 | Retention | `since` expires without need if a floor and a finished ERASE both lie in its range and it passes only `without_erased` | Reading |
 | SQL | DuckDB's later test files raise 385 internal errors on 2.0.1, and its slow ones were not run. A correlated EXISTS over two inequalities compares nearly all pairs | Seen |
