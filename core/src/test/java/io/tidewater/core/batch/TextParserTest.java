@@ -64,11 +64,14 @@ class TextParserTest {
                     random.nextInt(61),
                     oneOf("", ":5", ":59", ":60", ":07.5", ":07.001", ":07.123456789", ":07.x"),
                     oneOf("Z", "+01", "-09:30", "+17:59", "+1", "+01:60", "+01:", "Zx"));
-            check(
-                    ColumnType.TIMESTAMPTZ,
-                    text,
-                    same -> OffsetDateTime.parse(same).toInstant().truncatedTo(ChronoUnit.MICROS));
+            check(ColumnType.TIMESTAMPTZ, text, same -> timeOf(same).toInstant().truncatedTo(ChronoUnit.MICROS));
         }
+    }
+
+    /** The JDK's strict parser has no end of a day. */
+    private static OffsetDateTime timeOf(String text) {
+        String midnight = text.replaceFirst("T24:00(?!:)", "T00:00");
+        return OffsetDateTime.parse(midnight).plusDays(midnight.equals(text) ? 0 : 1);
     }
 
     private String oneOf(String... choices) {
