@@ -505,7 +505,8 @@ class CorrectionsTest {
         assertThat(cluster.send(cluster.request(0, "/iceberg/v1/namespaces/default/tables/cuts"))
                         .ok()
                         .findValuesAsText("total-position-deletes"))
-                .containsExactly("1");
+                .as("the made-up parent, and the snapshot")
+                .containsExactly("0", "1");
         Query follow = Query.of("SELECT id, _sign FROM cuts")
                 .since(before)
                 .follow(Level.DURABLE)
