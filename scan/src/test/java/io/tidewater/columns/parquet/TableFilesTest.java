@@ -35,6 +35,7 @@ import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.ParquetFiles.Merge;
 import io.tidewater.spi.lake.ParquetFiles.Written;
+import io.tidewater.spi.lake.SortedFileWriter;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.objects.BlockChecksums;
 import io.tidewater.spi.table.TableDefinition;
@@ -451,6 +452,30 @@ class TableFilesTest {
         assertThatThrownBy(() -> files.merge(table, List.of(file.path()), new Merge(false, 1, Floors.NONE)))
                 .hasMessageContaining("checksum");
         assertThat(directory.toFile().list()).hasSize(before);
+    }
+
+    @Test
+    void aStreamOfRowsBecomesFilesWhileItLasts() {
+        TableDefinition table = SampleRows.table(4, 4, 3, NEW);
+        Random random = SampleRows.random(11);
+        List<HotBatch> rows = IntStream.range(0, 5)
+                .mapToObj(partition -> SampleRows.batches(random, NEW, partition, 12_000, 999_999))
+                .flatMap(List::stream)
+                .toList();
+        int before = directory.toFile().list().length;
+        List<Written> written = new ArrayList<>();
+        try (SortedFileWriter writer = new SortedFileWriter(files, table, 512 << 10, 128 << 10, written::add)) {
+            rows.forEach(writer::add);
+            assertThat(written).hasSizeGreaterThan(2).anyMatch(file -> file.day() != null);
+            writer.finish();
+        }
+        assertSameRows(written, rows, "true");
+        assertThat(directory.toFile().list()).hasSize(before + written.size());
+
+        try (SortedFileWriter abandoned = new SortedFileWriter(files, table, 1 << 30, 128 << 10, written::add)) {
+            rows.forEach(abandoned::add);
+        }
+        assertThat(directory.toFile().list()).hasSize(before + written.size());
     }
 
     private static void assertSameRows(List<Written> written, List<HotBatch> hot, String kept) {
