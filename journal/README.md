@@ -21,6 +21,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [producers-on-shelves](producers-on-shelves.md) | Any number of producers in bounded memory |
 | [write-path](write-path.md) | The CPU of sockets and the log, and the slowest acknowledgments |
 | [cpu-floor](cpu-floor.md) | Where the burst's CPU goes, against the floor |
+| [where-the-time-goes](where-the-time-goes.md) | The main job on 300 machines: each phase and request beside its limit, and what the machines did |
 | [row-path-third-pass](row-path-third-pass.md) | A third pass over that CPU |
 | [five-minutes-on-one-disk](five-minutes-on-one-disk.md) | What five minutes of the burst showed that 20 s did not |
 | [row-path-small-steps](row-path-small-steps.md) | Lingering at middling rates, which halved the CPU but slowed pools of threads; a third less garbage |

@@ -7,3 +7,61 @@ Earlier runs on 300 machines recorded cores and percentiles, but not what the ma
 1. On 300 two-core machines, in five minutes of `halyard-burst`, how long do the start, the requests and the drain take, beside what the hardware needs?
 2. Are the machines busy, is there a tail of slow ones, or do they wait for each other?
 3. Which machines are last, and why?
+
+## Method
+
+300 [virtual machines](runs-separate-machines.md#the-machines) of two cores ran `b128e762` with default settings, in three zones, with a round trip of at least 2 ms. Eight stand-in stores answered in 50 ms.
+Once all nodes were ready, six generators of four cores ran `bench halyard-burst --seconds 300 --shard I/6 --seed S --threads 2`. The controller chose 60 log nodes, 30 readers and 6 hubs.
+
+`bench/record-machine` ran on every machine, and `bench/where-time-goes` summed the records. It reads the node's metrics every 2 s, which costs the node something, so the cores of idle nodes are too high.
+The machines' packets go through a tunnel that uses their own cores, and that counts as kernel and user time outside the node's process. This is one run. It wrote 1,202M rows, and all 60,156 answers and audits were right.
+
+## The table, before this round's speed work
+
+The load is open-loop, so the run takes its 300 s on any system that keeps up. What can be compared with a limit is each request, the CPU, and the phases before and after.
+
+| Phase | Limit, and how it is counted | Half | 90% | Last | Up to the 90%, the machines were | Why the last were last |
+|---|---|---|---|---|---|---|
+| Start, until `/ready` | 12 s: a node's 23 CPU-s of compiling, on two cores | 63 s | 77 s | 121 s | Computing 63%, idle 34%, robbed by their host 2%. Disks were busy 3% | Four of the last five lost 19 to 41% of their time to the host. The other used 185 CPU-s in its warm-up, where the median node used 80 |
+| Drain, until all is durable | 0.3 s: an upload, a manifest and a pointer in turn | 4 s | 4 s | 4 s | Waiting for seals, and for commits of 0.4 s each. Samples are 2 s apart | None was late with rows. Three kept under 1 KB of log for 10 s |
+
+| Request, ms | Limit, and how it is counted | Typical | Slowest 1%: median and worst generator | Halyard's limit |
+|---|---|---|---|---|
+| Acknowledgment | 4.7: two round trips and an fsync of 0.7 | 10 | 87; 4,162 | |
+| Write to answer | 10.7: that, and three round trips to an owner, a hub and the leaders | 54 | **1,949; 5,100** | 100 |
+| View | 6: the three round trips | 50 | **2,841; 3,058** | 1,000 |
+| Raw aggregate | 6, likewise | 125 | **1,077; 1,213** | 1,000 |
+| Search | 10.7 | 69 | **5,708; 7,135** | 2,000 |
+| Durable acknowledgment | 150: three writes to the store in turn | 742 | 1,493; 3,158 | 5,000 |
+
+| Under load, mean and (most) | User | Kernel | Taken by the host | Idle | Disk busy | Sent, MB/s | The nodes' cores |
+|---|---|---|---|---|---|---|---|
+| 60 log nodes | 18% | 25% | 8.5% (**58%**) | 48% | 10% (23%) | 10.8 (35) | 28.6 |
+| 6 hubs | 10% | 15% | 6% (13%) | 69% | 0% | 10.0 (18) | 1.3 |
+| 30 readers | 7% | 6% | 4% (28%) | 83% | 0% | 0.8 (2) | 4.8 |
+| 204 others | 3% | 3% | 3% (20%) | 91% | 0% | 0.6 (18) | 15.1 |
+| 6 generators | 14% | 27% | 12% (35%) | 47% | 0% | 34 | |
+
+The nodes took **50 cores**. The target is 30, and a bare skeleton of the data path on three nodes takes 2.5. Sending has no column of time: it is most of the kernel's share, at 2,100 tunnel packets a second on a log node.
+
+## What it says
+
+**The machines mostly wait, and they wait for one of them.** No disk or link is near its limit, and half of a log node is idle. But every read hears from all 60 leaders, so it takes as long as the one that is worst off at that moment.
+
+| The slowest requests came from | Evidence |
+|---|---|
+| **The first 15 s** | Views took up to 11 s and searches 10 s. The nodes used 80 cores, and several log nodes had no idle time. One of them gave a quarter of its process's CPU to the compilers. The first mirrors did not fit, and were divided and made again |
+| **One log node that is full for two seconds** | Lookups stalled for 2 to 3 s at the 116th and 234th seconds, and for 1.7 s at the 180th. Each time, one log node had no idle time, with a hurried seal, batched scans and the compiler at work. Its thread for mirrors' pulls waited for a core for 55 to 88% of the time, and twice its pulls fell from about 115 a second to 16. That thread has a niceness of -5, and the compiler -10 |
+| **Robbed machines stay in the ring** | Two log nodes lost 50 to 80% of their time to the host for most of the run. They gave up their leaderships but kept their replicas, beside 204 spare nodes. Nodes were found slow 28 times, and most were back after 15 to 30 s. Even in calm seconds, hubs asked followers 200 to 500 times a second |
+| One generator's acknowledgments | Its p99 was 4.2 s, against 69 to 155 ms on the others. Hosts took up to 35% of a generator's time, so this may be the generator's own |
+
+| The CPU goes to | Cores | |
+|---|---|---|
+| The log and its syncs | 11.4 | 14,400 fsyncs a second for 46,300 batches, or 240 on each node |
+| Nodes without a role | 15.1 | Virtual threads 3.7, which include second copies of 98 MB/s and the recorder's requests; compilers 2.4; the collector 3.0, half of it ZGC's director |
+| Clients' sockets on log nodes | 3.2 | |
+| Compilers on log nodes | 2.9 | |
+| Mirrors' pulls | 4.5 | 5,800 calls to replicas a second, for 190 reads |
+| Scans of recent rows | 1.7 | 38M rows a second |
+
+So the order of work is: keep a leader's answers prompt while it is full; replace robbed machines by spares; make fewer and larger rounds of the log; and let idle nodes be idle.
