@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PartitionId;
+import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import java.io.IOException;
@@ -44,7 +46,7 @@ class StaleVotersTest extends ClusterFixture {
     @ValueSource(strings = {"6", "7"})
     void oldDisksWaitForTheRestartedNodesThatHaveThePlacement(String level) throws IOException {
         nodes.set("cluster.initial_level", level);
-        moveAllAndPutBackOldDisks();
+        moveAllAndPutBackOldDisks(false);
 
         nodes.start(VOTERS);
         nodes.awaitWaitingFor("n1", "n4, n5, n6 to say where the replicas are");
@@ -89,7 +91,7 @@ class StaleVotersTest extends ClusterFixture {
 
     @Test
     void oldDisksThatAnOperatorHasVouchedForStopForANodeThatRegistersLate() throws IOException {
-        startOldDisksAloneInAnOutage();
+        startOldDisksAloneInAnOutage(false);
         nodes.trustDisks();
         assertThat(nodes.awaitLeaders().version()).isLessThan(lostVersion);
 
@@ -103,9 +105,30 @@ class StaleVotersTest extends ClusterFixture {
         assertReplicasStay();
     }
 
+    /** The risk that {@code trust-disks} states: versions no longer show which state is the later. */
+    @Test
+    void oldDisksThatAnOperatorHasVouchedForKeepTheirPlacementOnceTheyHaveMadeMoreChangesThanTheyLost()
+            throws IOException {
+        startOldDisksAloneInAnOutage(false);
+        nodes.trustDisks();
+        nodes.awaitState("it has overtaken", state -> {
+            Assignment assignment = state.table(11).assignments().getFirst();
+            if (state.version() <= lostVersion) {
+                nodes.cluster(assignment.leader()).requestEpochs(Map.of(new PartitionId(11, 0), assignment.epoch()));
+            }
+            return state.version() > lostVersion;
+        });
+        heard.clear();
+        nodes.start("n4");
+        nodes.cluster("n4").subscribe(heard::add);
+
+        await("n4 has heard", () -> !heard.isEmpty());
+        assertThat(heard).noneMatch(StaleVotersTest::isOnHolders);
+    }
+
     @Test
     void oldDisksAloneInAnOutageDecideNothingAndTakeNoWordOnceANodeKnowsBetter() throws IOException {
-        startOldDisksAloneInAnOutage();
+        startOldDisksAloneInAnOutage(true);
         nodes.awaitWaitingFor("n1", "trust-disks");
         assertFails(nodes.cluster("n1").refresh(Deadline.afterMillis(1_000)), ErrorCode.UNAVAILABLE, "trust-disks");
 
@@ -241,6 +264,16 @@ class StaleVotersTest extends ClusterFixture {
         nodes.awaitLeaders();
     }
 
+    private void saveDisksInTurn() throws IOException {
+        for (String id : VOTERS) {
+            nodes.kill(id);
+            nodes.saveDisk(id);
+            nodes.start(id);
+            nodes.awaitVoting(id);
+            nodes.awaitLeaders();
+        }
+    }
+
     private void putBackDisks(List<String> voters) throws IOException {
         nodes.killAll();
         for (String id : voters) {
@@ -248,15 +281,20 @@ class StaleVotersTest extends ClusterFixture {
         }
     }
 
-    private void startOldDisksAloneInAnOutage() throws IOException {
-        moveAllAndPutBackOldDisks();
+    private void startOldDisksAloneInAnOutage(boolean lackALeap) throws IOException {
+        moveAllAndPutBackOldDisks(lackALeap);
         nodes.store.setDown(true);
         nodes.start(VOTERS);
     }
 
-    private void moveAllAndPutBackOldDisks() throws IOException {
+    /** @param lackALeap whether a restart of all voters is among the lost changes, which puts the old disks 2^32 versions behind */
+    private void moveAllAndPutBackOldDisks(boolean lackALeap) throws IOException {
         startWithTable();
-        saveDisks(VOTERS);
+        if (lackALeap) {
+            saveDisks(VOTERS);
+        } else {
+            saveDisksInTurn();
+        }
         moveAllWithoutN3();
         putBackDisks(VOTERS);
     }

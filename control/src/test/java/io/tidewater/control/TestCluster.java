@@ -15,6 +15,7 @@ import io.tidewater.control.store.RecordStore;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PartitionId;
 import io.tidewater.core.Position;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Records;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.spi.cluster.Assignment;
@@ -315,10 +316,18 @@ final class TestCluster implements AutoCloseable {
         get(cluster(running.keySet().iterator().next()).createTable(table, soon()));
     }
 
-    /** It is refused until the ring has taken in enough other nodes. */
+    /** It is refused until the ring has taken in enough other nodes. Any other failure fails the test. */
     void drain(String id) {
         ControlPart through = part(running.keySet().iterator().next());
-        await(id + " may be drained", () -> get(through.drain(id, soon()).handle((_, failure) -> failure == null)));
+        await(id + " may be drained", () -> {
+            try {
+                get(through.drain(id, soon()));
+                return true;
+            } catch (TidewaterException refusal) {
+                assertThat(refusal).hasMessageContaining("would leave");
+                return false;
+            }
+        });
     }
 
     /** The nodes that have replicas by the placement in this one's folder. */
