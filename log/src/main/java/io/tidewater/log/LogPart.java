@@ -65,7 +65,7 @@ public final class LogPart implements AutoCloseable {
         this.node = node;
         this.world = world;
         this.growing = context.background().failureTracker("Adding a log file", Background.NO_TABLE);
-        this.logs = new QueuedLogs(context, thread, node, world, disk);
+        this.logs = new QueuedLogs(context, thread, node, world, disk, cluster::featureLevel);
         this.hot = new HotLog(cluster, thread, node, world);
     }
 

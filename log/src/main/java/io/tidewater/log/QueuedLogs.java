@@ -10,6 +10,7 @@ import io.tidewater.core.ProducerNames;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.BatchIdentity;
+import io.tidewater.core.batch.BatchPacker;
 import io.tidewater.core.batch.Utf8;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
@@ -33,6 +34,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Hands requests to the log's thread, as far as its queue allows. */
@@ -47,10 +49,18 @@ final class QueuedLogs implements PartitionLogs {
     private final LogNode node;
     private final NodeLogEnvironment world;
     private final FileDisk disk;
+    private final IntSupplier featureLevel;
     private final long maxQueuedBytes;
     private final LongAdder refusals;
 
-    QueuedLogs(NodeContext context, LogThread thread, LogNode node, NodeLogEnvironment world, FileDisk disk) {
+    QueuedLogs(
+            NodeContext context,
+            LogThread thread,
+            LogNode node,
+            NodeLogEnvironment world,
+            FileDisk disk,
+            IntSupplier featureLevel) {
+        this.featureLevel = featureLevel;
         this.nodeId = context.nodeId();
         this.thread = thread;
         this.node = node;
@@ -78,8 +88,13 @@ final class QueuedLogs implements PartitionLogs {
         }
         PendingCall<WriteAck> call = call(request.timeoutMillis());
         BatchIdentity sent = request.hasProducer() ? BatchIdentity.of(request.batch()) : BatchIdentity.NONE;
+        // Here, since the log's one thread is the narrowest part of a node, and the rows are still in this core's
+        // cache.
+        WriteRequest stored = featureLevel.getAsInt() >= BatchPacker.LEVEL
+                ? request.holding(BatchPacker.pack(request.batch()))
+                : request;
         thread.submitWrite(
-                () -> node.append(request, sent, call),
+                () -> node.append(stored, sent, call),
                 () -> call.refuse(stopped().withOutcome(Outcome.UNKNOWN)),
                 bytes,
                 request.producer().hashCode() + request.partition());

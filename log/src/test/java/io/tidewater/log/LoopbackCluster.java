@@ -2,6 +2,7 @@ package io.tidewater.log;
 
 import static io.tidewater.spi.testing.Waiting.await;
 
+import io.tidewater.core.Build;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PartitionId;
@@ -47,6 +48,8 @@ final class LoopbackCluster implements AutoCloseable {
     private final List<Assignment> assignments = new ArrayList<>();
     private final List<PartitionState> catalog = new ArrayList<>();
     private volatile ClusterState state = ClusterState.UNKNOWN;
+
+    volatile int featureLevel = Build.FIRST_LEVEL;
 
     LoopbackCluster(Path folder, int partitions, Map<String, String> settings, IntFunction<String> leaders) {
         this.folder = folder;
@@ -195,6 +198,11 @@ final class LoopbackCluster implements AutoCloseable {
 
         Node(LoopbackNode socket) {
             this.socket = socket;
+        }
+
+        @Override
+        public int featureLevel() {
+            return featureLevel;
         }
 
         @Override

@@ -238,13 +238,7 @@ public final class ColumnValues {
         int first = grow(count);
         switch (source.type().widthBytes()) {
             case 8 -> source.copyLongs(from, count, words, first);
-            case 4 -> {
-                int[] narrow = ints(count);
-                source.copyInts(from, count, narrow);
-                for (int row = 0; row < count; row++) {
-                    words[first + row] = narrow[row];
-                }
-            }
+            case 4 -> source.copyWords(from, count, words, first, source.isPacked() ? ints : ints(count));
             case 1 -> {
                 for (int row = 0; row < count; row++) {
                     words[first + row] = source.booleanAt(from + row) ? 1 : 0;

@@ -111,14 +111,13 @@ public final class BatchCheck {
 
     static long endOffset(ColumnVector vector) {
         if (!vector.type().hasVariableLength()) {
-            return vector.valuesOffset()
-                    + (long) vector.rowCount() * vector.type().widthBytes();
+            return vector.endOffset();
         }
         require(vector.intAt(0) == 0, "its text offsets do not start at 0");
         for (int row = 0; row < vector.rowCount(); row++) {
             require(vector.intAt(row) <= vector.intAt(row + 1), "its text offsets go backward");
         }
-        return vector.dataOffset() + vector.intAt(vector.rowCount());
+        return vector.endOffset();
     }
 
     private static void verifyValues(ColumnVector vector, Column column) {

@@ -13,6 +13,9 @@ public record BatchIdentity(int rows, int checksum) {
     public static final BatchIdentity NONE = new BatchIdentity(0, 0);
 
     public static BatchIdentity of(ColumnBatch sent) {
+        if (sent.isPacked()) {
+            throw new IllegalArgumentException("A packed batch is not what its writer sent");
+        }
         return new BatchIdentity(sent.rowCount(), Checksums.crc32c(sent.bytes().asByteBuffer()));
     }
 

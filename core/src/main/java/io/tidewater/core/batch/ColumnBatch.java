@@ -21,6 +21,9 @@ import java.util.List;
  * </pre>
  *
  * A table's column that a batch leaves out is null. Bytes from outside must pass {@link BatchCheck} before use.
+ *
+ * <p>Version 2 is made by {@link BatchPacker}, for logs alone. Its bodies are not aligned, and the byte of "has nulls" has in its
+ * upper seven bits 0 for a raw column, or one more than the width of {@link PackedValues}. A packed float's exponent is its scale.
  */
 public final class ColumnBatch {
     public static final ValueLayout.OfShort SHORT = ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
@@ -40,6 +43,7 @@ public final class ColumnBatch {
     public static final long NO_SPAN = 0;
 
     static final int VERSION = 1;
+    static final byte PACKED_VERSION = 2;
     static final int HEADER_BYTES = 8;
     static final int ENTRY_BYTES = 12;
 
@@ -81,8 +85,25 @@ public final class ColumnBatch {
                 : bytes.toArray(ValueLayout.JAVA_BYTE);
     }
 
+    /** As it is stored or sent. A budget for rows that are copied out of the log needs {@link #widenedBytes}. */
     public int sizeBytes() {
         return (int) bytes.byteSize();
+    }
+
+    /** About what its rows take when no column is packed. */
+    public long widenedBytes() {
+        if (!isPacked()) {
+            return sizeBytes();
+        }
+        long size = entry(columnCount());
+        for (int index = 0; index < columnCount(); index++) {
+            size += column(index).widenedBytes();
+        }
+        return size;
+    }
+
+    public boolean isPacked() {
+        return bytes.get(ValueLayout.JAVA_BYTE, 0) == PACKED_VERSION;
     }
 
     public int rowCount() {
@@ -114,8 +135,17 @@ public final class ColumnBatch {
                 ? ColumnType.decimal(
                         bytes.get(ValueLayout.JAVA_BYTE, entry + 6), bytes.get(ValueLayout.JAVA_BYTE, entry + 7))
                 : PLAIN_TYPES[kind];
-        boolean hasNulls = bytes.get(ValueLayout.JAVA_BYTE, entry + 5) != 0;
-        return new ColumnVector(bytes, type, rowCount(), hasNulls, bytes.get(INT, entry + 8));
+        int flags = bytes.get(ValueLayout.JAVA_BYTE, entry + 5) & 0xFF;
+        // Version 1 may have any byte but zero for its nulls.
+        flags = isPacked() ? flags : Math.min(flags, 1);
+        return new ColumnVector(
+                bytes,
+                type,
+                rowCount(),
+                (flags & 1) != 0,
+                bytes.get(INT, entry + 8),
+                (flags >>> 1) - 1,
+                bytes.get(ValueLayout.JAVA_BYTE, entry + 7));
     }
 
     /** Brings the start of a column, if there is one at this index, into the cache. The result means nothing. */
@@ -132,7 +162,9 @@ public final class ColumnBatch {
     /** Names the first bytes of a column for {@link #touchSpan}. It reads only the header. */
     public long spanOf(int index, int maxBytes) {
         ColumnVector column = column(index);
-        long valueBytes = (long) Math.max(Integer.BYTES, column.type().widthBytes()) * column.rowCount();
+        long valueBytes = column.type().hasVariableLength()
+                ? (long) Integer.BYTES * column.rowCount()
+                : column.endOffset() - column.valuesOffset();
         long end = Math.min(Math.min(column.bodyOffset() + maxBytes, sizeBytes()), column.valuesOffset() + valueBytes);
         return column.bodyOffset() << 32 | end;
     }

@@ -180,7 +180,9 @@ public final class ColumnBuilder {
     public void addRows(ColumnVector source, int fromRow, int toRow) {
         if (widthBytes > 0 && source.type().equals(column.type())) {
             int first = rows;
-            addValues(source.bytes(), source.valuesOffset() + (long) fromRow * widthBytes, toRow - fromRow);
+            int start = claim((long) (toRow - fromRow) * widthBytes);
+            source.copyValues(fromRow, toRow - fromRow, values, start);
+            rows = first + toRow - fromRow;
             for (int row = fromRow; source.hasNulls() && row < toRow; row++) {
                 if (source.isNull(row)) {
                     nulls.set(first + row - fromRow);

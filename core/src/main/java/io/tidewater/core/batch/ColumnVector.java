@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -22,16 +23,33 @@ import org.jspecify.annotations.Nullable;
  * low 64 bits first.
  *
  * <p>Only this package knows where and how the values are stored. Others read one row at a time, or many with the {@code copy}
- * methods, which allocate nothing.
+ * methods. A packed column gives the same values as the raw one that it was made from, with zero for a null.
  */
 public final class ColumnVector {
+    /** So many rows of a packed column are widened at a time. */
+    private static final int BLOCK_ROWS = 256;
+
     private final MemorySegment bytes;
     private final ColumnType type;
     private final int rowCount;
     private final boolean hasNulls;
     private final long bodyOffset;
 
-    ColumnVector(MemorySegment bytes, ColumnType type, int rowCount, boolean hasNulls, long bodyOffset) {
+    /** Negative for a raw column. */
+    private final int packedWidth;
+
+    private final int exponent;
+
+    ColumnVector(
+            MemorySegment bytes,
+            ColumnType type,
+            int rowCount,
+            boolean hasNulls,
+            long bodyOffset,
+            int packedWidth,
+            int exponent) {
+        this.packedWidth = packedWidth;
+        this.exponent = exponent;
         this.bytes = bytes;
         this.type = type;
         this.rowCount = rowCount;
@@ -51,9 +69,56 @@ public final class ColumnVector {
         return hasNulls;
     }
 
-    /** The same bits, taken as another type of the same width. */
+    /** The same bits of a raw column, taken as another type of the same width. */
     public ColumnVector as(ColumnType other) {
-        return new ColumnVector(bytes, other, rowCount, hasNulls, bodyOffset);
+        if (isPacked()) {
+            throw new IllegalStateException("A packed column is decoded by its type");
+        }
+        return new ColumnVector(bytes, other, rowCount, hasNulls, bodyOffset, packedWidth, exponent);
+    }
+
+    public boolean isPacked() {
+        return packedWidth >= 0;
+    }
+
+    /** Null for a raw column. It bounds the values that are not null. */
+    public @Nullable Packing packing() {
+        return isPacked()
+                ? PackedValues.packing(
+                        bytes, valuesOffset(), type.kind(), packedWidth, Packing.isFloat(type.kind()) ? exponent : 0)
+                : null;
+    }
+
+    /** Of a packed column, copies {@code base + factor * distance} for some rows. A null's distance is 0. */
+    public void copyDistances(int fromRow, int count, long base, long factor, long[] into, int at) {
+        Objects.checkFromIndexSize(fromRow, count, isPacked() ? rowCount : 0);
+        long firstBit = 8 * (valuesOffset() + PackedValues.headBytes(type.kind())) + (fromRow + 1L) * packedWidth;
+        PackedValues.copy(bytes, firstBit, packedWidth, base, factor, into, at, at + count);
+    }
+
+    /** Among the copies of some rows, gives those of nulls this value. */
+    public void fillNulls(int fromRow, int count, long value, long[] into, int at) {
+        int toRow = fromRow + count;
+        for (int row = fromRow; hasNulls && row < toRow; row = (row | 63) + 1) {
+            long nulls = ~bytes.get(ColumnBatch.LONG, bodyOffset + 8L * (row >>> 6)) >>> row;
+            nulls &= toRow - row < 64 ? (1L << (toRow - row)) - 1 : -1;
+            for (; nulls != 0; nulls &= nulls - 1) {
+                into[at + row - fromRow + Long.numberOfTrailingZeros(nulls)] = value;
+            }
+        }
+    }
+
+    long endOffset() {
+        if (isPacked()) {
+            return valuesOffset() + PackedValues.sizeBytes(type.kind(), packedWidth, rowCount);
+        }
+        return type.hasVariableLength()
+                ? dataOffset() + startAt(rowCount)
+                : valuesOffset() + (long) rowCount * type.widthBytes();
+    }
+
+    long widenedBytes() {
+        return (isPacked() ? valuesOffset() + (long) rowCount * type.widthBytes() : endOffset()) - bodyOffset;
     }
 
     /** The whole batch. */
@@ -96,11 +161,15 @@ public final class ColumnVector {
     }
 
     public int intAt(int row) {
-        return bytes.get(ColumnBatch.INT, valuesOffset() + 4L * row);
+        return isPacked() ? (int) packedAt(row) : bytes.get(ColumnBatch.INT, valuesOffset() + 4L * row);
     }
 
     public long longAt(int row) {
-        return bytes.get(ColumnBatch.LONG, valuesOffset() + 8L * row);
+        return isPacked() ? packedAt(row) : bytes.get(ColumnBatch.LONG, valuesOffset() + 8L * row);
+    }
+
+    private long packedAt(int row) {
+        return isNull(row) ? 0 : PackedValues.wordAt(bytes, valuesOffset(), type.kind(), packedWidth, exponent, row);
     }
 
     /** The high half of a 16-byte value. */
@@ -178,24 +247,74 @@ public final class ColumnVector {
 
     /** Copies values of 8 bytes. */
     public void copyLongs(int fromRow, int count, long[] into, int at) {
-        MemorySegment.copy(bytes, ColumnBatch.LONG, valuesOffset() + 8L * fromRow, into, at, count);
+        if (isPacked()) {
+            unpack(fromRow, count, into, at);
+        } else {
+            MemorySegment.copy(bytes, ColumnBatch.LONG, valuesOffset() + 8L * fromRow, into, at, count);
+        }
+    }
+
+    /** Copies values of 8 bytes, or of 4 with their sign extended. The latter may pass through {@code spare}. */
+    public void copyWords(int fromRow, int count, long[] into, int at, int[] spare) {
+        if (isPacked() || type.widthBytes() == Long.BYTES) {
+            copyLongs(fromRow, count, into, at);
+            return;
+        }
+        copyInts(fromRow, count, spare);
+        for (int row = 0; row < count; row++) {
+            into[at + row] = spare[row];
+        }
+    }
+
+    private void unpack(int fromRow, int count, long[] into, int at) {
+        long head = valuesOffset();
+        long step = PackedValues.step(bytes, head, type.kind());
+        copyDistances(fromRow, count, bytes.get(ColumnBatch.LONG, head), step, into, at);
+        if (Packing.isFloat(type.kind())) {
+            Packing.toBits(type.kind(), exponent, into, at, at + count);
+        }
+        fillNulls(fromRow, count, 0, into, at);
+    }
+
+    private void unpack(int fromRow, int count, MemorySegment into, long at) {
+        long[] block = new long[Math.min(count, BLOCK_ROWS)];
+        for (int done = 0; done < count; done += BLOCK_ROWS) {
+            int rows = Math.min(BLOCK_ROWS, count - done);
+            unpack(fromRow + done, rows, block, 0);
+            if (type.widthBytes() == Long.BYTES) {
+                MemorySegment.copy(block, 0, into, ColumnBatch.LONG, at + 8L * done, rows);
+            } else {
+                long start = at + 4L * done;
+                for (int row = 0; row < rows; row++) {
+                    into.set(ColumnBatch.INT, start + 4L * row, (int) block[row]);
+                }
+            }
+        }
     }
 
     /** Copies values of 4 bytes to the array's start. */
     public void copyInts(int fromRow, int count, int[] into) {
+        if (isPacked()) {
+            for (int row = 0; row < count; row++) {
+                into[row] = intAt(fromRow + row);
+            }
+            return;
+        }
         MemorySegment.copy(bytes, ColumnBatch.INT, valuesOffset() + 4L * fromRow, into, 0, count);
     }
 
     /** Copies values of any fixed width, little-endian and end to end. */
     public void copyValues(int fromRow, int count, byte[] into, int at) {
-        int width = type.widthBytes();
-        MemorySegment.copy(
-                bytes, ValueLayout.JAVA_BYTE, valuesOffset() + (long) width * fromRow, into, at, width * count);
+        copyValues(fromRow, count, MemorySegment.ofArray(into), at);
     }
 
     public void copyValues(int fromRow, int count, MemorySegment into, long at) {
         long width = type.widthBytes();
-        MemorySegment.copy(bytes, valuesOffset() + width * fromRow, into, at, width * count);
+        if (isPacked()) {
+            unpack(fromRow, count, into, at);
+        } else {
+            MemorySegment.copy(bytes, valuesOffset() + width * fromRow, into, at, width * count);
+        }
     }
 
     /** Copies {@link #startAt} of some rows to the array's start. */
@@ -215,6 +334,11 @@ public final class ColumnVector {
     /** What {@code copyValues} gives for these rows, or else their data. It is only for reading, and need not be part of the batch. */
     public MemorySegment slice(int fromRow, int count) {
         long width = type.widthBytes();
+        if (isPacked()) {
+            MemorySegment copy = MemorySegment.ofArray(new byte[Math.toIntExact(width * count)]);
+            unpack(fromRow, count, copy, 0);
+            return copy;
+        }
         if (width > 0) {
             return bytes.asSlice(valuesOffset() + width * fromRow, width * count);
         }

@@ -202,7 +202,16 @@ public record WriteRequest(
         return with(producer, timeoutMillis, refusal);
     }
 
+    /** This write, with its rows as the log stores them. */
+    public WriteRequest holding(ColumnBatch stored) {
+        return with(producer, timeoutMillis, refusalIfNew, stored);
+    }
+
     private WriteRequest with(String name, int millis, @Nullable Problem refusal) {
+        return with(name, millis, refusal, batch);
+    }
+
+    private WriteRequest with(String name, int millis, @Nullable Problem refusal, ColumnBatch rows) {
         return new WriteRequest(
                 tableId,
                 partition,
@@ -212,7 +221,7 @@ public record WriteRequest(
                 incarnation,
                 level,
                 millis,
-                batch,
+                rows,
                 bookmark,
                 columns,
                 tableName,

@@ -9,6 +9,8 @@ import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Problem;
 import io.tidewater.core.batch.BatchIdentity;
+import io.tidewater.core.batch.BatchPacker;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.log.Batches;
 import io.tidewater.spi.log.HotBatch;
@@ -247,8 +249,9 @@ public final class Promises {
     private Write observe(History history, HotBatch batch) {
         Write write = writes.get((int) (Batches.value(batch, 0) / VALUES_PER_WRITE));
         long position = batch.firstPosition() + batch.toRow() - 1;
+        ColumnBatch stored = batch.batch().isPacked() ? BatchPacker.pack(write.batch) : write.batch;
         Invariant.TOKENS_NAME_THEIR_ROWS.require(
-                batch.batch().bytes().mismatch(write.batch.bytes()) == -1 && batch.rowCount() == write.batch.rowCount(),
+                batch.batch().bytes().mismatch(stored.bytes()) == -1 && batch.rowCount() == write.batch.rowCount(),
                 () -> write + " has changed");
         if (position > history.through) {
             Invariant.RETRIES_NEVER_DUPLICATE.require(write.position == 0, () -> write + " is there twice");

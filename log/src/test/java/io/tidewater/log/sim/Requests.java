@@ -10,6 +10,7 @@ import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.BatchIdentity;
+import io.tidewater.core.batch.BatchPacker;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
@@ -39,7 +40,17 @@ public final class Requests {
     private final World world;
     private final Scheduler scheduler;
 
+    /** Whether every other write is packed, so that a retry meets the other form, as it may around a raise of the level. */
+    private final boolean packs;
+
+    private int sent;
+
     public Requests(World world) {
+        this(world, false);
+    }
+
+    public Requests(World world, boolean packs) {
+        this.packs = packs;
         this.world = world;
         this.scheduler = world.scheduler;
     }
@@ -56,7 +67,8 @@ public final class Requests {
 
     public void write(SimNode node, Write write, WriteRequest request, Listener<WriteAck> listener) {
         Level level = request.level();
-        send(node, (log, call) -> log.append(request, BatchIdentity.of(write.batch), call), (Reply<WriteAck> reply) -> {
+        WriteRequest stored = packs && ++sent % 2 == 0 ? request.holding(BatchPacker.pack(request.batch())) : request;
+        send(node, (log, call) -> log.append(stored, BatchIdentity.of(write.batch), call), (Reply<WriteAck> reply) -> {
             if (reply.problem() == null) {
                 world.promises.acknowledged(write, level == Level.DURABLE ? Level.REPLICATED : level, reply.value());
             } else {

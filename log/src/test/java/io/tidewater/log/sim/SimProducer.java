@@ -35,7 +35,7 @@ public final class SimProducer {
     public SimProducer(World world, String name, int maxRows) {
         this.world = world;
         this.scheduler = world.scheduler;
-        this.requests = new Requests(world);
+        this.requests = new Requests(world, true);
         this.name = name;
         this.partition = requests.partitionOf(name);
         this.maxRows = maxRows;

@@ -55,7 +55,7 @@ final class InputFeed {
             }
             long rowsThatFit = (long) INPUT_CHUNK_BYTES
                     * piece.batch().rowCount()
-                    / piece.batch().sizeBytes();
+                    / piece.batch().widenedBytes();
             int count = Math.clamp(Math.min(rowsThatFit, mostRows), 1, piece.toRow() - nextRow);
             for (int index = 0; index < columns.size(); index++) {
                 source.copy(columns.get(index), piece, nextRow, count, builder.column(index));
