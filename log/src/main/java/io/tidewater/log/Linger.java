@@ -25,13 +25,16 @@ final class Linger {
      */
     private static final int SMALL_CLUSTER_NODES = 24;
 
+    /** The rates above are those of one node among so many. */
+    private static final int BASE_NODES = 3;
+
     private static final int CROWD_SENDERS = 32;
     private static final long CROWD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int SENDER_BITS = 14;
 
     /**
      * Senders that write this seldom hardly notice a round of twice the length, so rounds are doubled when there are
-     * many of them.
+     * many of them. That goes by the cluster's rate, since more nodes would otherwise run more rounds for the same writes.
      */
     private static final long SELDOM_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
 
@@ -42,7 +45,7 @@ final class Linger {
 
     private int writesThisTick;
     private long recentWrites;
-    private boolean largeCluster;
+    private int nodes = BASE_NODES;
     private boolean crowded;
     private long countedNanos;
 
@@ -53,7 +56,7 @@ final class Linger {
     }
 
     void setClusterSize(int nodes) {
-        largeCluster = nodes > SMALL_CLUSTER_NODES;
+        this.nodes = Math.max(BASE_NODES, nodes);
     }
 
     void noteWrite(int senderHash) {
@@ -83,8 +86,9 @@ final class Linger {
         int senders = recent.cardinality();
         long writeGapNanos = elapsedNanos / Math.max(1, recentWrites);
         long senderGapNanos = senders * writeGapNanos;
-        crowded = (largeCluster && senders >= CROWD_SENDERS)
-                || (senderGapNanos >= SELDOM_NANOS && writeGapNanos <= TICK_NANOS / MANY_WRITES_PER_TICK);
+        crowded = (nodes > SMALL_CLUSTER_NODES && senders >= CROWD_SENDERS)
+                || (senderGapNanos >= SELDOM_NANOS
+                        && writeGapNanos <= TICK_NANOS / MANY_WRITES_PER_TICK * nodes / BASE_NODES);
         recent.clear();
         recentWrites = 0;
     }

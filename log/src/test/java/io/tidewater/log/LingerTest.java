@@ -12,11 +12,14 @@ class LingerTest {
         "3, 330, 250, 4",
         "3, 3000, 300, 8",
         "3, 3000, 120, 2",
+        "3, 830, 72, 0.8",
+        "12, 830, 72, 8",
+        "12, 20, 72, 0.8",
         "300, 150, 14, 8",
         "300, 4, 14, 0"
     })
     void writesGatherWhenTheyAreManyOrComeFromACrowdInALargeCluster(
-            int nodes, int senders, int writesPerTick, long millis) {
+            int nodes, int senders, int writesPerTick, double millis) {
         Linger linger = new Linger(0, 4_000, 0);
         linger.setClusterSize(nodes);
         long nanos = 0;
@@ -27,6 +30,6 @@ class LingerTest {
             }
             nanos = linger.tick(tick * 20_000_000L);
         }
-        assertThat(nanos).isEqualTo(millis * 1_000_000);
+        assertThat(nanos).isEqualTo(Math.round(millis * 1_000_000));
     }
 }
