@@ -6,6 +6,7 @@ import io.tidewater.core.wire.Empty;
 import io.tidewater.derived.build.Derivation;
 import io.tidewater.derived.build.Handoff;
 import io.tidewater.derived.build.PieceMaintenance;
+import io.tidewater.derived.build.SliceMaker;
 import io.tidewater.derived.build.SurvivalChecker;
 import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.node.StageSettings;
@@ -128,6 +129,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
                 (question, _) -> CompletableFuture.completedFuture(
                         require(question.stage()).manifests().answer(question)));
         peers.serve(ManifestStore.EMPTIED, (stage, _) -> {
+            require(stage).reloadSoon();
             require(stage).refreshSoon();
             return CompletableFuture.completedFuture(Empty.VALUE);
         });
@@ -135,6 +137,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
                 Handoff.ASK,
                 (inquiry, _) -> CompletableFuture.completedFuture(new Handoff.Answer(
                         require(inquiry.stage()).state().giveHandoff(inquiry.epochs(), inquiry.asker()))));
+        peers.serve(SliceMaker.MAKE, (job, _) -> require(job.stage()).make(job));
         peers.serve(SurvivalChecker.ASK, (question, _) -> SurvivalChecker.answer(question, parts));
         new PieceServer(parts, this::require, shared.saved(), workers).serve();
         parts.hotTier().onProgress(tableId -> eachStage(tableId, Derivation::wake));
@@ -188,7 +191,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
                 if (!kept.containsValue(stage)) {
                     stage.close();
                     keepUnsavedRows(stage.id().tableId());
-                    workers.runSoon(() -> stage.state().manifest().pieces().forEach(shared.saved()::forget));
+                    workers.runSoon(() -> stage.state().manifest().allPieces().forEach(shared.saved()::forget));
                     sweeper.expectLateUploads();
                     dropped = true;
                 }

@@ -3,6 +3,7 @@ package io.tidewater.query;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.wire.Records;
 import io.tidewater.derived.node.StageDependencies;
+import io.tidewater.derived.store.Manifest;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.scan.engine.DuckEngine;
 import io.tidewater.spi.cluster.Member;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Views and indexes on several nodes with real sockets and DuckDB, over one table whose log and lake are a model. */
 final class StageCluster implements AutoCloseable {
@@ -84,6 +86,24 @@ final class StageCluster implements AutoCloseable {
         node.engine.close();
     }
 
+    /** Kills a node, and has the controller give each of its partitions to a successor. */
+    void crash(String id, Supplier<String> successor) {
+        kill(id);
+        table.setMember(id, Member.State.DOWN);
+        for (int partition = 0; partition < table.definition().partitionCount(); partition++) {
+            if (table.leader(partition).equals(id)) {
+                table.move(partition, successor.get());
+            }
+        }
+    }
+
+    /** As the store has it. */
+    Manifest manifest(long storageId) {
+        return store.get("derived/7/%x/manifest".formatted(storageId), Deadline.afterMillis(60_000))
+                .map(object -> Records.fromBytes(object.bytes(), Manifest.class))
+                .orElse(Manifest.empty(table.definition().partitionCount()));
+    }
+
     /** By partition, its leader's figure, or -1 if that is not running. */
     long[] watermarks(long stageId) {
         long[] positions = new long[table.definition().partitionCount()];
@@ -126,7 +146,18 @@ final class StageCluster implements AutoCloseable {
                             .filter(boundary ->
                                     Arrays.equals(boundary, table.cut().positions()))
                             .isPresent());
+            await(key + " has its layers made, and all nodes have heard so", () -> isMade(storageId));
         }
+    }
+
+    private boolean isMade(long storageId) {
+        return manifest(storageId).awaited().isEmpty()
+                && nodes.values().stream()
+                        .map(node -> node.derived
+                                .stages()
+                                .progress(table.definition().id(), storageId & 0xFFFF))
+                        .allMatch(progress ->
+                                progress == null || !progress.reason().contains("Backfilling"));
     }
 
     List<String> objects() {

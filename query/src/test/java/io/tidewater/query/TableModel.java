@@ -1,6 +1,7 @@
 package io.tidewater.query;
 
 import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.core.Build;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -13,6 +14,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
+import io.tidewater.scan.FileRange;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.ScanStatistics;
 import io.tidewater.scan.Scans;
@@ -23,7 +25,6 @@ import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.testing.ReadOnlyCluster;
 import io.tidewater.spi.cluster.Assignment;
-import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
@@ -48,6 +49,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -58,6 +60,7 @@ final class TableModel {
 
     final AtomicLong backfilledRows = new AtomicLong();
 
+    private final FileModel files = new FileModel();
     private final List<HotBatch> rows = new ArrayList<>();
     private final List<Assignment> assignments = new ArrayList<>();
     private final Map<String, Member> members = new HashMap<>();
@@ -79,6 +82,7 @@ final class TableModel {
 
     TableModel(TableDefinition definition, List<String> nodes) {
         this.definition = definition;
+        controller.setFeatureLevel(Build.STABLE_LEVEL);
         replicated = new long[definition.partitionCount()];
         durable = replicated.clone();
         evicted = replicated.clone();
@@ -110,9 +114,17 @@ final class TableModel {
 
     /** Makes all rows durable, and evicts those that already were. */
     void seal() {
-        evicted = durable;
-        durable = cut().positions();
+        synchronized (this) {
+            files.seal(slices(PositionRanges.between(durable, replicated)), definition);
+            evicted = durable;
+            durable = replicated.clone();
+        }
         versionListeners.forEach(listener -> listener.accept(definition.id()));
+    }
+
+    /** Merges all files into one for each day, as compaction does. */
+    synchronized void compact() {
+        files.rewriteByDay(slices(PositionRanges.upTo(durable)), definition);
     }
 
     /** Removes the durable rows before a time. */
@@ -147,6 +159,7 @@ final class TableModel {
         lost = lost.plus(PositionRanges.between(boundary, durable));
         durable = boundary;
         restore();
+        compact();
     }
 
     /** Loses one partition's rows that are not durable, as when all its replicas lose their disks. */
@@ -276,14 +289,23 @@ final class TableModel {
                 boolean isBackfill = Thread.currentThread().getName().startsWith("stage-backfill");
                 return run(engine, request, isBackfill ? backfilledRows : queriedRows, deadline);
             }
+
+            @Override
+            public Result scanHere(ScanRequest request, List<FileRange> parts, Deadline deadline) {
+                PositionRanges inFiles = files.rangesOf(parts);
+                ScanRequest narrowed = new ScanRequest(
+                        request.cut(), inFiles.intersect(request.only()), request.columns(), request.filters(), null);
+                return run(engine, narrowed, backfilledRows, deadline);
+            }
         };
     }
 
     private Scans.Result run(Engine engine, ScanRequest request, AtomicLong counter, Deadline deadline) {
-        if (floors.highestBeyond(
-                        request.cut().floors(),
-                        PositionRanges.upTo(request.cut().positions()))
-                != Floors.NO_TIME) {
+        if (!Thread.currentThread().getName().startsWith("stage-backfill-slice")
+                && floors.highestBeyond(
+                                request.cut().floors(),
+                                PositionRanges.upTo(request.cut().positions()))
+                        != Floors.NO_TIME) {
             throw new TidewaterException(ErrorCode.CUT_EXPIRED, "The cut has expired");
         }
         Input.TableRows input = (Input.TableRows) rowsAt(request.cut(), request.only(), request.columns());
@@ -333,7 +355,7 @@ final class TableModel {
         }
     }
 
-    private record Version(long version, long[] boundary, Floors floors) implements TableVersion {
+    private record Version(long version, long[] boundary, Floors floors, List<DataFile> files) implements TableVersion {
         @Override
         public int schemaVersion() {
             return 1;
@@ -341,7 +363,7 @@ final class TableModel {
 
         @Override
         public Stream<DataFile> files(List<ColumnFilter> filters, long[] after, Deadline deadline) {
-            return Stream.empty();
+            return files.stream();
         }
 
         @Override
@@ -352,7 +374,9 @@ final class TableModel {
         return new Catalog() {
             @Override
             public CompletableFuture<TableVersion> pin(long tableId, Deadline deadline) {
-                return CompletableFuture.completedFuture(new Version(1, durable, floors));
+                synchronized (TableModel.this) {
+                    return CompletableFuture.completedFuture(new Version(1, durable, floors, files.listed()));
+                }
             }
 
             @Override
@@ -372,6 +396,17 @@ final class TableModel {
             }
 
             @Override
+            public Map<Token.Mark, Long> lastRowsBefore(long tableId, List<Token.Mark> starts, Deadline deadline) {
+                return starts.stream()
+                        .filter(start -> start.position() <= durable[start.partition()])
+                        .collect(Collectors.toMap(
+                                start -> start,
+                                start -> slices(PositionRanges.of(start.partition(), 0, start.position())).stream()
+                                        .mapToLong(batch -> batch.firstPosition() + batch.toRow() - 1)
+                                        .reduce(Position.NONE, Math::max)));
+            }
+
+            @Override
             public void onVersion(LongConsumer listener) {
                 versionListeners.add(listener);
             }
@@ -383,7 +418,7 @@ final class TableModel {
         };
     }
 
-    Cluster cluster() {
+    ReadOnlyCluster cluster() {
         return controller;
     }
 }

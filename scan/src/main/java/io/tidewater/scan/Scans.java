@@ -2,6 +2,7 @@ package io.tidewater.scan;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.scan.engine.BatchStream;
+import java.util.List;
 
 /**
  * Reads tables. Any thread may call, and calls block. A stream ends in the exact answer or an error, and never gives a
@@ -19,6 +20,15 @@ public interface Scans {
 
     /** Spreads the work over the cluster. It has begun when this returns. */
     Result scan(ScanRequest request, Deadline deadline);
+
+    /**
+     * Reads just these parts of files, on this node. The caller keeps a version that has them pinned, and gives that version's floors.
+     *
+     * @param request it names its ranges
+     */
+    default Result scanHere(ScanRequest request, List<FileRange> parts, Deadline deadline) {
+        throw new UnsupportedOperationException();
+    }
 
     /** Scans that never fail with CUT_EXPIRED. Of the rows that retention has removed since their cut, they give those still stored. */
     default Scans withExpiredRows() {

@@ -13,17 +13,19 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fills the gaps that the {@link LiveBuilder} leaves, from the hot tier where it can and else from files. New rows do not
- * add to its work, so it ends however slow it is. A failing partition is singled out and tried again on its own, so it delays
+ * add to its work, so it ends however slow it is. History, and any other large gap, is left to the {@link Backfill}.
+ * A failing partition is singled out and tried again on its own, so it delays
  * no other. A view passes the rows on which its SQL fails, with pieces that name them as {@linkplain Piece#uncomputed uncomputed}.
  */
 final class CatchUp implements Task.Step {
@@ -43,6 +45,9 @@ final class CatchUp implements Task.Step {
 
         /** It is about to plan a read of files. Another node may have saved the pieces that seem to be missing. */
         void beforeReadingFiles();
+
+        /** Asks that these durable ranges become a layer. It returns false if the cluster's feature level has none. */
+        boolean leaveToBackfill(PositionRanges ranges);
     }
 
     private final DerivationState state;
@@ -63,9 +68,6 @@ final class CatchUp implements Task.Step {
 
     private volatile String progress = "";
 
-    /** Partitions whose new rows are left alone for now, since too many pieces are waiting behind their gaps. */
-    private volatile Set<Integer> parked = Set.of();
-
     CatchUp(DerivationState state, PieceMaker maker, HistoricalRows history, PieceKind kind, Listener listener) {
         this.state = state;
         this.maker = maker;
@@ -78,7 +80,7 @@ final class CatchUp implements Task.Step {
 
     /** A piece cannot be saved until the gaps before it are filled. Any thread may call. */
     boolean wantsNewRows(int partition) {
-        return !failures.has(partition) && !parked.contains(partition);
+        return !failures.has(partition);
     }
 
     /** Why there are gaps, or empty if there are none. Any thread may call. */
@@ -92,7 +94,6 @@ final class CatchUp implements Task.Step {
         failures.keepOnly(partitionsOf(state.gaps()));
         if (dueGaps().isEmpty()) {
             backlog = CatchUpRanges.EMPTY;
-            parked = Set.of();
             doneRows = 0;
             progress = "";
             return failures.reason().isEmpty() ? Task.SLEEP : POLL_MILLIS;
@@ -100,11 +101,8 @@ final class CatchUp implements Task.Step {
         if (!restUntil.hasPassed()) {
             return restUntil.remainingMillis();
         }
-        List<UnsavedChain.Link> links = state.links();
         long readyBytes = UnsavedChain.sizeBytes(
-                UnsavedChain.followingOn(links, state.manifest().boundary()));
-        boolean isCrowded = UnsavedChain.sizeBytes(links) - readyBytes > limits.fullBytes();
-        parked = isCrowded ? partitionsOf(backlog.ranges()) : Set.of();
+                UnsavedChain.followingOn(state.links(), state.manifest().boundary()));
         Piece hot = buildFromHotTier();
         if (hot != null) {
             doneRows += CatchUpRanges.rowsAtLeast(hot.ranges());
@@ -132,8 +130,12 @@ final class CatchUp implements Task.Step {
     private void fillFromFiles() throws IOException {
         if (!unplanned().isEmpty()) {
             listener.beforeReadingFiles();
-            PositionRanges unplanned = unplanned();
-            backlog = backlog.plus(history.survey(unplanned));
+            CatchUpRanges found = history.measure(unplanned());
+            PositionRanges large = worthALayer(found);
+            if (!large.isEmpty() && listener.leaveToBackfill(large)) {
+                return;
+            }
+            backlog = backlog.plus(found);
         }
         noteProgress(backlog.rowCount());
         if (!backlog.ranges().isEmpty()) {
@@ -145,6 +147,29 @@ final class CatchUp implements Task.Step {
         }
     }
 
+    /** Every file has rows of many partitions. So the history of all of them is left together, whoever leads them, and is read once. */
+    private PositionRanges worthALayer(CatchUpRanges gaps) {
+        long[] boundary = state.manifest().boundary();
+        long[] durable = history.durable();
+        if (durable == null) {
+            return PositionRanges.EMPTY;
+        }
+        PositionRanges unsaved = PositionRanges.between(boundary, Arrays.copyOf(durable, boundary.length));
+        PositionRanges own = gaps.ranges().intersect(unsaved);
+        IntPredicate isNew = partition -> boundary[partition] == Position.NONE;
+        PositionRanges first = gaps.only(own.onlyPartitions(isNew)).rowCount() > 0
+                ? unsaved.onlyPartitions(isNew)
+                : PositionRanges.EMPTY;
+        PositionRanges.Builder adjoining = new PositionRanges.Builder();
+        for (int range = 0; range < own.size(); range++) {
+            if (own.after(range) == boundary[own.partition(range)]) {
+                adjoining.add(own.partition(range), own.after(range), own.through(range));
+            }
+        }
+        PositionRanges later = adjoining.build().minus(first);
+        return gaps.only(later).rowCount() > limits.backfillStepRows() ? first.plus(later) : first;
+    }
+
     private void noteProgress(long leftRows) {
         progress = String.format(Locale.ROOT, ": %,d of %,d rows done on this node", doneRows, doneRows + leftRows);
     }
@@ -154,7 +179,7 @@ final class CatchUp implements Task.Step {
         return state.gapsToFill().onlyPartitions(partition -> failures.isDue(partition, now));
     }
 
-    /** It first forgets the backlog of each partition that has moved, or whose gap has changed, since it was surveyed. */
+    /** It first forgets the backlog of each partition that has moved, or whose gap has changed, since it was measured. */
     private PositionRanges unplanned() {
         PositionRanges gaps = dueGaps();
         Set<Integer> stale = partitionsOf(backlog.ranges().minus(gaps));

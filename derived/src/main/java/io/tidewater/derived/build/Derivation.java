@@ -10,6 +10,7 @@ import io.tidewater.derived.node.StageThreads;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceKind;
 import io.tidewater.derived.store.Edit;
+import io.tidewater.derived.store.Layer;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.ManifestStore;
 import io.tidewater.derived.store.PieceCollector;
@@ -23,8 +24,11 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -67,8 +71,14 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private final Runnable onSaved;
     private final CatchUp catchUp;
     private final PieceMaintenance maintenance;
+    private final Backfill backfill;
+    private final SliceMaker sliceMaker;
     private final LongAdder catchUps;
     private final LongAdder waits;
+
+    /** How far pieces have ever covered the partition of the table's edits. */
+    private final AtomicLong editsReached = new AtomicLong();
+
     private final long deleteAfterMillis;
 
     private final Task loading;
@@ -82,8 +92,11 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private final Task saving;
     private final Task merging;
     private final Task collecting;
+    private final Task backfilling;
+    private final Threads slicing;
 
     private volatile boolean isCommitter;
+    private volatile boolean isClosed;
     private volatile long restMillis;
     private volatile OwnPieces ownPieces = new OwnPieces(0, List.of());
     private volatile List<Handoff> heardHandoffs = List.of();
@@ -124,8 +137,16 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         this.catchUp = new CatchUp(state, maker, history, kind, this);
         LiveBuilder live = new LiveBuilder(marks, state, maker, catchUp, piece -> append(piece, false), this::noteGaps);
         this.maintenance = new PieceMaintenance(id, kind, shared, state, maker, history, this::commit);
+        this.slicing = workers.slicing;
+        this.sliceMaker = new SliceMaker(kind, maker, shared, () -> isClosed);
+        this.backfill = new Backfill(this, maker, shared, new SliceWorkers(parts, workers));
         PieceCollector collector = new PieceCollector(
-                id, new StageObjects(parts.store()), state::manifest, this::commit, deleteAfterMillis);
+                id,
+                new StageObjects(parts.store()),
+                state::manifest,
+                this::commit,
+                backfill::oldestKeyVersion,
+                deleteAfterMillis);
 
         this.name = binding.stageName();
         long stepMillis = parts.node().settings().get(StageSettings.STEP);
@@ -144,6 +165,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         this.marking = task("Marking a step of", workers.marking, this::mark).atMostEvery(stepMillis);
         this.following = task("Updating", workers.following, live);
         this.catchingUp = task("Backfilling", workers.backfilling, this::fillGaps);
+        this.backfilling = task("Making the history of", workers.waiting, backfill);
         this.shortening = task("Merging new pieces of", workers.shortening, maintenance::shortenChain)
                 .atMostEvery(upkeepMillis);
         this.saving = task("Saving", workers.waiting, this::save).atMostEvery(upkeepMillis);
@@ -171,6 +193,19 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
 
     public DerivationState state() {
         return state;
+    }
+
+    /** Whether this node is to make and fold its layers. */
+    boolean isCommitter() {
+        return isCommitter && !isClosed;
+    }
+
+    public CompletableFuture<SliceMaker.Made> make(SliceMaker.Job job) {
+        return slicing.supply(() -> sliceMaker.make(job));
+    }
+
+    void layersChanged() {
+        backfilling.wake();
     }
 
     public TableDefinition table() {
@@ -295,6 +330,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         }
         proving.wake();
         saving.wake();
+        layersChanged();
         marking.wake();
     }
 
@@ -303,6 +339,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         refreshing.wakeAfter(restMillis);
         saving.wake();
         merging.wake();
+        layersChanged();
     }
 
     public DerivedStages.Progress progress() {
@@ -313,13 +350,26 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
                 positions[partition] = Math.min(positions[partition], replicated[partition]);
             }
         }
+        Manifest manifest = state.manifest();
+        long[] durable = parts.catalog().knownBoundary(id.tableId());
+        if (durable != null && durable.length > positions.length) {
+            int edits = positions.length;
+            PositionRanges awaited = manifest.awaited().onlyPartitions(partition -> partition == edits);
+            positions = Arrays.copyOf(positions, edits + 1);
+            positions[edits] = editsReached.accumulateAndGet(
+                    awaited.isEmpty() ? manifest.end(edits) : awaited.after(0), Math::max);
+        }
         String reason = Stream.of(
                         state.isLoaded() ? "" : ("Loading its saved pieces. " + loading.error()).strip(),
                         following.error(),
+                        Backfill.progressOf(manifest),
+                        backfill.failure(),
+                        backfilling.error(),
                         catchUp.reason(),
                         catchingUp.error(),
                         saving.error())
                 .filter(part -> !part.isEmpty())
+                .distinct()
                 .collect(Collectors.joining("; "));
         return new DerivedStages.Progress(positions, reason);
     }
@@ -327,6 +377,10 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     void learn(Manifest manifest) {
         if (state.learn(manifest)) {
             merging.wake();
+            layersChanged();
+            if (!manifest.awaited().isEmpty()) {
+                refreshing.wakeAfter(restMillis);
+            }
             onSaved.run();
             coverChanged();
         }
@@ -359,9 +413,11 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private long refresh() {
         reloadManifest();
         long[] durable = parts.catalog().knownBoundary(id.tableId());
+        Manifest manifest = state.manifest();
         PositionRanges unsaved = durable == null
                 ? PositionRanges.EMPTY
-                : PositionRanges.between(state.manifest().boundary(), durable);
+                : PositionRanges.upTo(durable)
+                        .minus(PositionRanges.upTo(manifest.ends()).minus(manifest.awaited()));
         TablePlacement placement = parts.cluster().state().tables().get(id.tableId());
         restMillis = placement != null && isSpare(placement) ? SPARE_REFRESH_MILLIS : 0;
         return unsaved.isEmpty()
@@ -438,6 +494,15 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         reloadManifest();
     }
 
+    @Override
+    public boolean leaveToBackfill(PositionRanges ranges) {
+        if (parts.cluster().featureLevel() < Layer.FEATURE_LEVEL) {
+            return false;
+        }
+        commit(new Edit.Skip(ranges, System.currentTimeMillis()));
+        return true;
+    }
+
     /** There are new rows. */
     public void wake() {
         marking.wake();
@@ -445,7 +510,9 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
 
     @Override
     public void close() {
+        isClosed = true;
         List.of(
+                        backfilling,
                         loading,
                         refreshing,
                         handoffPolling,

@@ -53,6 +53,7 @@ public final class DerivationState {
     private long[] passed;
 
     // These follow from the rest.
+    private PositionRanges awaited = PositionRanges.EMPTY;
     private PositionRanges vacant = PositionRanges.EMPTY;
     private PositionRanges gaps = PositionRanges.EMPTY;
     private List<Handoff> handoffs = List.of();
@@ -100,7 +101,7 @@ public final class DerivationState {
     /** Takes replicated positions, and returns whether the watermark has risen. */
     synchronized boolean noteBatchEnds(long[] replicated) {
         whole.noteEnds(replicated);
-        return whole.advanceTo(reached);
+        return advanceWatermark();
     }
 
     /** The pieces may be closed at any moment: to read them, see {@link #retain}. */
@@ -119,6 +120,7 @@ public final class DerivationState {
         }
         loaded = true;
         manifest = heard;
+        awaited = heard.awaited();
         led.onSaved(heard.boundary());
         changed(chain.rebase(heard.boundary()));
         return true;
@@ -402,13 +404,22 @@ public final class DerivationState {
                 reached[partition] = Math.max(reached[partition], vacant.after(range));
             }
         }
-        whole.advanceTo(reached);
+        advanceWatermark();
         PositionRanges given = foreign(chain.held());
         handoffs = given.isEmpty()
                 ? taken
                 : Stream.concat(Stream.of(new Handoff(self, given)), taken.stream())
                         .toList();
         findGaps();
+    }
+
+    /** The watermark does not pass a layer that has yet to be made. */
+    private boolean advanceWatermark() {
+        long[] made = awaited.isEmpty() ? reached : reached.clone();
+        for (int range = 0; range < awaited.size() && awaited.partition(range) < made.length; range++) {
+            made[awaited.partition(range)] = Math.min(made[awaited.partition(range)], awaited.after(range));
+        }
+        return whole.advanceTo(made);
     }
 
     private void findGaps() {

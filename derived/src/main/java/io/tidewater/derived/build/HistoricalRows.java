@@ -5,23 +5,19 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
-import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.core.schema.Column;
+import io.tidewater.core.Token;
 import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceKind;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.engine.BatchStream;
-import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the rows of partitions that this node leads from whichever tier has them. Files hold every node's rows, so the nodes
@@ -29,11 +25,6 @@ import java.util.stream.IntStream;
  */
 final class HistoricalRows {
     private static final long CATALOG_MILLIS = 5_000;
-    private static final String RUNS = """
-            SELECT _partition, min(_position) AS low, max(_position) AS high
-            FROM raw GROUP BY _partition, _position >> 32""";
-    private static final String JOINED_RUNS = """
-            SELECT _partition, min(low) - 1, max(high) FROM runs GROUP BY _partition, low >> 32 ORDER BY 1, 2""";
 
     private final PieceKind kind;
     private final PieceMaker maker;
@@ -45,49 +36,49 @@ final class HistoricalRows {
         this.parts = parts;
     }
 
-    /** @param ranges one for each partition. Within one epoch, every position is a row */
-    CatchUpRanges survey(PositionRanges ranges) {
-        Set<Integer> spanning = IntStream.range(0, ranges.size())
-                .filter(range -> Position.epoch(ranges.after(range)) != Position.epoch(ranges.through(range)))
-                .mapToObj(ranges::partition)
-                .collect(Collectors.toSet());
-        PositionRanges unknown = ranges.onlyPartitions(spanning::contains);
-        return new CatchUpRanges(
-                ranges, unknown.isEmpty() ? ranges : ranges.minus(unknown).plus(findRows(unknown)));
-    }
-
-    /** From the first to the last row of each epoch. */
-    private PositionRanges findRows(PositionRanges ranges) {
-        TableDefinition table = maker.table();
-        ScanRequest request = new ScanRequest(
-                cutThrough(ranges, table),
-                ranges,
-                List.of(Column.PARTITION, Column.POSITION),
-                List.of(),
-                new ScanRequest.Fragment("raw", EngineStatement.of(RUNS)));
-        Deadline deadline = PieceMaker.workDeadline();
-        PositionRanges.Builder rows = new PositionRanges.Builder();
-        try (BatchStream runs = parts.scans().scan(request, deadline)) {
-            EngineStatement joined =
-                    new EngineStatement(JOINED_RUNS, List.of(), Map.of("runs", new Input.Stream(runs)));
-            for (ColumnBatch batch : parts.engine().run(joined, deadline).drain()) {
-                for (int row = 0; row < batch.rowCount(); row++) {
-                    rows.add(
-                            batch.column(0).intAt(row),
-                            batch.column(1).longAt(row),
-                            batch.column(2).longAt(row));
+    /**
+     * Asks the catalog where each closed epoch's rows end. Within one epoch, every position is a row.
+     *
+     * @param ranges one for each partition
+     */
+    CatchUpRanges measure(PositionRanges ranges) {
+        long tableId = maker.table().id();
+        PositionRanges rows = PositionRanges.EMPTY;
+        for (PositionRanges left = ranges; !left.isEmpty(); ) {
+            List<Token.Mark> starts = new ArrayList<>();
+            PositionRanges.Builder lastEpochs = new PositionRanges.Builder();
+            for (int range = 0; range < left.size(); range++) {
+                long start = Position.of(Position.epoch(left.through(range)), 0);
+                lastEpochs.add(left.partition(range), Math.max(start, left.after(range)), left.through(range));
+                if (start > left.after(range)) {
+                    starts.add(new Token.Mark(tableId, left.partition(range), start));
                 }
             }
+            rows = rows.plus(lastEpochs.build());
+            long[] lastRows = new long[maker.table().partitionCount()];
+            if (!starts.isEmpty()) {
+                // The rows before a start record that is not yet durable stay uncounted, which only makes a step
+                // larger.
+                parts.catalog()
+                        .lastRowsBefore(tableId, starts, Deadline.afterMillis(CATALOG_MILLIS))
+                        .forEach((start, row) -> lastRows[start.partition()] = row);
+            }
+            left = left.intersect(PositionRanges.upTo(lastRows));
         }
-        return rows.build();
+        return new CatchUpRanges(ranges, rows);
+    }
+
+    /** By partition, how far this node knows the rows to be durable, or null. */
+    long @Nullable [] durable() {
+        return parts.catalog().knownBoundary(maker.table().id());
     }
 
     Piece build(PositionRanges ranges) throws IOException {
         TableDefinition table = maker.table();
-        Cut cut = cutThrough(ranges, table);
+        Cut cut = cutThrough(ranges, table, floors(table.id()));
         ScanRequest request = new ScanRequest(cut, ranges, kind.inputColumns(table), List.of(), null);
         try (BatchStream rows = parts.scans().scan(request, PieceMaker.workDeadline())) {
-            return maker.build(new Input.Stream(rows), ranges, cut.floors().highest(), table);
+            return maker.build(new Input.Stream(rows), ranges, cut.floors().highest(), table, false);
         }
     }
 
@@ -99,11 +90,11 @@ final class HistoricalRows {
         }
     }
 
-    private Cut cutThrough(PositionRanges ranges, TableDefinition table) {
-        long[] positions = new long[table.partitionCount()];
+    static Cut cutThrough(PositionRanges ranges, TableDefinition table, Floors floors) {
+        long[] positions = new long[Math.max(table.partitionCount(), ranges.partition(ranges.size() - 1) + 1)];
         for (int range = 0; range < ranges.size(); range++) {
             positions[ranges.partition(range)] = ranges.through(range);
         }
-        return new Cut(table.id(), positions, table.schema().version(), floors(table.id()));
+        return new Cut(table.id(), positions, table.schema().version(), floors);
     }
 }

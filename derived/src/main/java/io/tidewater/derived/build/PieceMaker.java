@@ -68,7 +68,7 @@ public final class PieceMaker {
             HotStep step =
                     HotStep.first(hot, columns, MAX_GROWTH * kind.limits().liveStepBytes());
             Input rows = step.batches().isEmpty() ? null : new Input.TableRows(columns, step.batches(), List.of());
-            return step.ranges().isEmpty() ? null : build(rows, step.ranges(), Floors.NO_TIME, table);
+            return step.ranges().isEmpty() ? null : build(rows, step.ranges(), Floors.NO_TIME, table, false);
         } catch (TidewaterException e) {
             if (e.code().isTransient()) {
                 throw e;
@@ -78,9 +78,10 @@ public final class PieceMaker {
     }
 
     /** @param rows all those in the ranges, apart from any below the floor; null if there are none */
-    Piece build(@Nullable Input rows, PositionRanges ranges, long floorMicros, TableDefinition table)
+    Piece build(
+            @Nullable Input rows, PositionRanges ranges, long floorMicros, TableDefinition table, boolean isForStore)
             throws IOException {
-        try (PieceWriter out = writer(table, false)) {
+        try (PieceWriter out = writer(table, isForStore)) {
             if (rows != null) {
                 kind.build(rows, table, out, workDeadline());
             }

@@ -28,6 +28,11 @@ public final class StageThreads implements AutoCloseable {
     public final Threads shortening;
     public final Threads backfilling;
 
+    /** Makes and folds the slices of layers, for the tables' committers. */
+    public final Threads slicing;
+
+    public final int slicingCount;
+
     /** These two only merge, for tasks that do their waiting elsewhere. */
     public final Threads saving;
 
@@ -49,6 +54,8 @@ public final class StageThreads implements AutoCloseable {
         this.following = Threads.platform("stage-step", Math.max(4, node.cores() / 2));
         this.shortening = Threads.platform("stage-chain", Math.max(2, quarter));
         this.backfilling = Threads.platform("stage-backfill", Math.max(2, quarter));
+        this.slicingCount = Math.max(1, quarter);
+        this.slicing = Threads.platform("stage-backfill-slice", slicingCount);
         this.saving = Threads.platform("stage-save", Math.max(2, quarter));
         this.merging = Threads.platform("stage-merge", Math.max(1, quarter));
     }
@@ -75,7 +82,7 @@ public final class StageThreads implements AutoCloseable {
     @Override
     public void close() {
         pool.shutdownNow();
-        List.of(marking, following, shortening, saving, backfilling, merging, waiting)
+        List.of(marking, following, shortening, saving, backfilling, slicing, merging, waiting)
                 .forEach(Threads::close);
         try {
             pool.awaitTermination(10, TimeUnit.SECONDS);

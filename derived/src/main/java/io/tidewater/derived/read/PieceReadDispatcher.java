@@ -14,6 +14,7 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.Peers;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,7 @@ final class PieceReadDispatcher {
     private final Peers peers;
     private final StageId stage;
     private final Cut cut;
+    private final long[] ends;
     private long @Nullable [] limit;
     private final PieceSelection selection;
     private final Set<String> failed;
@@ -66,7 +68,9 @@ final class PieceReadDispatcher {
         this.peers = parts.node().peers();
         this.stage = stage;
         this.cut = cut;
-        this.limit = cut.covers(manifest.boundary()) ? null : cut.positions();
+        // A piece of a layer may have rows of edits, for which an earlier cut has no position.
+        this.ends = Arrays.copyOf(cut.positions(), Math.max(cut.positions().length, manifest.ends().length));
+        this.limit = PositionRanges.upTo(manifest.ends()).liesWithin(ends) ? null : ends;
         this.selection = selection;
         this.failed = failed;
         this.deadline = deadline;
@@ -88,13 +92,15 @@ final class PieceReadDispatcher {
             if (!handedOff.isEmpty() && running.contains(handoff.holder())) {
                 byNode.merge(handoff.holder(), handedOff, PositionRanges::plus);
                 rest = rest.minus(handedOff);
-                limit = cut.positions();
+                limit = ends;
             }
         }
         Map<String, PositionRanges.Builder> led = new HashMap<>();
         PositionRanges.Builder unassigned = new PositionRanges.Builder();
         for (int range = 0; range < rest.size(); range++) {
-            String leader = table.leader(rest.partition(range));
+            // Nobody leads the partition of edits.
+            String leader =
+                    rest.partition(range) < table.assignments().size() ? table.leader(rest.partition(range)) : "";
             (running.contains(leader) ? led.computeIfAbsent(leader, _ -> new PositionRanges.Builder()) : unassigned)
                     .add(rest.partition(range), rest.after(range), rest.through(range));
         }

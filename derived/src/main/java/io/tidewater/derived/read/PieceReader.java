@@ -12,6 +12,7 @@ import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.piece.PieceKind;
 import io.tidewater.derived.piece.PieceSelection;
 import io.tidewater.derived.piece.RangeFilter;
+import io.tidewater.derived.store.Days;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.StageId;
 import io.tidewater.scan.engine.BatchStream;
@@ -43,8 +44,15 @@ public final class PieceReader {
         BatchStream open(PositionRanges uncovered);
     }
 
+    /** Computes what pieces would give of the rows of some ranges in some days. Like them, it leaves out what lies before the floor. */
+    public interface Unmade {
+        @Nullable
+        BatchStream open(PositionRanges ranges, Days days);
+    }
+
     /** @param columns those of the rows that the nodes send, as SQL should see them */
-    public record Request(long storageId, Cut cut, PieceSelection selection, List<ResultColumn> columns, Rest rest) {}
+    public record Request(
+            long storageId, Cut cut, PieceSelection selection, List<ResultColumn> columns, Rest rest, Unmade unmade) {}
 
     private final StageDependencies parts;
     private final Function<StageId, @Nullable Derivation> stages;
@@ -95,18 +103,22 @@ public final class PieceReader {
     /** Null if it should be planned again. */
     private @Nullable BatchStream attempt(
             Request request, Derivation stage, Manifest manifest, long version, Set<String> failed, Deadline deadline) {
-        PositionRanges tail = PositionRanges.between(manifest.boundary(), request.cut.positions());
+        long[] positions = request.cut.positions();
+        PositionRanges tail = PositionRanges.upTo(positions).minus(PositionRanges.upTo(manifest.ends()));
         // If no row of a piece is wanted, then nothing made from a part of its ranges is wanted either.
         RangeFilter rangeFilter = new RangeFilter(request.selection);
-        List<Manifest.Entry> saved = manifest.pieces().stream()
-                .filter(piece -> rangeFilter.mayMatch(piece.bounds()))
+        LayerCover layers = LayerCover.of(manifest, positions, rangeFilter, request.selection.search() != null);
+        List<Manifest.Entry> saved = Stream.concat(
+                        layers.pieces().stream(),
+                        manifest.pieces().stream().filter(piece -> rangeFilter.mayMatch(piece.bounds())))
                 .toList();
+        Rest rest = layers.unmade().isEmpty() ? request.rest : uncovered -> withUnmade(request, uncovered, layers);
         PieceReadDispatcher dispatcher =
                 new PieceReadDispatcher(parts, stage.id(), manifest, request.cut, request.selection, failed, deadline);
         List<Handoff> handoffs = stage.heardHandoffs();
         PieceReadDispatcher.Tails tails = dispatcher.divide(tail, handoffs);
         List<PieceReadDispatcher.Asked> all = dispatcher.ask(tails, saved, version);
-        PieceRows rows = new PieceRows(request.columns, dispatcher, tails.unassigned(), request.rest, heldBack);
+        PieceRows rows = new PieceRows(request.columns, dispatcher, tails.unassigned(), rest, heldBack);
         all.forEach(asked -> rows.add(asked.node(), asked.share(), asked.firstPage()));
         boolean holds = false;
         try {
@@ -124,6 +136,12 @@ public final class PieceReader {
                 rows.close();
             }
         }
+    }
+
+    private static BatchStream withUnmade(Request request, PositionRanges uncovered, LayerCover layers) {
+        Concatenation rows = new Concatenation(request.columns).add(() -> request.rest.open(uncovered));
+        layers.unmade().forEach(part -> rows.add(() -> request.unmade.open(part.ranges(), part.days())));
+        return rows;
     }
 
     /** Waits for every first reply. A plan that is stale, or whose saved pieces may be lost, is dropped before any row is out. */

@@ -6,6 +6,7 @@ import io.tidewater.derived.build.Derivation;
 import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.piece.PieceSelection;
 import io.tidewater.derived.piece.RangeFilter;
+import io.tidewater.derived.store.Layer;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.PieceOwners;
 import io.tidewater.derived.store.SavedPieces;
@@ -90,6 +91,7 @@ public final class PieceRoute implements ReadSource<PieceRoute.Shape, Manifest.E
         }
         Manifest manifest = stage.state().manifest();
         return manifest.floorMicros() > first.shape().floorMicros()
+                        || !manifest.allLayers().stream().allMatch(Layer::made)
                 ? null
                 : new Saved(manifest, first.shape().selection(), parts);
     }
@@ -164,9 +166,10 @@ public final class PieceRoute implements ReadSource<PieceRoute.Shape, Manifest.E
         @Override
         public List<Manifest.Entry> splitsFor(ReadParameters parameters) {
             RangeFilter rangeFilter = new RangeFilter(with(selection, parameters));
-            return manifest.pieces().reversed().stream()
+            return manifest.allPieces()
                     .filter(piece -> rangeFilter.mayMatch(piece.bounds()))
-                    .toList();
+                    .toList()
+                    .reversed();
         }
 
         /** Null if a node would get more than one thread should search. */

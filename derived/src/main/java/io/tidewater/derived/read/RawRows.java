@@ -6,16 +6,20 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.derived.node.StageDependencies;
+import io.tidewater.derived.store.Days;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.ResumedStream;
+import io.tidewater.scan.task.ExactFilters;
 import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Computes from a table's own rows what pieces do not cover. Any thread may call, and calls block. */
@@ -42,8 +46,46 @@ public final class RawRows {
                 .counter("piece_read_scans_total", "Reads of views and search indexes that had to scan the table");
     }
 
-    /** @param columns what the statement reads, of the rows that the filters do not rule out */
-    public record Work(EngineStatement statement, List<Column> columns, List<ColumnFilter> filters) {}
+    /**
+     * @param columns what the statement reads, of the rows that the filters do not rule out
+     * @param exactly what it changes in the scan, so that the statement meets no other rows
+     */
+    public record Work(
+            EngineStatement statement,
+            List<Column> columns,
+            List<ColumnFilter> filters,
+            UnaryOperator<ScanRequest> exactly) {
+
+        public Work(EngineStatement statement, List<Column> columns, List<ColumnFilter> filters) {
+            this(statement, columns, filters, UnaryOperator.identity());
+        }
+
+        /** A read passes over the DELETEs and ERASEs that its filters rule out, and a view's SQL may fail on their rows. */
+        public Work avoidingDeadRows(TableDefinition table) {
+            return table.isAppendOnly() && !table.isErasing()
+                    ? this
+                    : new Work(statement, columns, filters, scan -> ExactFilters.apply(scan, filters, null, true));
+        }
+
+        /** The same for exactly the rows in some days, as none, one or two works. */
+        public List<Work> within(Days days, TableDefinition table) {
+            Column time = table.timeColumn().orElse(null);
+            if (time == null || days.equals(Days.ALL)) {
+                return List.of(this);
+            }
+            return days.filtersOn(time).stream()
+                    .filter(own -> filters.stream()
+                            .noneMatch(other -> own.onlyNulls()
+                                    ? other.fieldId() == own.fieldId() && !other.onlyNulls()
+                                    : own.excludes(other)))
+                    .map(own -> new Work(
+                            statement,
+                            columns,
+                            Stream.concat(filters.stream(), Stream.of(own)).toList(),
+                            scan -> ExactFilters.apply(exactly.apply(scan), List.of(own), time, false)))
+                    .toList();
+        }
+    }
 
     /**
      * Runs a statement on disjoint sets of the rows in the ranges, and gives its results one after another.
@@ -55,7 +97,8 @@ public final class RawRows {
     private BatchStream compute(Work work, Cut cut, PositionRanges ranges, boolean yields, Deadline deadline) {
         scanCount.increment();
         ScanRequest.Fragment fragment = new ScanRequest.Fragment(INPUT, work.statement, null, false, null, yields, 0);
-        return scans.scan(new ScanRequest(cut, ranges, work.columns, work.filters, fragment), deadline);
+        return scans.scan(
+                work.exactly.apply(new ScanRequest(cut, ranges, work.columns, work.filters, fragment)), deadline);
     }
 
     /**

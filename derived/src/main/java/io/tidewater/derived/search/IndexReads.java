@@ -14,6 +14,7 @@ import io.tidewater.derived.read.OldRows;
 import io.tidewater.derived.read.PieceReader;
 import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.derived.read.RawRows;
+import io.tidewater.derived.store.Days;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.batch.ReadRequest;
 import io.tidewater.scan.engine.BatchStream;
@@ -21,6 +22,7 @@ import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
+import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.sql.extension.Searches;
 import io.tidewater.sql.plan.Read;
 import java.util.List;
@@ -86,7 +88,13 @@ public final class IndexReads implements Searches {
         }
         PieceReader.Rest tested = uncovered -> rest(read, null, read.cut(), uncovered, deadline);
         long storageId = IndexKind.storageId(read.index());
-        PieceReader.Request hits = new PieceReader.Request(storageId, read.cut(), selection, hitColumns, tested);
+        PieceReader.Request hits = new PieceReader.Request(
+                storageId,
+                read.cut(),
+                selection,
+                hitColumns,
+                tested,
+                (ranges, days) -> unmade(read, ranges, days, deadline));
         if (summary == null) {
             return pieces.read(hits, deadline);
         }
@@ -95,7 +103,22 @@ public final class IndexReads implements Searches {
         }
         PieceReader.Rest summed = uncovered -> rest(read, summary, read.cut(), uncovered, deadline);
         List<ResultColumn> columns = Results.columnsOf(sought.rollup().resultColumns());
-        return pieces.read(new PieceReader.Request(storageId, read.cut(), selection, columns, summed), deadline);
+        PieceReader.Unmade unmade =
+                (ranges, days) -> summarize(summary, hitColumns, () -> unmade(read, ranges, days, deadline), deadline);
+        return pieces.read(
+                new PieceReader.Request(storageId, read.cut(), selection, columns, summed, unmade), deadline);
+    }
+
+    /** The hits that pieces of these ranges and days would give. */
+    private BatchStream unmade(Read read, PositionRanges ranges, Days days, Deadline deadline) {
+        Column time =
+                read.cut().floors().isEmpty() ? null : read.table().timeColumn().orElse(null);
+        Concatenation hits = new Concatenation(Results.columnsOf(read.columns()));
+        for (RawRows.Work work : test(read, time, "NOT TRUE", read.filters()).within(days, read.table())) {
+            hits.add(() ->
+                    raw.computeInTurn(read.index().id(), MAX_ROWS_WITHOUT_TURN, work, read.cut(), ranges, deadline));
+        }
+        return hits;
     }
 
     private BatchStream summarize(
@@ -123,9 +146,14 @@ public final class IndexReads implements Searches {
     }
 
     private static RawRows.Work test(Read read, @Nullable OldRows old) {
+        return old == null ? test(read, null, "", read.filters()) : test(read, old.time(), "TRUE", old.filters());
+    }
+
+    /** @param isOld with a time, what must hold of whether that lies before the floor */
+    private static RawRows.Work test(Read read, @Nullable Column time, String isOld, List<ColumnFilter> filters) {
         Column text = read.table().schema().find(read.index().fieldId()).orElseThrow();
         List<Column> inputs = Stream.concat(
-                        read.columns().stream(), old == null ? Stream.of(text) : Stream.of(text, old.time()))
+                        read.columns().stream(), time == null ? Stream.of(text) : Stream.of(text, time))
                 .map(IndexKind::plainlyNamed)
                 .distinct()
                 .toList();
@@ -135,14 +163,16 @@ public final class IndexReads implements Searches {
                                 .map(column -> IndexKind.plainlyNamed(column).name())
                                 .collect(Collectors.joining(", ")),
                         RawRows.INPUT,
-                        old == null
+                        time == null
                                 ? ""
-                                : OldRows.isBeforeFloor(IndexKind.plainlyNamed(old.time()), read.cut()) + " AND ",
+                                : "(%s) IS %s AND "
+                                        .formatted(
+                                                OldRows.isBeforeFloor(IndexKind.plainlyNamed(time), read.cut()), isOld),
                         IndexKind.plainlyNamed(text).name());
         return new RawRows.Work(
                 new EngineStatement(
                         sql, List.of(read.query(), read.index().stemming().label()), Map.of()),
                 inputs,
-                old == null ? read.filters() : old.filters());
+                filters);
     }
 }

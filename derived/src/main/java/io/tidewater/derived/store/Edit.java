@@ -3,8 +3,9 @@ package io.tidewater.derived.store;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.Since;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A change to a {@link Manifest}, as it travels to the node that commits it. */
@@ -13,7 +14,9 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Edit.Append.class, name = "Append"),
     @JsonSubTypes.Type(value = Edit.Replace.class, name = "Replace"),
     @JsonSubTypes.Type(value = Edit.Admit.class, name = "Admit"),
-    @JsonSubTypes.Type(value = Edit.Lose.class, name = "Lose")
+    @JsonSubTypes.Type(value = Edit.Lose.class, name = "Lose"),
+    @JsonSubTypes.Type(value = Edit.Skip.class, name = "Skip"),
+    @JsonSubTypes.Type(value = Edit.Reslice.class, name = "Reslice")
 })
 public sealed interface Edit {
     record Append(PositionRanges ranges, Manifest.Entry piece, long floorMicros) implements Edit {}
@@ -24,12 +27,55 @@ public sealed interface Edit {
 
     record Lose(String key) implements Edit {}
 
-    /** The key of the piece that was uploaded for this edit. */
-    default Optional<String> upload() {
+    @Since(7)
+    record Skip(PositionRanges ranges, long nowMillis) implements Edit {}
+
+    /**
+     * @param state of all the slices in those days before
+     * @param inputs the keys of all their pieces
+     * @param slices what takes their place. They lie within the days
+     */
+    @Since(7)
+    record Reslice(
+            long layerId, Days days, Slice.State state, List<String> inputs, List<Slice> slices, long floorMicros)
+            implements Edit {
+
+        /** @param old neighbours in the layer, all in one state */
+        public static Reslice of(Layer layer, List<Slice> old, List<Slice> slices, long floorMicros) {
+            return new Reslice(
+                    layer.id(),
+                    old.getFirst().days().span(old.getLast().days()),
+                    old.getFirst().state(),
+                    keysOf(old),
+                    slices,
+                    floorMicros);
+        }
+
+        /** Both ends must match, so that no day is taken for made or empty that the edit's maker did not look at. */
+        boolean fits(List<Slice> old) {
+            return !old.isEmpty()
+                    && old.getFirst().days().span(old.getLast().days()).equals(days)
+                    && old.stream().allMatch(slice -> slice.state() == state)
+                    && keysOf(old).equals(inputs);
+        }
+
+        private static List<String> keysOf(List<Slice> slices) {
+            return slices.stream().flatMap(slice -> slice.keys().stream()).toList();
+        }
+    }
+
+    /** The keys of the pieces that were uploaded for this edit. */
+    default List<String> uploads() {
         return switch (this) {
-            case Append append -> Optional.of(append.piece.key());
-            case Replace replace -> Optional.ofNullable(replace.merged).map(Manifest.Entry::key);
-            case Admit _, Lose _ -> Optional.empty();
+            case Append append -> List.of(append.piece.key());
+            case Replace replace -> replace.merged == null ? List.of() : List.of(replace.merged.key());
+            case Reslice reslice -> {
+                Set<String> before = Set.copyOf(reslice.inputs);
+                yield Reslice.keysOf(reslice.slices).stream()
+                        .filter(key -> !before.contains(key))
+                        .toList();
+            }
+            case Admit _, Lose _, Skip _ -> List.of();
         };
     }
 
@@ -39,6 +85,8 @@ public sealed interface Edit {
             case Replace replace -> manifest.replace(replace.inputs, replace.merged, replace.floorMicros);
             case Admit admit -> manifest.admitFrom(admit.fromVersion);
             case Lose lose -> manifest.lose(lose.key);
+            case Skip skip -> manifest.skip(skip.ranges, skip.nowMillis);
+            case Reslice reslice -> manifest.reslice(reslice);
         };
     }
 }

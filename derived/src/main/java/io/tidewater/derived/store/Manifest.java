@@ -3,7 +3,9 @@ package io.tidewater.derived.store;
 import io.tidewater.core.Checksums;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
+import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.Since;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.wire.Records;
@@ -14,9 +16,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * @param pieces oldest first. Ranges whose rows have all expired have none
  * @param historyId of the cluster that wrote it to the store. Only the store's copy is sure to have the right one
  * @param schemaVersion likewise, the table's at that time
+ * @param layers oldest first, or null if there has never been one. They cover some of the rows up to the boundary, and
+ *     {@code pieces} the rest. They alone cover the partition of a table's edits, which has no place in the boundary
  */
 public record Manifest(
         int format,
@@ -42,7 +49,9 @@ public record Manifest(
         long oldestAdmitted,
         List<Entry> pieces,
         long historyId,
-        int schemaVersion) {
+        int schemaVersion,
+        @Since(7) @Nullable List<Layer> layers) {
+
     private static final int FORMAT = 1;
 
     /** The last byte, after a checksum. Releases before 0.4.0 wrote none, and Smile ends an object with another byte. */
@@ -54,7 +63,8 @@ public record Manifest(
     public record Entry(String key, long sizeBytes, String writer, RowBounds bounds) {}
 
     public static Manifest empty(int partitionCount) {
-        return new Manifest(FORMAT, 0, new long[partitionCount], Floors.NO_TIME, 0, List.of(), Token.NO_HISTORY, 0);
+        return new Manifest(
+                FORMAT, 0, new long[partitionCount], Floors.NO_TIME, 0, List.of(), Token.NO_HISTORY, 0, null);
     }
 
     /** Empty if it is damaged. */
@@ -88,8 +98,105 @@ public record Manifest(
                 .array();
     }
 
+    public List<Layer> allLayers() {
+        return Objects.requireNonNullElse(layers, List.of());
+    }
+
+    /** With those of the layers. */
+    public Stream<Entry> allPieces() {
+        return Stream.concat(pieces.stream(), allLayers().stream().flatMap(Layer::pieces));
+    }
+
     public Set<String> keys() {
-        return pieces.stream().map(Entry::key).collect(Collectors.toSet());
+        return allPieces().map(Entry::key).collect(Collectors.toSet());
+    }
+
+    /** The ranges of all layers together. */
+    public PositionRanges layered() {
+        return allLayers().stream().map(Layer::ranges).reduce(PositionRanges.EMPTY, PositionRanges::plus);
+    }
+
+    /** The ranges of the layers in which some slice has yet to be made. */
+    public PositionRanges awaited() {
+        return allLayers().stream()
+                .filter(Layer::waits)
+                .map(Layer::ranges)
+                .reduce(PositionRanges.EMPTY, PositionRanges::plus);
+    }
+
+    /** The boundary of any partition, that of the edits included. */
+    public long end(int partition) {
+        if (partition < boundary.length) {
+            return boundary[partition];
+        }
+        PositionRanges own = layered().onlyPartitions(other -> other == partition);
+        return own.isEmpty() ? Position.NONE : own.through(own.size() - 1);
+    }
+
+    /** The boundary, with one more position if a layer has rows of edits. */
+    public long[] ends() {
+        return end(boundary.length) == Position.NONE
+                ? boundary
+                : IntStream.rangeClosed(0, boundary.length).mapToLong(this::end).toArray();
+    }
+
+    /** Moves the boundary over those of the durable ranges that start at it. They become a layer, to be made from files. */
+    Manifest skip(PositionRanges ranges, long nowMillis) {
+        long[] moved = boundary.clone();
+        PositionRanges.Builder skipped = new PositionRanges.Builder();
+        for (int range = 0; range < ranges.size(); range++) {
+            int partition = ranges.partition(range);
+            if (ranges.after(range) == end(partition)) {
+                skipped.add(partition, ranges.after(range), ranges.through(range));
+                if (partition < moved.length) {
+                    moved[partition] = ranges.through(range);
+                }
+            }
+        }
+        PositionRanges layer = skipped.build();
+        return layer.isEmpty()
+                ? this
+                : next(moved, floorMicros, oldestAdmitted, pieces).plusUnplanned(layer, nowMillis);
+    }
+
+    /** Puts others in the place of a layer's slices in some days, if those are still as they were. */
+    Manifest reslice(Edit.Reslice edit) {
+        Set<String> before = Set.copyOf(edit.inputs());
+        List<Layer> changed = new ArrayList<>(allLayers());
+        for (int at = 0; at < changed.size(); at++) {
+            Layer layer = changed.get(at);
+            if (layer.id() == edit.layerId()
+                    && edit.fits(layer.slicesIn(edit.days()))
+                    && edit.slices().stream()
+                            .flatMap(slice -> slice.pieces().stream())
+                            .allMatch(piece -> before.contains(piece.key()) || admits(piece))) {
+                changed.set(at, layer.with(edit.days(), edit.slices()));
+                return next(boundary, edit.floorMicros(), oldestAdmitted, pieces)
+                        .with(changed);
+            }
+        }
+        return this;
+    }
+
+    private Manifest plusUnplanned(PositionRanges ranges, long nowMillis) {
+        List<Layer> more = new ArrayList<>(allLayers());
+        long sinceMillis = more.isEmpty() ? 0 : more.getLast().untilMillis();
+        more.add(new Layer(
+                version, ranges, sinceMillis, Math.max(sinceMillis, nowMillis), List.of(Slice.unplanned(Days.ALL))));
+        return with(more);
+    }
+
+    private Manifest with(List<Layer> others) {
+        return new Manifest(
+                format,
+                version,
+                boundary,
+                floorMicros,
+                oldestAdmitted,
+                pieces,
+                historyId,
+                schemaVersion,
+                List.copyOf(others));
     }
 
     /** Moves the boundary over ranges that must start at it. This one check refuses both overlaps and gaps. */
@@ -105,7 +212,7 @@ public record Manifest(
 
     /** Puts a merged piece where the first of its inputs stood. Without one, the inputs have expired. */
     Manifest replace(List<String> inputs, @Nullable Entry merged, long pieceFloorMicros) {
-        if (!keys().containsAll(inputs) || !admits(merged)) {
+        if (!pieces.stream().map(Entry::key).toList().containsAll(inputs) || !admits(merged)) {
             return this;
         }
         List<Entry> rest = new ArrayList<>();
@@ -125,9 +232,37 @@ public record Manifest(
         return fence <= oldestAdmitted ? this : next(boundary, floorMicros, fence, pieces);
     }
 
-    /** Starts from nothing if this piece is needed: its ranges were recorded in the piece alone. */
+    /** Gives up the piece's slice. If it is in no layer, all such pieces go, since its ranges were recorded in the piece alone. */
     Manifest lose(String key) {
-        return keys().contains(key) ? next(new long[boundary.length], floorMicros, oldestAdmitted, List.of()) : this;
+        if (!keys().contains(key)) {
+            return this;
+        }
+        if (layers == null) {
+            return next(new long[boundary.length], floorMicros, oldestAdmitted, List.of());
+        }
+        if (pieces.stream().anyMatch(piece -> piece.key.equals(key))) {
+            return next(boundary, floorMicros, oldestAdmitted, List.of())
+                    .plusUnplanned(PositionRanges.upTo(boundary).minus(layered()), 0);
+        }
+        return next(boundary, floorMicros, oldestAdmitted, pieces)
+                .with(layers.stream().map(layer -> layer.losing(key)).toList());
+    }
+
+    /** The same with only its first layers, at a later version. The other rows up to those layers' ends wait to be made again. */
+    Manifest withFirstLayers(int count, long laterVersion) {
+        Manifest kept = anew(laterVersion);
+        if (count == 0) {
+            return kept;
+        }
+        kept = kept.with(allLayers().subList(0, count));
+        PositionRanges layered = kept.layered();
+        for (int range = 0; range < layered.size(); range++) {
+            if (layered.partition(range) < boundary.length) {
+                kept.boundary[layered.partition(range)] = layered.through(range);
+            }
+        }
+        PositionRanges between = PositionRanges.upTo(kept.ends()).minus(layered);
+        return between.isEmpty() ? kept : kept.plusUnplanned(between, 0);
     }
 
     /** Starts from nothing at a later version, which every node takes in place of the one that it knows. */
@@ -140,18 +275,19 @@ public record Manifest(
                 oldestAdmitted,
                 List.of(),
                 historyId,
-                schemaVersion);
+                schemaVersion,
+                null);
     }
 
     Manifest writtenIn(long newHistoryId, int newSchemaVersion) {
         return new Manifest(
-                format, version, boundary, floorMicros, oldestAdmitted, pieces, newHistoryId, newSchemaVersion);
+                format, version, boundary, floorMicros, oldestAdmitted, pieces, newHistoryId, newSchemaVersion, layers);
     }
 
     /** Whether its positions, if they are durable in this history, are those of the rows and columns that it was made from. */
     boolean isSharedBy(History history, long tableId) {
         return history.sharesSchema(historyId, tableId, schemaVersion)
-                && Arrays.stream(boundary).allMatch(position -> history.shares(historyId, position));
+                && Arrays.stream(ends()).allMatch(position -> history.shares(historyId, position));
     }
 
     private boolean admits(@Nullable Entry piece) {
@@ -167,6 +303,7 @@ public record Manifest(
                 admitted,
                 List.copyOf(newPieces),
                 historyId,
-                schemaVersion);
+                schemaVersion,
+                layers);
     }
 }

@@ -35,9 +35,16 @@ public final class ManifestLog {
         return newest == null ? UNKNOWN : newest.version();
     }
 
-    /** Empty if it knows no manifest. */
+    /** The ranges whose pieces are all made. Empty if it knows no manifest. */
     synchronized PositionRanges covered() {
-        return newest == null ? PositionRanges.EMPTY : PositionRanges.upTo(newest.boundary());
+        return newest == null
+                ? PositionRanges.EMPTY
+                : PositionRanges.upTo(newest.ends()).minus(newest.awaited());
+    }
+
+    /** The same of its layers alone. */
+    synchronized PositionRanges madeLayers() {
+        return newest == null ? PositionRanges.EMPTY : newest.layered().minus(newest.awaited());
     }
 
     synchronized News since(long version) {

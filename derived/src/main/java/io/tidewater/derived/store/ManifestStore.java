@@ -11,6 +11,7 @@ import io.tidewater.derived.node.StageThreads;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.task.Task;
@@ -45,7 +46,10 @@ public final class ManifestStore implements AutoCloseable {
                     601, "known pieces", Method.Lane.BULK, Question.class, ManifestLog.News.class)
             .withDetours();
 
-    /** From the committer, when the manifest has started from nothing. A node that took all rows for saved asks no more by itself. */
+    /**
+     * From the committer, when the manifest has lost pieces or a layer has been finished. A node that took all rows for saved asks no
+     * more by itself.
+     */
     public static final Method<StageId, Empty> EMPTIED =
             Method.of(604, "pieces lost", Method.Lane.BULK, StageId.class, Empty.class);
 
@@ -188,10 +192,11 @@ public final class ManifestStore implements AutoCloseable {
                 long knownVersion =
                         batch.stream().mapToLong(one -> one.commit.knownVersion).reduce(log.version(), Math::max);
                 PositionRanges before = log.covered();
+                PositionRanges layeredBefore = log.madeLayers();
                 Manifest after = log.learn(
                         write(batch.stream().map(one -> one.commit.edit).toList(), knownVersion));
                 committed.accept(after);
-                if (!before.liesWithin(after.boundary())) {
+                if (!log.covered().encloses(before) || !layeredBefore.equals(log.madeLayers())) {
                     PieceOwners.of(cluster.state(), Set.of(), self)
                             .running()
                             .forEach(node -> peers.send(node, EMPTIED, id));
@@ -254,35 +259,58 @@ public final class ManifestStore implements AutoCloseable {
      */
     private List<Edit> backedByStore(List<Edit> edits) {
         List<String> absent = store.absent(
-                edits.stream().flatMap(edit -> edit.upload().stream()).toList(), COMMIT_MILLIS);
+                edits.stream().flatMap(edit -> edit.uploads().stream()).toList(), COMMIT_MILLIS);
         if (!absent.isEmpty()) {
             LOG.warn("{} lacks the new pieces {}, so they are saved again", store.address(), absent);
         }
         return edits.stream()
-                .filter(edit -> edit.upload().filter(absent::contains).isEmpty())
+                .filter(edit -> edit.uploads().stream().noneMatch(absent::contains))
                 .toList();
     }
 
     /**
      * The only way by which a manifest comes from the store. One with rows that the table lacks, as an old copy of that does,
-     * or with another history's, is replaced by an empty one at once.
+     * or with another history's, is replaced at once by one with only the layers that are still true.
      */
     private Stored read(Deadline deadline) {
         while (true) {
             Stored found = fetch(deadline);
             long version = found.manifest.version();
-            if (version == 0
-                    || (found.manifest.isSharedBy(cluster.state().history(), id.tableId())
-                            && catalog.isDurable(id.tableId(), found.manifest.boundary(), deadline))) {
+            if (version == 0 || isTrue(found.manifest, deadline)) {
                 return found;
             }
-            Manifest empty = emptyAfter(Manifest.empty(partitionCount), version);
-            Optional<String> etag = put(empty, found.etag, deadline);
+            Manifest kept = truePartOf(found.manifest, deadline);
+            Optional<String> etag = put(kept, found.etag, deadline);
             if (etag.isPresent()) {
-                LOG.warn("{} has rows that its table lacks, so its pieces are made again", id.manifestKey());
-                return new Stored(empty, etag.get());
+                LOG.warn("{} has rows that its table lacks, so their pieces are made again", id.manifestKey());
+                return new Stored(kept, etag.get());
             }
         }
+    }
+
+    private boolean isTrue(Manifest manifest, Deadline deadline) {
+        return manifest.isSharedBy(cluster.state().history(), id.tableId())
+                && catalog.isDurable(id.tableId(), manifest.ends(), deadline);
+    }
+
+    private Manifest truePartOf(Manifest manifest, Deadline deadline) {
+        Manifest empty = emptyAfter(Manifest.empty(partitionCount), manifest.version());
+        if (manifest.layers() == null) {
+            return empty;
+        }
+        // Pieces that were made under a later floor than the table has now lack rows that are back.
+        try (TableVersion table = deadline.await(catalog.pinCurrent(id.tableId(), deadline))) {
+            if (manifest.floorMicros() > table.floors().highest()) {
+                return empty;
+            }
+        }
+        for (int count = manifest.allLayers().size(); count > 0; count--) {
+            Manifest part = manifest.withFirstLayers(count, empty.version());
+            if (isTrue(part, deadline)) {
+                return part;
+            }
+        }
+        return empty;
     }
 
     private Optional<String> put(Manifest manifest, @Nullable String etag, Deadline deadline) {

@@ -5,6 +5,7 @@ import io.tidewater.spi.task.Task;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -17,17 +18,21 @@ public final class PieceCollector implements Task.Step {
     private final StageObjects listing;
     private final Supplier<Manifest> manifest;
     private final Function<Edit, Manifest> commit;
+    private final LongSupplier oldestInUse;
     private final long waitMillis;
 
     /** What the manifest did not name at the last run. */
     private List<String> suspects = List.of();
 
+    /** @param oldestInUse the version from which on keys may belong to work that is still under way */
     public PieceCollector(
             StageId id,
             StageObjects listing,
             Supplier<Manifest> manifest,
             Function<Edit, Manifest> commit,
+            LongSupplier oldestInUse,
             long waitMillis) {
+        this.oldestInUse = oldestInUse;
         this.id = id;
         this.listing = listing;
         this.manifest = manifest;
@@ -41,7 +46,7 @@ public final class PieceCollector implements Task.Step {
         if (!suspects.isEmpty()) {
             long newest =
                     suspects.stream().mapToLong(StageId::birthVersion).max().orElseThrow();
-            Manifest fenced = commit.apply(new Edit.Admit(newest + 1));
+            Manifest fenced = commit.apply(new Edit.Admit(Math.min(newest + 1, oldestInUse.getAsLong())));
             undeleted = listing.delete(unnamed(suspects, fenced).stream()
                     .filter(key -> StageId.birthVersion(key) < fenced.oldestAdmitted())
                     .toList());

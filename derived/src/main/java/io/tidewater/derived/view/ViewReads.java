@@ -60,7 +60,17 @@ public final class ViewReads implements Views {
                         .add(() -> fromRows.open(ranges))
                         .add(() -> bucketsBeforeFloor(read, layout, key, ranges, deadline))
                 : fromRows;
-        return pieces.read(new PieceReader.Request(storageId, cut, selectionOf(read, layout), columns, rest), deadline);
+        PieceReader.Unmade unmade = (ranges, days) -> {
+            RawRows.Work work = new RawRows.Work(
+                    new Buckets(read, layout).partials(false), layout.stored().tableColumns(), read.rowFilters());
+            Concatenation rows = new Concatenation(columns);
+            work.avoidingDeadRows(read.table())
+                    .within(days, read.table())
+                    .forEach(part -> rows.add(() -> compute(read, part, cut, ranges, deadline)));
+            return rows;
+        };
+        return pieces.read(
+                new PieceReader.Request(storageId, cut, selectionOf(read, layout), columns, rest, unmade), deadline);
     }
 
     @Override
@@ -114,6 +124,10 @@ public final class ViewReads implements Views {
         ViewPlan plan = read.plan();
         RawRows.Work work = new RawRows.Work(
                 EngineStatement.of(plan.partialSql(RawRows.INPUT)), plan.tableColumns(), read.rowFilters());
+        return compute(read, work.avoidingDeadRows(read.table()), cut, ranges, deadline);
+    }
+
+    private BatchStream compute(Read read, RawRows.Work work, Cut cut, PositionRanges ranges, Deadline deadline) {
         boolean isLookup =
                 read.rowFilters().stream().anyMatch(filter -> !filter.anyOf().isEmpty());
         return isLookup
@@ -131,6 +145,6 @@ public final class ViewReads implements Views {
         }
         RawRows.Work work = new RawRows.Work(
                 new Buckets(read, layout).partials(true), layout.stored().tableColumns(), old.filters());
-        return raw.compute(work, cut, old.ranges(), deadline);
+        return raw.compute(work.avoidingDeadRows(read.table()), cut, old.ranges(), deadline);
     }
 }

@@ -82,8 +82,8 @@ class ManifestTest {
         Manifest[] stored = {manifest};
         Manifest known = manifest;
         StageObjects listing = new StageObjects(store);
-        PieceCollector collector =
-                new PieceCollector(STAGE, listing, () -> known, edit -> stored[0] = edit.applyTo(stored[0]), 1);
+        PieceCollector collector = new PieceCollector(
+                STAGE, listing, () -> known, edit -> stored[0] = edit.applyTo(stored[0]), () -> Long.MAX_VALUE, 1);
 
         collector.run();
         stored[0] = stored[0].append(PositionRanges.of(0, 20, 30), justInTime, Floors.NO_TIME);

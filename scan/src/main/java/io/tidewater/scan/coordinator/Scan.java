@@ -4,6 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.scan.CutExpiry;
+import io.tidewater.scan.FileRange;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.engine.OutputBuffer;
 import io.tidewater.scan.engine.RetryBuffer;
@@ -105,10 +106,35 @@ final class Scan {
     }
 
     void run() {
-        try {
+        finish(() -> {
             for (ScanProgress.Move move; (move = progress.next(lastRefusal, Deadline.nowMillis())) != null; ) {
                 make(move);
             }
+        });
+    }
+
+    /** Reads these parts on this node, and tries nothing again. */
+    void runHere(List<FileRange> files) {
+        List<FilePart> parts = files.stream()
+                .map(part -> new FilePart(part.file(), part.fromByte(), part.toByte()))
+                .toList();
+        finish(() -> {
+            rows.release();
+            NodeContext node = dependencies.node();
+            FileQueue.Sizes sizes = ReadPlanner.taskSizes(
+                    FileQueue.Use.STREAM, dependencies.cache().capacityBytes(), node.cores());
+            new TaskGroup(dependencies, result, rows::add, (own, _) -> List.of(own), (_, _, e) -> result.fail(e))
+                    .run(
+                            Map.of(),
+                            new FileQueue(Map.of(node.nodeId(), parts), FileQueue.Use.STREAM, sizes),
+                            (ranges, some) -> taskOf(ranges, some, request.only()));
+            result.check();
+        });
+    }
+
+    private void finish(Runnable reading) {
+        try {
+            reading.run();
             rows.release();
             result.end();
             // Rows that are still unread at the deadline are thrown away.

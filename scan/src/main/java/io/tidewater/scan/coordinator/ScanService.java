@@ -1,6 +1,7 @@
 package io.tidewater.scan.coordinator;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.scan.FileRange;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.Engine;
@@ -12,9 +13,11 @@ import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 
 /** Coordinates this node's scans. It tells the node's worker of coordinators that have gone, and closes it. */
 public final class ScanService implements Scans, AutoCloseable {
@@ -47,7 +50,16 @@ public final class ScanService implements Scans, AutoCloseable {
         return (request, deadline) -> scan(request, false, deadline);
     }
 
+    @Override
+    public Result scanHere(ScanRequest request, List<FileRange> parts, Deadline deadline) {
+        return start(request, false, scan -> scan.runHere(parts), deadline);
+    }
+
     private Result scan(ScanRequest request, boolean canExpire, Deadline deadline) {
+        return start(request, canExpire, Scan::run, deadline);
+    }
+
+    private Result start(ScanRequest request, boolean canExpire, Consumer<Scan> run, Deadline deadline) {
         TableDefinition table =
                 dependencies.cluster().state().table(request.cut().tableId()).definition();
         if (table.schema().version() < request.cut().schemaVersion()) {
@@ -58,7 +70,8 @@ public final class ScanService implements Scans, AutoCloseable {
         }
         ScanSpec job = ScanSpec.of(table, request);
         ScanResult result = new ScanResult(engine, job, deadline);
-        Thread.startVirtualThread(new Scan(dependencies, table, request, job, canExpire, result)::run);
+        Scan scan = new Scan(dependencies, table, request, job, canExpire, result);
+        Thread.startVirtualThread(() -> run.accept(scan));
         return result;
     }
 

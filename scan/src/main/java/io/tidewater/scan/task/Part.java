@@ -78,7 +78,7 @@ public record Part(@Nullable Long lower, @Nullable Long upper, int modulus, int 
         return String.join(" AND ", conditions);
     }
 
-    private static String literal(long value, ColumnType type) {
+    static String literal(long value, ColumnType type) {
         return switch (type.kind()) {
             case DATE -> "make_date(" + value + ")";
             case TIMESTAMP -> "make_timestamp(" + value + ")";

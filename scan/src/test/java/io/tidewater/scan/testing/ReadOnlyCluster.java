@@ -1,5 +1,6 @@
 package io.tidewater.scan.testing;
 
+import io.tidewater.core.Build;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.Cluster;
@@ -17,8 +18,19 @@ public final class ReadOnlyCluster implements Cluster {
     private final Supplier<ClusterState> state;
     private final List<Consumer<ClusterState>> listeners = new CopyOnWriteArrayList<>();
 
+    private volatile int featureLevel = Build.FIRST_LEVEL;
+
     public ReadOnlyCluster(Supplier<ClusterState> state) {
         this.state = state;
+    }
+
+    public void setFeatureLevel(int level) {
+        featureLevel = level;
+    }
+
+    @Override
+    public int featureLevel() {
+        return featureLevel;
     }
 
     public void announce() {

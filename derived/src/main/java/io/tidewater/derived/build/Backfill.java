@@ -1,0 +1,291 @@
+package io.tidewater.derived.build;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Position;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.schema.Column;
+import io.tidewater.derived.node.StageDependencies;
+import io.tidewater.derived.piece.PieceKind;
+import io.tidewater.derived.store.Days;
+import io.tidewater.derived.store.Edit;
+import io.tidewater.derived.store.Layer;
+import io.tidewater.derived.store.Manifest;
+import io.tidewater.derived.store.Slice;
+import io.tidewater.derived.store.StageId;
+import io.tidewater.scan.FileRange;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.task.Task;
+import io.tidewater.spi.task.Threads;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has a stage's layers made from the table's files, a slice at a time and the latest first. It runs on the table's committer, and keeps
+ * nothing that the manifest lacks, so a successor repeats only the slices that were under way.
+ *
+ * <p>A slice is defined by positions and days, and not by files. So files may be merged and sorted meanwhile, and a version of the table
+ * is pinned only while one slice is read.
+ */
+final class Backfill implements Task.Step {
+    /** A job has at least this share of a step's rows, however many nodes are idle. */
+    private static final int SMALLEST_JOB_DIVISOR = 16;
+
+    private static final long CATALOG_MILLIS = 20_000;
+    private static final long RETRY_MILLIS = 500;
+    private static final int MAX_DOUBLINGS = 11;
+
+    private record Place(long layerId, Days days) {}
+
+    private record Failure(String message, int count, Deadline retryAt) {}
+
+    private final StageId id;
+    private final PieceKind kind;
+    private final StageDependencies parts;
+    private final PieceMaker maker;
+    private final Derivation stage;
+    private final SliceWorkers workers;
+    private final Threads waiting;
+
+    /** The slices under way, with the version in their pieces' keys. */
+    private final Map<Place, Long> begun = new ConcurrentHashMap<>();
+
+    private final Map<Place, Failure> failures = new ConcurrentHashMap<>();
+
+    Backfill(Derivation stage, PieceMaker maker, PieceMaintenance.Shared shared, SliceWorkers workers) {
+        this.id = stage.id();
+        this.kind = stage.kind();
+        this.parts = shared.parts();
+        this.maker = maker;
+        this.stage = stage;
+        this.workers = workers;
+        this.waiting = shared.workers().waiting;
+    }
+
+    /** For users: how far the layers that wait have got, or empty if none does. */
+    static String progressOf(Manifest manifest) {
+        List<Slice> slices = manifest.allLayers().stream()
+                .filter(Layer::waits)
+                .flatMap(layer -> layer.slices().stream())
+                .toList();
+        long allRows = slices.stream().mapToLong(Slice::rows).sum();
+        long leftRows =
+                slices.stream().filter(Slice::waits).mapToLong(Slice::rows).sum();
+        if (leftRows == 0) {
+            return slices.isEmpty() ? "" : "Backfilling";
+        }
+        int day = slices.stream()
+                .filter(Slice::waits)
+                .mapToInt(slice -> slice.days().last())
+                .max()
+                .orElseThrow();
+        String done = String.format(Locale.ROOT, "Backfilling: %,d of %,d rows done", allRows - leftRows, allRows);
+        return day == Days.NO_TIME ? done : done + ", now at " + LocalDate.ofEpochDay(day);
+    }
+
+    /** Why a slice could not be made on this node, or empty. */
+    String failure() {
+        return failures.values().stream().map(Failure::message).findAny().orElse("");
+    }
+
+    /** The lowest version in the key of a piece that may yet be entered. */
+    long oldestKeyVersion() {
+        return begun.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
+    }
+
+    @Override
+    public long run() {
+        if (!stage.isCommitter() || !stage.state().isLoaded()) {
+            failures.clear();
+            return Task.SLEEP;
+        }
+        takeInEdits();
+        Manifest manifest = stage.state().manifest();
+        Map<Place, Runnable> work = new HashMap<>();
+        for (Layer layer : manifest.allLayers()) {
+            layer.slices().stream()
+                    .filter(Slice::waits)
+                    .forEach(slice -> work.put(placeOf(layer, slice), () -> begin(layer, slice, manifest.version())));
+        }
+        failures.keySet().retainAll(work.keySet());
+        Optional<Place> next = work.keySet().stream()
+                .filter(place -> !begun.containsKey(place) && isDue(place))
+                .max(Comparator.comparingLong(Place::layerId).thenComparingInt(place -> place.days.last()));
+        next.map(work::get).ifPresent(Runnable::run);
+        return next.isPresent() ? 0 : failures.isEmpty() ? Task.SLEEP : RETRY_MILLIS;
+    }
+
+    /** The rows of edits lie in a partition that nobody leads. While one layer of them is being made, the next gathers. */
+    private void takeInEdits() {
+        Manifest manifest = stage.state().manifest();
+        int partition = manifest.boundary().length;
+        long[] durable = parts.catalog().knownBoundary(id.tableId());
+        if (durable != null
+                && durable.length > partition
+                && durable[partition] > manifest.end(partition)
+                && manifest.allLayers().stream()
+                        .noneMatch(layer -> layer.waits() && layer.ranges().partition(0) == partition)) {
+            PositionRanges added = PositionRanges.of(partition, manifest.end(partition), durable[partition]);
+            stage.commit(new Edit.Skip(added, System.currentTimeMillis()));
+        }
+    }
+
+    private boolean isDue(Place place) {
+        Failure failure = failures.get(place);
+        return failure == null || failure.retryAt.hasPassed();
+    }
+
+    /** It returns once all of the slice's jobs have begun, so the nodes go on to the next slice as they finish. */
+    private void begin(Layer layer, Slice slice, long keyVersion) {
+        TableVersion version = pin(layer.ranges());
+        Place place = placeOf(layer, slice);
+        CompletableFuture<Edit> edit;
+        begun.put(place, keyVersion);
+        try {
+            edit = slice.state() == Slice.State.UNPLANNED
+                    ? CompletableFuture.completedFuture(plan(layer, slice, version))
+                    : make(layer, slice, version, keyVersion);
+        } catch (RuntimeException | Error e) {
+            edit = CompletableFuture.failedFuture(e);
+        }
+        edit.whenComplete((_, _) -> version.close())
+                .thenAcceptAsync(stage::commit, waiting)
+                .whenComplete((_, failure) -> end(place, failure));
+    }
+
+    private void end(Place place, @Nullable Throwable failure) {
+        if (failure != null) {
+            TidewaterException cause = TidewaterException.from(failure);
+            Failure last = failures.get(place);
+            int count = last == null ? 1 : last.count + 1;
+            // Running out of memory ends the engine's process, and with it other statements.
+            int doublings = cause.code().isTransient() ? Math.min(count, 3) : Math.min(count + 4, MAX_DOUBLINGS);
+            String message =
+                    String.valueOf(cause.getMessage()).lines().findFirst().orElse("");
+            failures.put(place, new Failure(message, count, Deadline.afterMillis(RETRY_MILLIS << doublings)));
+        }
+        begun.remove(place);
+        stage.layersChanged();
+    }
+
+    private Edit plan(Layer layer, Slice slice, TableVersion version) {
+        Column time = maker.table().timeColumn().orElse(null);
+        SlicePlanner planner = new SlicePlanner(slice.days());
+        eachFile(layer, slice.days(), version, file -> planner.add(Days.of(time, file), Math.max(1, file.rowCount())));
+        return Edit.Reslice.of(
+                layer, List.of(slice), planner.slices(), version.floors().highest());
+    }
+
+    private CompletableFuture<Edit> make(Layer layer, Slice slice, TableVersion version, long keyVersion) {
+        Column time = maker.table().timeColumn().orElse(null);
+        List<DataFile> files = new ArrayList<>();
+        eachFile(layer, slice.days(), version, files::add);
+        long stepRows = kind.limits().backfillStepRows();
+        long jobRows = Math.clamp(
+                files.stream().mapToLong(DataFile::rowCount).sum() / workers.capacity() + 1,
+                stepRows / SMALLEST_JOB_DIVISOR,
+                stepRows);
+        Map<Boolean, List<DataFile>> byFit = files.stream()
+                .sorted(Comparator.comparing(DataFile::writer))
+                .collect(Collectors.partitioningBy(file -> slice.days().encloses(Days.of(time, file))));
+        List<CompletableFuture<SliceMaker.Made>> jobs = new ArrayList<>();
+        AtomicBoolean isInVain = new AtomicBoolean();
+        byFit.forEach((fits, some) -> {
+            for (List<FileRange> job : SlicePlanner.jobsOf(some, jobRows)) {
+                if (!stage.isCommitter()) {
+                    throw new TidewaterException(ErrorCode.UNAVAILABLE, "Another node has taken the backfill over");
+                }
+                if (!isInVain.get()) {
+                    SliceMaker.Job whole = new SliceMaker.Job(
+                            id,
+                            keyVersion,
+                            layer.ranges(),
+                            fits ? Days.ALL : slice.days(),
+                            version.floors(),
+                            version.schemaVersion(),
+                            job);
+                    jobs.add(workers.submit(
+                                    SliceMaker.MAKE,
+                                    whole,
+                                    job.getFirst().file().writer())
+                            .whenComplete(
+                                    (made, _) -> isInVain.compareAndSet(false, made == null || made.pieces() == null)));
+                }
+            }
+        });
+        long floorMicros = version.floors().highest();
+        return CompletableFuture.allOf(jobs.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> Edit.Reslice.of(layer, List.of(slice), List.of(outcome(slice, jobs)), floorMicros));
+    }
+
+    private static Slice outcome(Slice slice, List<CompletableFuture<SliceMaker.Made>> jobs) {
+        List<Manifest.Entry> pieces = new ArrayList<>();
+        for (CompletableFuture<SliceMaker.Made> job : jobs) {
+            List<Manifest.Entry> made = job.join().pieces();
+            if (made == null) {
+                return new Slice(slice.days(), Slice.State.FAILING, slice.rows(), List.of());
+            }
+            pieces.addAll(made);
+        }
+        return Slice.made(slice.days(), slice.rows(), pieces);
+    }
+
+    /** Gives each file that may have rows of the layer in these days, once. */
+    private void eachFile(Layer layer, Days days, TableVersion version, Consumer<DataFile> action) {
+        Column time = maker.table().timeColumn().orElse(null);
+        boolean isAll = time == null || days.equals(Days.ALL);
+        List<List<ColumnFilter>> listings = time == null || isAll
+                ? List.of(List.of())
+                : days.filtersOn(time).stream().map(List::of).toList();
+        Set<String> seen = new HashSet<>();
+        for (List<ColumnFilter> filters : listings) {
+            try (Stream<DataFile> files = version.files(filters, skipped(layer, version), PieceMaker.workDeadline())) {
+                files.filter(file -> file.mayHold(layer.ranges()) && days.overlaps(Days.of(time, file)))
+                        .filter(file -> listings.size() == 1 || seen.add(file.key()))
+                        .forEach(action);
+            }
+        }
+    }
+
+    /** By partition, a position up to which the layer has nothing, or null if that tells nothing. */
+    private static long @Nullable [] skipped(Layer layer, TableVersion version) {
+        long[] positions = version.boundary().clone();
+        for (int range = layer.ranges().size() - 1; range >= 0; range--) {
+            positions[layer.ranges().partition(range)] = layer.ranges().after(range);
+        }
+        return Arrays.stream(positions).allMatch(position -> position == Position.NONE) ? null : positions;
+    }
+
+    private TableVersion pin(PositionRanges ranges) {
+        Deadline deadline = Deadline.afterMillis(CATALOG_MILLIS);
+        TableVersion version = deadline.await(parts.catalog().pin(id.tableId(), deadline));
+        if (PositionRanges.upTo(version.boundary()).encloses(ranges)) {
+            return version;
+        }
+        version.close();
+        throw new TidewaterException(ErrorCode.UNAVAILABLE, "This node has not yet heard of the table's newest files");
+    }
+
+    private static Place placeOf(Layer layer, Slice slice) {
+        return new Place(layer.id(), slice.days());
+    }
+}

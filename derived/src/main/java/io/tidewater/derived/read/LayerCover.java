@@ -1,0 +1,55 @@
+package io.tidewater.derived.read;
+
+import io.tidewater.core.PositionRanges;
+import io.tidewater.derived.piece.RangeFilter;
+import io.tidewater.derived.store.Days;
+import io.tidewater.derived.store.Layer;
+import io.tidewater.derived.store.Manifest;
+import io.tidewater.derived.store.Slice;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What one read takes from a manifest's layers: pieces, and the days that it must compute from rows. It does no I/O.
+ *
+ * @param pieces those that may have wanted rows, oldest first
+ */
+record LayerCover(List<Manifest.Entry> pieces, List<Unmade> unmade) {
+
+    /** The rows of these ranges in these days. */
+    record Unmade(PositionRanges ranges, Days days) {}
+
+    /** @param divisible whether a part of a piece can be used */
+    static LayerCover of(Manifest manifest, long[] cut, RangeFilter filter, boolean divisible) {
+        LayerCover cover = new LayerCover(new ArrayList<>(), new ArrayList<>());
+        PositionRanges within = manifest.layers() == null ? PositionRanges.EMPTY : PositionRanges.upTo(cut);
+        for (Layer layer : manifest.allLayers()) {
+            if (within.encloses(layer.ranges())) {
+                cover.add(layer, layer.ranges(), filter);
+            } else {
+                PositionRanges ranges = layer.ranges().intersect(within);
+                if (divisible && !ranges.isEmpty()) {
+                    cover.add(layer, ranges, filter);
+                } else if (!ranges.isEmpty()) {
+                    cover.addAsRows(layer, ranges, filter);
+                }
+            }
+        }
+        return cover;
+    }
+
+    private void add(Layer layer, PositionRanges ranges, RangeFilter filter) {
+        layer.pieces().filter(piece -> filter.mayMatch(piece.bounds())).forEach(pieces::add);
+        layer.unmadeDays().forEach(days -> unmade.add(new Unmade(ranges, days)));
+    }
+
+    /** If no row of a slice is wanted, then nothing made from a part of its rows is wanted either. */
+    private void addAsRows(Layer layer, PositionRanges ranges, RangeFilter filter) {
+        layer.slices().stream()
+                .filter(slice -> slice.state() != Slice.State.MADE
+                        || slice.pieces().stream().anyMatch(piece -> filter.mayMatch(piece.bounds())))
+                .map(Slice::days)
+                .reduce(Days::span)
+                .ifPresent(days -> unmade.add(new Unmade(ranges, days)));
+    }
+}

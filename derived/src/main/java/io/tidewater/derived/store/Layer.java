@@ -1,0 +1,72 @@
+package io.tidewater.derived.store;
+
+import io.tidewater.core.PositionRanges;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The rows of some durable position ranges, divided by day.
+ *
+ * @param id the version of the manifest that first had it
+ * @param sinceMillis with {@code untilMillis}, about when its rows were written. Only the choice of merges goes by them
+ * @param slices disjoint, and earliest first. A day that is in none has no rows
+ */
+public record Layer(long id, PositionRanges ranges, long sinceMillis, long untilMillis, List<Slice> slices) {
+    public static final int FEATURE_LEVEL = 7;
+
+    /** Whether some slice has yet to be made. */
+    public boolean waits() {
+        return slices.stream().anyMatch(Slice::waits);
+    }
+
+    /** Whether pieces stand for all its rows. */
+    public boolean made() {
+        return slices.stream().allMatch(slice -> slice.state() == Slice.State.MADE);
+    }
+
+    public Stream<Manifest.Entry> pieces() {
+        return slices.stream().flatMap(slice -> slice.pieces().stream());
+    }
+
+    public List<Slice> slicesIn(Days days) {
+        return slices.stream().filter(slice -> slice.days().overlaps(days)).toList();
+    }
+
+    /** The days that reads must compute from rows, in as few runs as leave the made slices out. */
+    public List<Days> unmadeDays() {
+        List<Days> runs = new ArrayList<>();
+        boolean isInRun = false;
+        for (Slice slice : slices) {
+            boolean isUnmade = slice.state() != Slice.State.MADE;
+            if (isUnmade) {
+                runs.add(isInRun ? runs.removeLast().span(slice.days()) : slice.days());
+            }
+            isInRun = isUnmade;
+        }
+        return runs;
+    }
+
+    /** Puts others in the place of the slices in these days, which must enclose both. */
+    Layer with(Days days, List<Slice> others) {
+        return with(Stream.of(
+                        slices.stream().filter(slice -> slice.days().last() < days.first()),
+                        others.stream(),
+                        slices.stream().filter(slice -> slice.days().first() > days.last()))
+                .flatMap(part -> part)
+                .toList());
+    }
+
+    Layer with(List<Slice> others) {
+        return new Layer(id, ranges, sinceMillis, untilMillis, others);
+    }
+
+    /** The same without the slice that has this piece. It waits to be made again. */
+    Layer losing(String key) {
+        return slices.stream()
+                .filter(slice -> slice.keys().contains(key))
+                .findAny()
+                .map(slice -> with(slice.days(), List.of(Slice.unplanned(slice.days()))))
+                .orElse(this);
+    }
+}

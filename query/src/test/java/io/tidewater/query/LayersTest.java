@@ -1,0 +1,236 @@
+package io.tidewater.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.derived.search.IndexKind;
+import io.tidewater.derived.store.Layer;
+import io.tidewater.derived.view.ViewKind;
+import io.tidewater.spi.table.IndexDefinition;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.table.ViewDefinition;
+import io.tidewater.spi.testing.MemoryObjectStore;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Views and indexes over history: what making them reads, what a loss costs, and that they are exact throughout. */
+class LayersTest {
+    private static final List<ViewDefinition> VIEWS = List.of(Readings.PER_MINUTE, Readings.PER_FEEDER, Readings.TOTAL);
+    private static final long INDEX_STORAGE = IndexKind.storageId(Readings.INDEX);
+    private static final long MINUTES_STORAGE = ViewKind.storageId(Readings.PER_MINUTE);
+    private static final int BATCH_ROWS = 50;
+
+    private final List<Cut> cuts = new ArrayList<>();
+    private Random random = new Random(1);
+    private StageCluster cluster;
+    private TableModel table;
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    private void start(long retentionMillis) {
+        cluster = new StageCluster(
+                directory, Readings.table(1, retentionMillis, List.of(), List.of()), new MemoryObjectStore());
+        table = cluster.table;
+    }
+
+    /** Rows of thirty days, in several epochs, of which none is left in the hot tier. */
+    private int writeHistory(int batches) {
+        for (int batch = 0; batch < batches; batch++) {
+            write();
+            if (batch % 10 == 9) {
+                table.move(random.nextInt(table.definition().partitionCount()), pick(StageCluster.NODES));
+                table.seal();
+            }
+        }
+        table.seal();
+        table.seal();
+        return batches * BATCH_ROWS;
+    }
+
+    private void write() {
+        table.write(random.nextInt(table.definition().partitionCount()), Readings.randomBatch(random, BATCH_ROWS));
+        cuts.add(table.cut());
+    }
+
+    private void define(List<ViewDefinition> views, List<IndexDefinition> indexes) {
+        TableDefinition old = table.definition();
+        table.define(Readings.table(old.revision() + 1, old.retentionMillis(), views, indexes));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void historyIsReadOnceHoweverItsFilesAreLaidOut(boolean isByDay) {
+        start(0);
+        int rows = writeHistory(60);
+        if (isByDay) {
+            table.compact();
+        }
+        define(List.of(Readings.PER_MINUTE), List.of(Readings.INDEX));
+        cluster.awaitCaughtUp(Readings.PER_MINUTE.id());
+        cluster.awaitCaughtUp(Readings.INDEX.id());
+
+        assertThat(table.backfilledRows).hasValueBetween(2L * rows, 2L * rows * 5 / 4);
+        cluster.awaitSaved(MINUTES_STORAGE, INDEX_STORAGE);
+        check(Readings.PER_MINUTE, table.cut());
+        assertThat(table.queriedRows).hasValue(0);
+    }
+
+    @Test
+    void belowLevelSevenTheLeadersMakeTheHistoryAndStoreNoLayer() {
+        start(0);
+        table.cluster().setFeatureLevel(Layer.FEATURE_LEVEL - 1);
+        writeHistory(60);
+        define(List.of(Readings.PER_MINUTE), List.of());
+        cluster.awaitSaved(MINUTES_STORAGE);
+
+        assertThat(cluster.manifest(MINUTES_STORAGE).layers()).isNull();
+        check(Readings.PER_MINUTE, table.cut());
+    }
+
+    @Test
+    void aLostPieceCostsOnlyItsDays() {
+        start(0);
+        int rows = writeHistory(60);
+        table.compact();
+        define(List.of(), List.of(Readings.INDEX));
+        cluster.awaitCaughtUp(Readings.INDEX.id());
+        cluster.awaitSaved(INDEX_STORAGE);
+        cluster.running().forEach(cluster::kill);
+        String lost = cluster.manifest(INDEX_STORAGE)
+                .allPieces()
+                .findFirst()
+                .orElseThrow()
+                .key();
+        cluster.store.delete(List.of(lost), Deadline.afterMillis(1_000));
+        table.backfilledRows.set(0);
+        heal();
+
+        StageCluster.await("the piece is missed", () -> {
+            checkSearch("NOT absent", table.cut());
+            return !cluster.manifest(INDEX_STORAGE).keys().contains(lost);
+        });
+        cluster.awaitSaved(INDEX_STORAGE);
+        assertThat(table.backfilledRows.get()).isBetween(1L, rows / 10L);
+        checkSearch("NOT absent", table.cut());
+    }
+
+    @Test
+    void aRestoreKeepsTheLayersWhoseRowsAreLeft() {
+        start(0);
+        writeHistory(60);
+        define(List.of(Readings.PER_MINUTE), List.of());
+        cluster.awaitCaughtUp(Readings.PER_MINUTE.id());
+        write();
+        table.seal();
+        long[] backedUp = table.cut().positions();
+        write();
+        cluster.awaitSaved(MINUTES_STORAGE);
+        cluster.running().forEach(cluster::kill);
+        table.restore(backedUp);
+        table.backfilledRows.set(0);
+        heal();
+
+        cluster.awaitCaughtUp(Readings.PER_MINUTE.id());
+        assertThat(table.backfilledRows.get()).isLessThanOrEqualTo(BATCH_ROWS);
+        check(Readings.PER_MINUTE, table.cut());
+    }
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("seeds", 2));
+    }
+
+    /** A seed fixes the rows and the faults, though not the threads. {@code -Dseeds=N} runs more. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void answersAreExactAtOldAndNewCutsWhileLayersAreMadeAndFolded(long seed) {
+        random = new Random(seed);
+        start(seed % 2 == 0 ? Duration.ofDays(20).toMillis() : 0);
+        writeHistory(30);
+        table.compact();
+        List<ViewDefinition> views = VIEWS;
+        define(views, List.of(Readings.INDEX));
+        for (int step = 0; step < 120; step++) {
+            write();
+            if (step % 25 == 24) {
+                views = views.stream()
+                        .map(view -> Readings.view(view.id() + 10, view.sql()))
+                        .toList();
+                define(views, List.of(Readings.INDEX));
+            }
+            disturb(step);
+            Cut cut = random.nextBoolean()
+                    ? table.cut()
+                    : table.cut().withPositions(pick(cuts).positions());
+            check(pick(views), cut);
+        }
+        heal();
+        for (ViewDefinition view : views) {
+            cluster.awaitCaughtUp(view.id());
+            check(view, table.cut());
+        }
+    }
+
+    private void disturb(int step) {
+        int draw = random.nextInt(100);
+        if (draw < 25) {
+            table.seal();
+        } else if (draw < 35) {
+            table.compact();
+        } else if (draw < 39 && cluster.running().size() > 1) {
+            cluster.crash(pick(cluster.running()), () -> pick(cluster.running()));
+        } else if (draw < 47) {
+            heal();
+        } else if (draw < 53) {
+            List<String> pieces = cluster.objects().stream()
+                    .filter(key -> key.endsWith(".piece"))
+                    .toList();
+            int index = random.nextInt(Integer.MAX_VALUE);
+            if (!pieces.isEmpty()) {
+                cluster.store.delete(List.of(pieces.get(index % pieces.size())), Deadline.afterMillis(1_000));
+            }
+        } else if (draw < 56 && table.definition().retentionMillis() > 0) {
+            table.setFloor(Readings.NOW_MICROS - TimeUnit.HOURS.toMicros(5L * (130 - step)) - random.nextInt(1 << 30));
+        }
+    }
+
+    private void heal() {
+        StageCluster.NODES.stream()
+                .filter(id -> !cluster.running().contains(id))
+                .forEach(cluster::start);
+    }
+
+    private void check(ViewDefinition view, Cut cut) {
+        assertThat(Readings.read(cluster, pick(cluster.running()), view, cut))
+                .as("%s at %s", view.sql(), cut)
+                .isEqualTo(Readings.recompute(cluster, view, cut, "true"));
+        checkSearch(pick(Readings.SEARCHES), cut);
+    }
+
+    private void checkSearch(String search, Cut cut) {
+        assertThat(Readings.search(cluster, pick(cluster.running()), search, cut))
+                .as("%s at %s", search, cut)
+                .isEqualTo(Readings.testEveryRow(cluster, search, cut));
+    }
+
+    private <T> T pick(List<T> options) {
+        return options.get(random.nextInt(options.size()));
+    }
+}
