@@ -71,7 +71,7 @@ public final class HotReader {
                 // A partition with a backlog leaves half for the later ones, so that it delays only itself.
                 long shareBytes = range == wanted.size() - 1 ? leftBytes : leftBytes / 2;
                 Taken part = take(replica, from, wanted.through(range), shareBytes, Scale.OF_HEAP, rows);
-                part.records().forEach(record -> wal.verifyUnlessJustDone(record.segment(), record.location()));
+                part.records().forEach(record -> record.segment().verifyRecordOnce(record.location()));
                 rows.add(partition, part.records(), after, Math.min(wanted.through(range), part.through()));
                 leftBytes -= part.bytes();
             }

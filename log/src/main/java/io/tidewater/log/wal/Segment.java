@@ -20,6 +20,9 @@ public final class Segment {
     static final int ENTRY_HEADER_BYTES = 8;
     static final int MAX_PAYLOAD_BYTES = (1 << 28) - 1;
 
+    /** A record's head alone is as large. */
+    private static final int LEAST_RECORD_BYTES = 64;
+
     private static final EntryType[] TYPES = EntryType.values();
 
     final SegmentFile file;
@@ -30,6 +33,9 @@ public final class Segment {
 
     /** Whether it may have been read since it was last unloaded. */
     volatile boolean resident;
+
+    /** By where they start, a bit for each record that queries have checked lately. */
+    private volatile long @Nullable [] verified;
 
     private final AtomicInteger pins = new AtomicInteger();
 
@@ -73,6 +79,28 @@ public final class Segment {
             throw new IllegalStateException("The entry at offset %s of log segment %s fails its checksum"
                     .formatted(Wal.offsetOf(location), number()));
         }
+    }
+
+    /**
+     * For queries, of which hundreds read the same records. A check vouches only for a moment anyway, since the kernel can drop a
+     * page and read it again just after it.
+     */
+    public void verifyRecordOnce(long location) {
+        long[] bits = verified;
+        if (bits == null) {
+            bits = new long[Math.ceilDiv(capacity(), Long.SIZE * LEAST_RECORD_BYTES)];
+            verified = bits;
+        }
+        int cell = Wal.offsetOf(location) / LEAST_RECORD_BYTES;
+        if ((bits[cell >>> 6] >>> cell & 1) == 0) {
+            verify(location);
+            // A race can only lose a bit, which costs another check.
+            bits[cell >>> 6] |= 1L << cell;
+        }
+    }
+
+    void forgetChecks() {
+        verified = null;
     }
 
     boolean isPinned() {

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +19,14 @@ import org.jspecify.annotations.Nullable;
  * synced in groups. They are read through memory maps, so the page cache decides what stays in memory.
  *
  * <p>A location is {@code segment number * 2^32 + offset}, and only grows. Owned by the log's thread, apart from
- * {@link #segment} and {@link #verifyUnlessJustDone}.
+ * {@link #segment}.
  */
 public final class Wal {
     /** Pinned segments are unmapped only this often. */
     private static final int PINNED_SECONDS = 5;
+
+    /** Queries trust an entry's checksum for at most this long after they have checked it. */
+    private static final int VERIFIED_SECONDS = 10;
 
     public static final MemorySegment NO_BYTES = MemorySegment.ofArray(new byte[0]);
 
@@ -34,7 +36,6 @@ public final class Wal {
     /** A table of the key index is this much smaller than a segment. */
     private static final int TABLES_PER_SEGMENT = 16;
 
-    private static final int RECENT_CHECK_BITS = 14;
     private static final MemorySegment PADDING = MemorySegment.ofArray(new byte[8]);
 
     private record Unsynced(SegmentFile file, int fromOffset) {}
@@ -50,10 +51,7 @@ public final class Wal {
     private final Map<Integer, Segment> byNumber = new ConcurrentHashMap<>();
     private final List<Unsynced> unsyncedFiles = new ArrayList<>();
 
-    /** Each slot names an entry and the second in which it was verified. */
-    private final AtomicLongArray recentChecks = new AtomicLongArray(1 << RECENT_CHECK_BITS);
-
-    private volatile long tickedSeconds;
+    private long tickedSeconds;
 
     /** Null until this run's first entry: what follows the end of an earlier run's segment may be torn. */
     private @Nullable Segment open;
@@ -252,20 +250,6 @@ public final class Wal {
         }
     }
 
-    /**
-     * For queries, on any thread. Hundreds of them read the same new entries each second, and a check vouches only for a
-     * moment anyway, since the kernel can drop a page and read it again just after it.
-     */
-    public void verifyUnlessJustDone(Segment segment, long location) {
-        long mixed = location * 0x9E3779B97F4A7C15L;
-        int slot = (int) (mixed >>> (Long.SIZE - RECENT_CHECK_BITS));
-        long check = mixed + tickedSeconds;
-        if (recentChecks.getOpaque(slot) != check) {
-            segment.verify(location);
-            recentChecks.setOpaque(slot, check);
-        }
-    }
-
     /** Whether a restart would still read the entry here. */
     public boolean holds(long location) {
         Segment segment = byNumber.get(segmentOf(location));
@@ -377,6 +361,9 @@ public final class Wal {
     public void tick(long nowMillis, long maxResidentBytes) {
         // A seal passes over its records many times, and would fault them in again for each.
         boolean sparesPinned = nowMillis / 1_000 / PINNED_SECONDS == tickedSeconds / PINNED_SECONDS;
+        if (nowMillis / 1_000 / VERIFIED_SECONDS != tickedSeconds / VERIFIED_SECONDS) {
+            segments.forEach(Segment::forgetChecks);
+        }
         tickedSeconds = nowMillis / 1_000;
         pool.tick(nowMillis);
         long residentBytes = 0;
@@ -386,6 +373,7 @@ public final class Wal {
                 if (residentBytes > maxResidentBytes && !(sparesPinned && segment.isPinned())) {
                     // A reader that holds a pin can bring pages back without saying so.
                     segment.resident = segment.isPinned();
+                    segment.forgetChecks();
                     disk.runSlowWork(segment.file::unload, () -> {});
                 }
             }
