@@ -48,6 +48,18 @@ class SealLimitTest {
     }
 
     @Test
+    void manyTinyRecordsAndAFewLargeOnesShareASealIfEachKindFits() {
+        for (int number = 0; number < 30; number++) {
+            write(0, 1);
+        }
+        for (int number = 0; number < 8; number++) {
+            write(1, 1_000);
+        }
+
+        assertThat(sealAll(new Limit(80_000, 42, Long.MAX_VALUE))).hasSize(1);
+    }
+
+    @Test
     void aRecordOfVeryManyRowsIsSealedAloneAndHoldsUpNoOtherPartition() {
         write(0, 1);
         for (int number = 0; number < 4; number++) {

@@ -40,8 +40,13 @@ public final class SealWriter implements AutoCloseable {
     /** A hurried seal of a busy table can be this large, and must not wait for the pacer. */
     private static final long URGENT_QUICK_BYTES = 12 << 20;
 
-    /** With the others that are pinned at once, a seal's records stay within about a step of the node's memory. */
-    private static final int STEP_BYTES_PER_RECORD = 1_280;
+    /**
+     * With the others that are pinned at once, a seal's records stay within about a step of the node's memory. Bulk seals get the
+     * larger part, since each cut makes all their files smaller.
+     */
+    private static final int STEP_BYTES_PER_BULK_RECORD = 640;
+
+    private static final int STEP_BYTES_PER_HURRIED_RECORD = 2_560;
 
     /** Bounds a seal's time and its footer, when narrow rows share it with wide ones. */
     private static final long MAX_CELLS = 256 << 20;
@@ -73,7 +78,7 @@ public final class SealWriter implements AutoCloseable {
     private final Lane hurried;
 
     private final Lane bulk;
-    private final long maxRecords;
+    private final long stepBytes;
     private final ParquetFiles parquet;
     private final FileCache cache;
     private final Uploader uploader;
@@ -95,13 +100,15 @@ public final class SealWriter implements AutoCloseable {
         int encoderCount = Math.clamp(node.cores() / 2, 2, 4);
         this.hurried = new Lane("lake-hurried", encoderCount);
         this.bulk = new Lane("lake-seal", encoderCount);
-        this.maxRecords = Math.max(1, node.memory().stepBytes() / STEP_BYTES_PER_RECORD);
+        this.stepBytes = node.memory().stepBytes();
         this.files = node.metrics().counter("lake_sealed_files_total", "Files sealed and uploaded");
         this.rows = node.metrics().counter("lake_sealed_rows_total", "Rows in those files");
         this.bytes = node.metrics().counter("lake_sealed_bytes_total", "Bytes in those files");
     }
 
-    SealSource.Limit limitOf(TableDefinition table, long maxBytes, IntPredicate partitions) {
+    SealSource.Limit limitOf(TableDefinition table, long maxBytes, IntPredicate partitions, boolean isHurried) {
+        long maxRecords =
+                Math.max(1, stepBytes / (isHurried ? STEP_BYTES_PER_HURRIED_RECORD : STEP_BYTES_PER_BULK_RECORD));
         return new SealSource.Limit(maxBytes, maxRecords, MAX_CELLS / table.fieldCount(), partitions);
     }
 

@@ -401,7 +401,8 @@ public final class TableSealer implements AutoCloseable {
     private boolean take(Chain chain, TableDefinition table, Map<Integer, LogMark> marks, boolean isQuick) {
         SealQueue queue = chain.queue;
         long takeBytes = queue.takeBytes(services.catalog().store().objects().fittingFileBytes());
-        SealSource.Limit limit = services.writer().limitOf(table, takeBytes, chains.partitionsOf(queue));
+        SealSource.Limit limit =
+                services.writer().limitOf(table, takeBytes, chains.partitionsOf(queue), chain.isHurried);
         UnsealedRecords unsealed =
                 Deadline.afterMillis(Integer.MAX_VALUE).await(services.source().unsealed(tableId, marks, limit));
         if (chain.permit == null && !unsealed.rows().batches().isEmpty()) {

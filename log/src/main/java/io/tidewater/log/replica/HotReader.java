@@ -142,7 +142,8 @@ public final class HotReader {
         List<Claim> claims = new ArrayList<>();
         forEachLed(tableId, limit.partitions(), replica -> {
             LogMark from = unsealedFrom(replica, after.get(replica.id().partition()));
-            claims.add(new Claim(replica, from, replica.sealableBytes(), nextRows(replica, from)));
+            claims.add(new Claim(
+                    replica, from, replica.sealableBytes(), recordsAfter(replica, from), nextRows(replica, from)));
         });
         claims.sort(Comparator.comparingLong(Claim::bytes));
         PinnedRows rows = new PinnedRows(wal);
@@ -154,11 +155,12 @@ public final class HotReader {
         }
         boolean isCutShort = tall != null;
         long leftBytes = Math.max(1, limit.bytes());
+        Scale scale = Scale.of(limit, claims.stream().mapToLong(Claim::records).sum());
         // Smallest first, so what a partition leaves of its share goes to the larger ones.
         for (int at = 0; at < claims.size() && leftBytes > 0; at++) {
             Claim claim = claims.get(at);
             long shareBytes = leftBytes / (claims.size() - at);
-            Taken part = take(claim.replica(), claim.from(), Long.MAX_VALUE, shareBytes, Scale.of(limit), rows);
+            Taken part = take(claim.replica(), claim.from(), Long.MAX_VALUE, shareBytes, scale, rows);
             taken.add(part);
             leftBytes -= part.bytes();
             isCutShort |= part.isCutShort() || leftBytes <= 0;
@@ -183,7 +185,7 @@ public final class HotReader {
     }
 
     /** @param nextRows of the record after {@code from}, or -1 if there is none */
-    private record Claim(Replica replica, LogMark from, long bytes, long nextRows) {}
+    private record Claim(Replica replica, LogMark from, long bytes, long records, long nextRows) {}
 
     /** @param bytes by the scale */
     private record Taken(
@@ -193,9 +195,11 @@ public final class HotReader {
     private record Scale(long leastBytes, double rowBytes, long maxRows) {
         static final Scale OF_HEAP = new Scale(RECORD_HEAP_BYTES, 0, Long.MAX_VALUE);
 
-        static Scale of(Limit limit) {
+        /** While all the waiting records fit, few bytes in many records and many bytes in a few do not add up to a cut. */
+        static Scale of(Limit limit, long waitingRecords) {
             double rowBytes = limit.rows() == Long.MAX_VALUE ? 0 : (double) limit.bytes() / limit.rows();
-            return new Scale(limit.bytes() / limit.records(), rowBytes, limit.rows());
+            return new Scale(
+                    waitingRecords <= limit.records() ? 0 : limit.bytes() / limit.records(), rowBytes, limit.rows());
         }
 
         long bytesOf(int sizeBytes, long rows) {
@@ -222,6 +226,12 @@ public final class HotReader {
             return from.recordNumber() < replica.committed && replica.index.contains(from)
                     ? rowsBetween(from.position(), replica.index.position(from.recordNumber() + 1))
                     : -1;
+        }
+    }
+
+    private static long recordsAfter(Replica replica, LogMark from) {
+        synchronized (replica) {
+            return Math.max(0, replica.committed - from.recordNumber());
         }
     }
 
