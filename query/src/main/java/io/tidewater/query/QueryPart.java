@@ -60,7 +60,8 @@ public final class QueryPart implements AutoCloseable {
             .flatMap(List::stream)
             .toList();
 
-    private final ScanService scans;
+    private final ScanWorker worker;
+ private final ScanService scans;
     private final Splits splits;
     private final DerivedPart derived;
     private final Coordinator coordinator;
@@ -71,8 +72,7 @@ public final class QueryPart implements AutoCloseable {
     private final BatchScheduler batches;
     private final List<BatchWorker<?, ?>> batchWorkers;
 
-    private QueryPart(
-            ScanService scans,
+    private QueryPart(ScanWorker worker, ScanService scans,
             Splits splits,
             DerivedPart derived,
             Coordinator coordinator,
@@ -86,7 +86,8 @@ public final class QueryPart implements AutoCloseable {
         this.batchWorkers = batchWorkers;
         this.mirrored = mirrored;
         this.batches = batches;
-        this.scans = scans;
+        this.worker = worker;
+ this.scans = scans;
         this.splits = splits;
         this.derived = derived;
         this.coordinator = coordinator;
@@ -135,8 +136,7 @@ public final class QueryPart implements AutoCloseable {
         MirroredReads mirrored =
                 new MirroredReads(new MirrorDependencies(node, cluster, logs, hotTier, readers, views), engine);
         BatchedReads batched = new BatchedReads(node.metrics(), readers, scanSource, batches);
-        return new QueryPart(
-                scans,
+        return new QueryPart(worker, scans,
                 splits,
                 derived,
                 coordinator,
@@ -174,6 +174,11 @@ public final class QueryPart implements AutoCloseable {
     /** See {@link Coordinator#statementsOn}. */
     public List<String> statementsOn(Predicate<TableDefinition> test) {
         return coordinator.statementsOn(test);
+    }
+
+    /** See {@link ScanWorker#dropSortedCopies}. */
+    public boolean dropSortedCopies() {
+        return worker.dropSortedCopies();
     }
 
     /** See {@link Engine#retireSpillFiles}. */

@@ -15,6 +15,7 @@ import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRowChunker;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -74,6 +75,7 @@ public final class RowFilter {
     private int[] selected = new int[0];
     private int loadedFieldId;
     private boolean hasEnough;
+    private long namedRows;
     private @Nullable Removal removal;
     private @Nullable TopNThreshold threshold;
     private @Nullable PositionLookup mask;
@@ -154,6 +156,30 @@ public final class RowFilter {
         return conditions.isEmpty() || conditions.getFirst().hashes().length == 0
                 ? null
                 : conditions.getFirst().column();
+    }
+
+    /** All columns of which a filter names values. */
+    public List<Column> namedColumns() {
+        return conditions.stream()
+                .filter(condition -> condition.hashes().length > 0)
+                .map(Condition::column)
+                .toList();
+    }
+
+    /** Makes one of those the {@link #namedColumn}, which is tested first. */
+    public void seekBy(Column named) {
+        conditions.sort(Comparator.comparing(condition ->
+                condition.hashes().length == 0 || !condition.column().equals(named)));
+    }
+
+    /** How many of the rows that were added had a wanted value in the {@link #namedColumn}, whatever the other filters said. */
+    public long namedRows() {
+        return namedRows;
+    }
+
+    /** Whether {@link #takeNoMore} has been called. */
+    public boolean hasEnough() {
+        return hasEnough;
     }
 
     /** Whether such a value may lie within this extent. */
@@ -556,6 +582,7 @@ public final class RowFilter {
         for (int index = 0; left > 0 && index < conditions.size(); index++) {
             Condition condition = conditions.get(index);
             left = condition.narrow(source.load(condition.column()), rows, left);
+            namedRows += index == 0 ? left : 0;
         }
         return left;
     }

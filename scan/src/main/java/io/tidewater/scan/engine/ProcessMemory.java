@@ -1,9 +1,9 @@
 package io.tidewater.scan.engine;
 
+import java.io.FileInputStream;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 
 /**
  * A process's memory, but for mapped files. Only Linux says, and elsewhere both figures are 0.
@@ -12,19 +12,24 @@ import java.util.List;
  * @param reservedBytes writable, whether it has been touched or not
  */
 public record ProcessMemory(long residentBytes, long reservedBytes) {
+    private static final int MAX_STATUS_BYTES = 1 << 20;
+
     public static ProcessMemory of(long pid) {
-        try {
-            List<String> status = Files.readAllLines(Path.of("/proc/" + pid + "/status"));
+        try (InputStream file = new FileInputStream("/proc/" + pid + "/status")) {
+            String status = new String(file.readNBytes(MAX_STATUS_BYTES), StandardCharsets.ISO_8859_1);
             return new ProcessMemory(bytes(status, "RssAnon:") + bytes(status, "VmSwap:"), bytes(status, "VmData:"));
         } catch (IOException _) {
             return new ProcessMemory(0, 0);
         }
     }
 
-    private static long bytes(List<String> status, String name) {
-        return status.stream()
-                .filter(line -> line.startsWith(name))
-                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
-                .sum();
+    /** A process that has ended has no such lines. */
+    private static long bytes(String status, String name) {
+        int at = status.indexOf(name);
+        return at < 0
+                ? 0
+                : Long.parseLong(status.substring(at + name.length(), status.indexOf("kB", at))
+                                .strip())
+                        << 10;
     }
 }

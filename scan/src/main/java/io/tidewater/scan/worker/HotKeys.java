@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a {@link KeyIndex} for each table in which keys are being looked up. A lookup first indexes the rows that have come
+ * Keeps a {@link KeyIndex} for each table in which keys are being looked up, and for each {@linkplain SoughtColumns sought column}. A lookup first indexes the rows that have come
  * since the last, so the write path pays nothing, and neither does a table that nobody looks into.
  *
  * <p>While all lookups ask for recent times, older rows are left out, so a backfill takes no room.
@@ -29,15 +29,21 @@ final class HotKeys {
 
     private static final long SLACK_MICROS = TimeUnit.HOURS.toMicros(1);
 
+    private record Indexed(long tableId, int fieldId, boolean isKey) {}
+
     private final HotTier hotTier;
     private final BacklogCopies copies;
     private final AtomicLong freeBytes;
-    private final Map<Long, Table> tables = new ConcurrentHashMap<>();
+    /** Only tables' keys may take this last part of the budget. */
+    private final long reservedBytes;
+
+    private final Map<Indexed, Table> tables = new ConcurrentHashMap<>();
 
     HotKeys(HotTier hotTier, BacklogCopies copies, long maxBytes) {
         this.hotTier = hotTier;
         this.copies = copies;
         this.freeBytes = new AtomicLong(maxBytes);
+        this.reservedBytes = maxBytes / 2;
     }
 
     /**
@@ -47,7 +53,16 @@ final class HotKeys {
      * @param check runs now and then, and throws to stop
      */
     PositionRanges candidates(long tableId, Column key, RowFilter filter, PositionRanges wanted, Runnable check) {
-        Table table = tables.computeIfAbsent(tableId, _ -> new Table(tableId, sinceFor(filter)));
+        return candidates(new Indexed(tableId, key.fieldId(), true), key, filter, wanted, check);
+    }
+
+    /** The same by a column other than the table's key. */
+    PositionRanges candidatesBy(long tableId, Column sought, RowFilter filter, PositionRanges wanted, Runnable check) {
+        return candidates(new Indexed(tableId, sought.fieldId(), false), sought, filter, wanted, check);
+    }
+
+    private PositionRanges candidates(Indexed by, Column key, RowFilter filter, PositionRanges wanted, Runnable check) {
+        Table table = tables.computeIfAbsent(by, _ -> new Table(by, sinceFor(filter)));
         while (table.step(key, filter, wanted)) {
             check.run();
         }
@@ -71,6 +86,7 @@ final class HotKeys {
 
     private final class Table {
         private final long tableId;
+        private final boolean isKey;
         private KeyIndex index = new KeyIndex();
         private PositionRanges indexed = PositionRanges.EMPTY;
         private PositionRanges forgotten = PositionRanges.EMPTY;
@@ -87,8 +103,9 @@ final class HotKeys {
         private boolean isNewPeriod = true;
         private int sweeps;
 
-        Table(long tableId, KeyIndex.@Nullable Since since) {
-            this.tableId = tableId;
+        Table(Indexed by, KeyIndex.@Nullable Since since) {
+            this.tableId = by.tableId();
+            this.isKey = by.isKey();
             this.since = since;
         }
 
@@ -131,8 +148,10 @@ final class HotKeys {
             if (fresh.isEmpty()) {
                 return false;
             }
-            if (freeBytes.get() <= 0) {
-                copies.hurry(tableId);
+            if (!account()) {
+                if (isKey) {
+                    copies.hurry(tableId);
+                }
                 return false;
             }
             try (HotRows rows = hotTier.pin(tableId, fresh, TaskRun.PIN_STEP_BYTES)) {
@@ -185,7 +204,7 @@ final class HotKeys {
         private boolean account() {
             long before = sizeBytes;
             sizeBytes = index.sizeBytes();
-            return freeBytes.addAndGet(before - sizeBytes) > 0;
+            return freeBytes.addAndGet(before - sizeBytes) > (isKey ? 0 : reservedBytes);
         }
     }
 }

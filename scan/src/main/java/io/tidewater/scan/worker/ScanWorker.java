@@ -51,10 +51,14 @@ public final class ScanWorker implements AutoCloseable {
 
     private static final long MAX_ROLLUP_ROWS = 50_000_000;
     private static final long FETCH_MILLIS = 30_000;
+    /** Sorted copies take at most this part of the file cache's size, beside it. */
+    private static final int SORTED_COPIES_DIVISOR = 8;
+
     private static final int MAX_FETCHING_TASKS = 384;
     private static final int MAX_TASKS = MAX_FETCHING_TASKS + 128;
 
     final BacklogCopies copies;
+    final SortedCopies sorted;
     private final TaskRun.Dependencies dependencies;
 
     /** Two threads, since copying a backlog takes long. */
@@ -69,6 +73,7 @@ public final class ScanWorker implements AutoCloseable {
             new SynchronousQueue<>(),
             Thread.ofPlatform().name("scan-", 0).daemon().factory());
     private final Threads fetcher = Threads.platform("scan-fetch", 1);
+    private final Threads sorter = Threads.platform("scan-sorter", 1);
     private final FileCache cache;
     private final FallbackBudget fallbackBudget;
     private final LongAdder tasks;
@@ -88,6 +93,15 @@ public final class ScanWorker implements AutoCloseable {
                         "Local files that keep a long backlog cheap to query",
                         copies::sizeBytes);
         node.background().repeat("Copying long backlogs for scans", sweeper, HotKeys.SWEEP_MILLIS, copies::sweep);
+        sorted = new SortedCopies(
+                new FileSorter(cluster, cache, parquet), sorter, cache.capacityBytes() / SORTED_COPIES_DIVISOR);
+        node.metrics()
+                .gauge(
+                        "scan_sorted_copy_bytes",
+                        "Local files that are sorted by a column which queries often name",
+                        sorted::sizeBytes);
+        node.background()
+                .repeat("Deleting sorted copies that are not read", sweeper, HotKeys.SWEEP_MILLIS, sorted::sweep);
         HotKeys hotKeys = new HotKeys(hotTier, copies, node.bytesFor(MemoryShare.HOT_KEYS));
         OpenFiles.Shared files = OpenFiles.Shared.of(cache, node.bytesFor(MemoryShare.FILE_FOOTERS));
         cache.whenFull(files.held()::letGoOfAll);
@@ -104,6 +118,8 @@ public final class ScanWorker implements AutoCloseable {
                 hotTier,
                 hotKeys,
                 copies,
+                new SoughtColumns(),
+                sorted,
                 files,
                 rollups,
                 new DeletionVectors(node.bytesFor(MemoryShare.DELETION_VECTORS)),
@@ -166,6 +182,11 @@ public final class ScanWorker implements AutoCloseable {
         });
     }
 
+    /** Deletes the sorted copies of files, makes none for a while, and returns whether all have left the disk. */
+    public boolean dropSortedCopies() {
+        return sorted.dropAll();
+    }
+
     /** Stops the tasks of a coordinator that has gone. */
     public void abandon(String coordinator) {
         running.values().stream()
@@ -177,6 +198,7 @@ public final class ScanWorker implements AutoCloseable {
     public void close() {
         sweeper.close();
         fetcher.close();
+        sorter.close();
         threads.shutdown();
         running.values().forEach(ScanWorker::stop);
         try {

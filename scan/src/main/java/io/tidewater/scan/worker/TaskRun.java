@@ -77,6 +77,8 @@ final class TaskRun {
             HotTier hotTier,
             HotKeys hotKeys,
             BacklogCopies copies,
+            SoughtColumns sought,
+            SortedCopies sorted,
             OpenFiles.Shared files,
             RollupCache rollups,
             DeletionVectors vectors,
@@ -93,6 +95,8 @@ final class TaskRun {
     private final TaskMemory memory;
     private final RowFilter filter;
     private final boolean picksRows;
+    /** Null unless it finds its rows by the values of a column other than the key. */
+    private final @Nullable Column sought;
     /** Null unless the task is a rollup that reads more than a few keys. */
     private final RollupCache.@Nullable Use kept;
 
@@ -103,6 +107,7 @@ final class TaskRun {
     private long hotRows;
     private long hotBytes;
     private long indexMicros;
+    private boolean isIndexed;
     private boolean fetching;
 
     TaskRun(Dependencies dependencies, Task task, TaskOutput exchange) {
@@ -114,12 +119,18 @@ final class TaskRun {
         exchange.giveWayWhile(memory::staysInTheWay);
         RowFilter rollup = job.rollup(exchange::add);
         Removal removal = job.removal();
+        RowFilter direct = rollup != null ? rollup : job.top(this::send);
+        this.filter = direct != null ? direct : job.filter(job.sql() == null ? this::send : this::pick);
+        this.sought = job.key() == null ? dependencies.sought().choose(job.tableId(), filter.namedColumns()) : null;
+        Column named = sought == null ? job.key() : sought;
+        if (named != null) {
+            filter.seekBy(named);
+        }
         this.picksRows = job.picksRows()
+                || sought != null
                 || rollup != null
                 || job.mask() != null
                 || (removal != null && removal.floors().mayRemove(task.hot()));
-        RowFilter direct = rollup != null ? rollup : job.top(this::send);
-        this.filter = direct != null ? direct : job.filter(job.sql() == null ? this::send : this::pick);
         this.kept = rollup == null || job.key() != null || job.keys() != null
                 ? null
                 : dependencies.rollups().useFor(job, Objects.requireNonNull(job.rollup()), exchange::add);
@@ -181,14 +192,20 @@ final class TaskRun {
     }
 
     private Tier readCold() {
-        Supplier<Tier> read = () -> {
-            exchange.check();
-            OpenFiles.Origin origin = OpenFiles.inStore(
-                    dependencies.files(), job.key() != null, exchange.deadline(), this::beforeFetching);
-            TopN top = filter.top();
-            return top == null ? readFiles(task.files(), task.fileFilter(), origin) : readBestFirst(top, origin);
-        };
-        try {
+        OpenFiles.Origin store =
+                OpenFiles.inStore(dependencies.files(), job.key() != null, exchange.deadline(), this::beforeFetching);
+        try (SortedCopies.Reading sorted =
+                sought == null ? null : dependencies.sorted().open(task.files(), sought.fieldId(), store)) {
+            Supplier<Tier> read = () -> {
+                exchange.check();
+                TopN top = filter.top();
+                if (top != null) {
+                    return readBestFirst(top, store);
+                }
+                return sorted == null
+                        ? readFiles(task.files(), task.fileFilter(), store)
+                        : readFiles(sorted.files(), task.fileFilter(), sorted);
+            };
             return kept == null || task.fileFilter() != null
                     ? read.get()
                     : kept.inTurn(task.files(), exchange.deadline(), read);
@@ -240,10 +257,16 @@ final class TaskRun {
     }
 
     private PositionRanges candidatesIn(PositionRanges ranges) {
+        long startNanos = System.nanoTime();
+        HotKeys index = dependencies.hotKeys();
+        PositionRanges candidates = null;
         if (job.key() != null) {
-            long startNanos = System.nanoTime();
-            PositionRanges candidates =
-                    dependencies.hotKeys().candidates(job.tableId(), job.key(), filter, ranges, exchange::check);
+            candidates = index.candidates(job.tableId(), job.key(), filter, ranges, exchange::check);
+        } else if (sought != null && dependencies.sought().isSelective(job.tableId(), sought)) {
+            candidates = index.candidatesBy(job.tableId(), sought, filter, ranges, exchange::check);
+        }
+        if (candidates != null) {
+            isIndexed = true;
             indexMicros = microsSince(startNanos);
             return candidates;
         }
@@ -260,6 +283,7 @@ final class TaskRun {
             awaitMemory(wantedRows, 0);
         }
         exchange.bePatientFor(MAX_PINNED_WAIT_MILLIS);
+        long namedBefore = filter.namedRows();
         PositionRanges unread = wanted;
         for (boolean found = true; found && !unread.isEmpty(); ) {
             try (HotRows rows = pinInTurn(unread)) {
@@ -269,15 +293,38 @@ final class TaskRun {
                 readHot(rows.batches(), wantedRows);
             }
         }
+        if (!isIndexed) {
+            noteFound(hotRows, namedBefore);
+        }
         if (picksRows) {
-            if (kept != null && job.mask() == null) {
+            if (kept != null && job.mask() == null && !isIndexed) {
                 kept.keepHot(wanted.minus(unread), filter);
             }
-            finishPicking();
+            filter.flush();
+            // A statement costs more than a few rows do, so they share that of the files' rows.
+            if (task.files().isEmpty()
+                    || pickedBytes > FEW_BYTES
+                    || (job.sql() != null && job.sql().enoughRows() > 0)) {
+                finishPicking();
+            }
         }
         exchange.bePatientFor(Long.MAX_VALUE);
         memory.close();
         return unread;
+    }
+
+    private void noteFound(long readRows, long namedBefore) {
+        if (sought != null && !filter.hasEnough()) {
+            dependencies.sought().note(job.tableId(), sought, readRows, filter.namedRows() - namedBefore);
+        }
+    }
+
+    private void noteScan(StoredFile file, long readRows, long namedBefore) {
+        noteFound(readRows, namedBefore);
+        if (sought != null && dependencies.sought().isSelective(job.tableId(), sought)) {
+            long values = readRows * filter.fieldsRead(false).size();
+            dependencies.sorted().noteScan(job.tableId(), file, sought.fieldId(), values);
+        }
     }
 
     /** Of a range that spans epochs, only the last is counted. What is pinned is weighed again. */
@@ -332,7 +379,7 @@ final class TaskRun {
         }
         try (OpenFiles files = new OpenFiles(dependencies.files(), unread, origin)) {
             OptionalLong scanned = picksRows ? OptionalLong.empty() : scanInEngine(files, only);
-            long rows = scanned.orElseGet(() -> pickFrom(files, unread, only));
+            long rows = scanned.orElseGet(() -> pickFrom(files, unread, only, origin));
             long begun = stored.stream().filter(file -> file.fromByte() == 0).count();
             long bytes = stored.stream().mapToLong(StoredFile::wantedBytes).sum();
             return new Tier(fragments, begun, bytes, files.fetchedBytes(), rows, microsSince(startNanos));
@@ -387,13 +434,15 @@ final class TaskRun {
     }
 
     /** Returns how many rows were in the pages that it read. */
-    private long pickFrom(OpenFiles files, List<StoredFile> stored, @Nullable PositionRanges ranges) {
+    private long pickFrom(
+            OpenFiles files, List<StoredFile> stored, @Nullable PositionRanges ranges, OpenFiles.Origin origin) {
         RowFilter.Positions only = ranges == null ? null : new RangeLookup(ranges)::contains;
         List<FileRead> reads = files.prepare((file, footer) -> new FileRead(file, footer, filter, only));
         long rows = reads.stream().mapToLong(FileRead::rowCount).sum();
         if (picksRows && !job.picksRows() && job.mask() == null && rows > dependencies.maxRollupRows()) {
             OptionalLong scanned = scanInEngine(files, ranges);
             if (scanned.isPresent()) {
+                finishPicking();
                 return scanned.getAsLong();
             }
         }
@@ -407,6 +456,7 @@ final class TaskRun {
             if (effect != null && kept != null && only == null && kept.sendFile(stored.get(index), effect)) {
                 continue;
             }
+            long namedBefore = filter.namedRows();
             try {
                 reads.get(index)
                         .run(
@@ -414,6 +464,9 @@ final class TaskRun {
                                 dependencies.vectors().of(stored.get(index).key(), effect));
             } catch (IOException | IndexOutOfBoundsException e) {
                 throw files.unreadable(index, e);
+            }
+            if (origin instanceof SortedCopies.Reading sorted && !sorted.isCopy(stored.get(index))) {
+                noteScan(stored.get(index), reads.get(index).rowCount(), namedBefore);
             }
             if (kept != null && only == null) {
                 kept.keepFile(stored.get(index), effect, filter);

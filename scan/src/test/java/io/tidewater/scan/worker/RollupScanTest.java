@@ -167,6 +167,8 @@ class RollupScanTest extends ScanFixture {
             rowsRead.add(List.of(
                     result.statistics().hot().rows(), result.statistics().cold().rows()));
         }
-        assertThat(rowsRead.getFirst()).allMatch(rows -> rows > 0).isEqualTo(rowsRead.getLast());
+        // The second round may skip hot batches that lack the names, but must read the others again.
+        assertThat(rowsRead).allMatch(round -> round.getFirst() > 0 && round.getLast() > 0);
+        assertThat(rowsRead.getLast().getLast()).isEqualTo(rowsRead.getFirst().getLast());
     }
 }

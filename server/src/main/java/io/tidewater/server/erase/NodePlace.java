@@ -14,7 +14,7 @@ import org.apache.commons.io.file.PathUtils;
 public enum NodePlace {
     LOG("log/"),
     VERSIONS("catalog/", "history/"),
-    /** Spill, backlog copies, unsaved pieces and files on their way to the store. None says whose rows it has. */
+    /** Spill, backlog copies, sorted copies, unsaved pieces and files on their way to the store. None says whose rows it has. */
     TEMPORARY("backlog-copies/", "cache/scratch/", "engine/spill/", "engine/spools/"),
     MANIFESTS("manifests/"),
     /** The positions of DELETEs, and the conditions of pending ERASEs. */

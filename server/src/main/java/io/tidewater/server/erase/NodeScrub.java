@@ -115,6 +115,9 @@ final class NodeScrub {
                 yield parts.lake().scrubbing().scrubVersions(tableId, erasure) ? "" : "hear of the rewritten files";
             }
             case TEMPORARY -> {
+                if (!parts.query().dropSortedCopies()) {
+                    yield "finish with its sorted copies of files";
+                }
                 earlierFiles.removeIf(Files::notExists);
                 if (earlierFiles.stream().anyMatch(file -> file.startsWith(folder.resolve("engine/spill")))) {
                     parts.query().retireSpillFiles();
