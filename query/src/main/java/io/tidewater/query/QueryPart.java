@@ -42,6 +42,7 @@ import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.run.BatchedReads;
 import io.tidewater.sql.run.ConditionConverter;
 import io.tidewater.sql.run.Coordinator;
+import io.tidewater.sql.run.Finishers;
 import io.tidewater.sql.run.QueryReaders;
 import io.tidewater.sql.run.RewriteCheck;
 import io.tidewater.sql.run.ShortReadRouter;
@@ -61,7 +62,8 @@ public final class QueryPart implements AutoCloseable {
             .toList();
 
     private final ScanWorker worker;
- private final ScanService scans;
+    private final Finishers finishers;
+    private final ScanService scans;
     private final Splits splits;
     private final DerivedPart derived;
     private final Coordinator coordinator;
@@ -72,7 +74,10 @@ public final class QueryPart implements AutoCloseable {
     private final BatchScheduler batches;
     private final List<BatchWorker<?, ?>> batchWorkers;
 
-    private QueryPart(ScanWorker worker, ScanService scans,
+    private QueryPart(
+            ScanWorker worker,
+            Finishers finishers,
+            ScanService scans,
             Splits splits,
             DerivedPart derived,
             Coordinator coordinator,
@@ -87,7 +92,8 @@ public final class QueryPart implements AutoCloseable {
         this.mirrored = mirrored;
         this.batches = batches;
         this.worker = worker;
- this.scans = scans;
+        this.finishers = finishers;
+        this.scans = scans;
         this.splits = splits;
         this.derived = derived;
         this.coordinator = coordinator;
@@ -133,10 +139,14 @@ public final class QueryPart implements AutoCloseable {
         Coordinator coordinator = new Coordinator(node, engine, cluster, readers, writer, systemTables);
         ScanSource scanSource = new ScanSource(node.nodeId(), cluster, catalog, remembering, worker);
         BatchScheduler batches = new BatchScheduler(node, cluster, cuts);
+        Finishers finishers = new Finishers(node, engine);
         MirroredReads mirrored =
-                new MirroredReads(new MirrorDependencies(node, cluster, logs, hotTier, readers, views), engine);
-        BatchedReads batched = new BatchedReads(node.metrics(), readers, scanSource, batches);
-        return new QueryPart(worker, scans,
+                new MirroredReads(new MirrorDependencies(node, cluster, logs, hotTier, readers, views), finishers);
+        BatchedReads batched = new BatchedReads(node.metrics(), readers, scanSource, batches, finishers);
+        return new QueryPart(
+                worker,
+                finishers,
+                scans,
                 splits,
                 derived,
                 coordinator,
@@ -219,6 +229,7 @@ public final class QueryPart implements AutoCloseable {
 
     @Override
     public void close() {
+        finishers.close();
         mirrored.close();
         batches.close();
         batchWorkers.forEach(BatchWorker::close);

@@ -7,19 +7,17 @@ import io.tidewater.reads.mirror.LookupResult;
 import io.tidewater.reads.mirror.MirrorDependencies;
 import io.tidewater.reads.mirror.MirrorService;
 import io.tidewater.reads.statement.MirrorStatement;
-import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.Metrics;
-import io.tidewater.spi.task.Threads;
 import io.tidewater.sql.plan.Arguments;
 import io.tidewater.sql.run.CachedPlan;
+import io.tidewater.sql.run.Finishers;
 import io.tidewater.sql.run.ShortReadPath;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -30,22 +28,14 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
     /** Memory is claimed for this many open reads at a time, so that most take no lock. */
     private static final int CLAIMED_READS = 256;
 
-    private final Threads finishers;
-
-    /** The bytes of rows that may wait for those threads, or be on them. More than a few go there, since all mirrors share one. */
-    private final Semaphore finishing;
-
-    private final Engine engine;
+    private final Finishers finishers;
     private final MirrorService mirrors;
     private final Counters counters;
     private final AtomicInteger open = new AtomicInteger();
     private final HeapBudget.Claim memory;
 
-    public MirroredReads(MirrorDependencies sources, Engine engine) {
-        this.engine = engine;
-        this.finishers = Threads.platform("short-finish", sources.node().cores());
-        this.finishing =
-                new Semaphore(Math.clamp(sources.node().bytesFor(MemoryShare.MIRRORED_ROWS), 1, Integer.MAX_VALUE));
+    public MirroredReads(MirrorDependencies sources, Finishers finishers) {
+        this.finishers = finishers;
         this.memory = sources.node()
                 .memory()
                 .newCrowdBudget(sources.node().bytesFor(MemoryShare.READS_AT_MIRRORS))
@@ -92,7 +82,7 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
 
     @Override
     public void close() {
-        finishers.close();
+
         mirrors.close();
     }
 
@@ -142,25 +132,16 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
                 answer.complete(Optional.empty());
                 return;
             }
-            int bytes = Math.max(LookupResult.FEW_BYTES, found.sizeBytes());
-            if (bytes == LookupResult.FEW_BYTES && !bound.needsEngine()) {
+            if (found.sizeBytes() <= LookupResult.FEW_BYTES && !bound.needsEngine()) {
                 finish(found);
-            } else if (finishing.tryAcquire(bytes)) {
-                finishers.execute(() -> {
-                    try {
-                        finish(found);
-                    } finally {
-                        finishing.release(bytes);
-                    }
-                });
-            } else {
+            } else if (!finishers.tryExecute(found.sizeBytes(), () -> finish(found))) {
                 answer.complete(Optional.empty());
             }
         }
 
         private void finish(LookupResult found) {
             try {
-                QueryPage page = bound.finish(found, engine, timeoutMillis);
+                QueryPage page = bound.finish(found, finishers, timeoutMillis);
                 if (page == null) {
                     mirrors.missed(bound.wanted().encodedSubject(), bound.since());
                 }

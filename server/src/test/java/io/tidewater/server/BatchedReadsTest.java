@@ -78,6 +78,20 @@ class BatchedReadsTest {
     }
 
     @Test
+    void aDashboardsStatementsAreBatchedWhicheverColumnTheyNameAndWhoeverFinishesThem() {
+        create("panels", "BIGINT", "i % 12");
+        Supplier<Token> write = () -> write("panels", "i % 12");
+        client.whenReached("durable", List.of(write.get())).join();
+        for (String sql : List.of(
+                "SELECT time_bucket(INTERVAL 10 SECOND, ts) AS t, sum(wh) FROM panels WHERE k = $1 AND ts >= $2 GROUP BY t",
+                "SELECT avg(id), median(id) FROM panels WHERE k = $1 AND ts >= $2 AND id % 2 = 1",
+                "SELECT id, upper(note) FROM panels WHERE wh = $1 AND ts >= $2 AND (id > 300 OR k IN (1, 2))",
+                "WITH c AS (FROM panels WHERE wh = $1 AND ts >= $2) SELECT date_trunc('minute', ts), count(*) FROM c GROUP BY 1")) {
+            compareUntilCarried(n -> Query.of("(" + sql + ")", n, start), write);
+        }
+    }
+
+    @Test
     void readsThatShareABatchEachGetTheirOwnRows() {
         create("crowd", "BIGINT", "i % 12");
         IntFunction<Query> read = n -> Query.of("(SELECT k, id FROM crowd WHERE k = $1)", n % KEYS);

@@ -223,6 +223,17 @@ SELECT count(*) FROM edges WHERE big < -9223372036854775808
 SELECT count(*) FROM edges WHERE big <= -9223372036854775807 AND big > -9223372036854775808
 SELECT date_trunc('second', ts), date_trunc('day', ts), count(*) FROM edges WHERE ts < '1970-01-01' GROUP BY 1, 2
 SELECT date_trunc('hour', ts), count(*) FROM edges WHERE ts >= '1969-12-31 23:00' GROUP BY 1
+SELECT time_bucket(INTERVAL 10 SECOND, ts), time_bucket(INTERVAL '8 hours', ts), count(*) FROM edges GROUP BY 1, 2
+SELECT time_bucket(INTERVAL 7 MINUTE, ts), time_bucket(INTERVAL 2 DAY, ts), count(*) FROM events GROUP BY 1, 2
+SELECT time_bucket(INTERVAL 15 MINUTE, tz), time_bucket(INTERVAL 250 MILLISECOND, ts), count(*) FROM facts GROUP BY 1, 2
+SELECT time_bucket(INTERVAL 1 HOUR, ts, INTERVAL 5 MINUTE), time_bucket(INTERVAL 1 DAY, d), count(*) FROM facts GROUP BY 1, 2
+SELECT time_bucket(INTERVAL 1 DAY, ts) AS t, date_trunc('hour', ts), sum(n) FROM events WHERE s IN ('', 'é', 'a') AND ts >= '1900-01-01' GROUP BY t, 2 ORDER BY t, 2
+SELECT date_trunc('day', ts) AS n, count(*) FROM events WHERE s IN ('', 'é', 'a') AND ts >= '1900-01-01' GROUP BY n, date_trunc('day', ts)
+SELECT * FROM (SELECT date_trunc('day', ts) AS t, count(*) AS c FROM events WHERE s IN ('', 'é', 'a') AND ts >= '1900-01-01' GROUP BY t) WHERE t < '1970-01-01'
+WITH a AS (SELECT ts, n FROM events WHERE s IN ('', 'é', 'a')), b AS (SELECT date_trunc('day', ts) AS ts, sum(n) AS n FROM a GROUP BY 1) SELECT x.ts, x.n FROM b x
+WITH a(n, ts) AS (SELECT ts, n FROM events WHERE s IN ('', 'é', 'a')) SELECT n FROM a
+WITH a AS (SELECT id FROM events WHERE s IN ('', 'é', 'a') ORDER BY id LIMIT 2) SELECT count(*) FROM a
+WITH a AS (SELECT id FROM events WHERE s IN ('', 'é', 'a')), b AS (SELECT 1::BIGINT AS id) SELECT id FROM b
 SELECT s, w, big, count(*) FROM edges WHERE k IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11) AND ts >= '1600-01-01' GROUP BY s, w, big
 SELECT x, r, count(*) FROM edges GROUP BY x, r
 SELECT id FROM edges WHERE k IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11) AND ts >= '1600-01-01' ORDER BY x DESC, r, id LIMIT 45

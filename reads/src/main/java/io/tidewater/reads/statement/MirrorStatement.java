@@ -1,9 +1,6 @@
 package io.tidewater.reads.statement;
 
 import io.tidewater.columns.filter.RowFilter;
-import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
-import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.schema.Column;
@@ -11,10 +8,6 @@ import io.tidewater.reads.mirror.EncodedSubject;
 import io.tidewater.reads.mirror.LookupKeys;
 import io.tidewater.reads.mirror.LookupResult;
 import io.tidewater.reads.rows.Subject;
-import io.tidewater.scan.engine.BatchStream;
-import io.tidewater.scan.engine.Engine;
-import io.tidewater.scan.engine.EngineStatement;
-import io.tidewater.scan.engine.Input;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.direct.BoundSteps;
@@ -26,10 +19,10 @@ import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.plan.Step;
 import io.tidewater.sql.plan.TextParameters;
+import io.tidewater.sql.run.Finishers;
 import io.tidewater.sql.run.Pruning;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -39,11 +32,6 @@ import org.jspecify.annotations.Nullable;
 /** A statement that a mirror can answer, before its parameters have values. Any thread may use it. */
 public final class MirrorStatement {
     private static final int MAX_KEYS = 1_000;
-
-    /** A statement that takes DuckDB longer, or gives more, is no short read and starts again on the general path. */
-    private static final long ENGINE_MILLIS = 500;
-
-    private static final long MAX_RESULT_BYTES = 4 << 20;
 
     /** A statement that wants a key's latest rows looks this far back first. */
     private static final long LATEST_MICROS = TimeUnit.MINUTES.toMicros(5);
@@ -207,7 +195,7 @@ public final class MirrorStatement {
         }
 
         /** Null if those rows are not enough to be sure of the answer. */
-        public @Nullable QueryPage finish(LookupResult found, Engine engine, int timeoutMillis) {
+        public @Nullable QueryPage finish(LookupResult found, Finishers finishers, int timeoutMillis) {
             long floor = subject.timeOf(found.cut().cuts().getFirst().floors().highest());
             long first = Math.max(since(), found.since());
             Frame written = encodedSubject.layout().read(found.rows(), first, floor);
@@ -217,7 +205,7 @@ public final class MirrorStatement {
             Frame rows = live.among(written);
             QueryPage.Head head = new QueryPage.Head(plan.columns(), found.cut(), List.of(), null);
             if (steps == null) {
-                return new QueryPage(head, inEngine(rows, engine, timeoutMillis), 0);
+                return new QueryPage(head, inEngine(rows, finishers, timeoutMillis), 0);
             }
             Frame result = steps.apply(rows);
             // Earlier rows could not push out the latest, once there are as many of those as are wanted.
@@ -226,26 +214,10 @@ public final class MirrorStatement {
                     : new QueryPage(head, batchesOf(result), 0);
         }
 
-        private List<ColumnBatch> inEngine(Frame rows, Engine engine, int timeoutMillis) {
+        private List<ColumnBatch> inEngine(Frame rows, Finishers finishers, int timeoutMillis) {
             Read read = plan.reads().getFirst();
             Frame asRead = new Frame(rows.columns().subList(0, read.columns().size()), rows.rows(), rows.count());
-            EngineStatement statement = new EngineStatement(
-                    plan.sql(),
-                    arguments.values(),
-                    Map.of(read.input(), new Input.Batches(read.columns(), batchesOf(asRead))));
-            List<ColumnBatch> result = new ArrayList<>();
-            long bytes = 0;
-            try (BatchStream batches =
-                    engine.run(statement, Deadline.afterMillis(Math.min(ENGINE_MILLIS, timeoutMillis / 2)))) {
-                for (ColumnBatch batch = batches.next(); batch != null; batch = batches.next()) {
-                    result.add(batch);
-                    bytes += batch.sizeBytes();
-                    if (bytes > MAX_RESULT_BYTES) {
-                        throw new TidewaterException(ErrorCode.TOO_LARGE, "The result needs more than one page");
-                    }
-                }
-            }
-            return result;
+            return finishers.inEngine(plan, arguments, batchesOf(asRead), timeoutMillis);
         }
     }
 
@@ -302,7 +274,7 @@ public final class MirrorStatement {
                             ? keys.getFirst()
                             : null;
                 case Step.Filter _ -> {}
-                case Step.Group _ -> {
+                case Step.Bucket _, Step.Group _ -> {
                     return null;
                 }
                 case Step.Limit _ -> {

@@ -40,6 +40,7 @@ public final class BoundSteps {
                             .apply(conditions)
                             .map(filters -> bound.addFilter(conditions, filters))
                             .orElse(false);
+                case Step.Bucket bucket -> bound.actions.add(frame -> frame.withBuckets(bucket));
                 case Step.Group group -> bound.actions.add(frame -> Grouping.run(group, frame));
                 case Step.Sort(var keys) ->
                     bound.actions.add(frame ->

@@ -54,6 +54,19 @@ public record Frame(List<ColumnValues> columns, int[] rows, int count) implement
         return new Frame(picked, rows, count);
     }
 
+    Frame withBuckets(Step.Bucket bucket) {
+        ColumnValues times = load(bucket.time().column());
+        ColumnValues starts = new ColumnValues(true).reset(times.type);
+        starts.add(times, 0, times.size);
+        for (int index = 0; index < count; index++) {
+            long time = times.words[rows[index]];
+            starts.words[rows[index]] = time - Math.floorMod(time, bucket.time().step());
+        }
+        List<ColumnValues> all = new ArrayList<>(columns.subList(0, bucket.place()));
+        all.add(starts);
+        return new Frame(all, rows, count);
+    }
+
     Frame slice(int from, int to) {
         return new Frame(columns, Arrays.copyOfRange(rows, from, to), to - from);
     }

@@ -105,7 +105,7 @@ public final class Constants {
     }
 
     /** The parser writes {@code INTERVAL 5 MINUTE} as {@code to_minutes} of a 5 under casts and {@code trunc}. */
-    private static Optional<Duration> interval(Expr expr) {
+    static Optional<Duration> interval(Expr expr) {
         if (expr instanceof Expr.Cast(Expr.Literal literal, String type, boolean _)
                 && type.equalsIgnoreCase("interval")) {
             Matcher parts = INTERVAL.matcher(literal.text());

@@ -162,16 +162,27 @@ public final class Planner {
                 : Optional.empty();
     }
 
-    /** A plan that leaves aggregates and limits to the coordinator. Empty if it would hold for these values alone. */
+    /** A plan that only reads rows, and leaves all else to the coordinator. Empty if it would hold for these values alone. */
     public Optional<Plan> planPlainly(
             ParsedSelect statement, Map<String, Source> sources, Arguments arguments, Deadline deadline) {
-        return statement.shapingParameters().isEmpty() && !(statement.makesRows() && statement.parameterCount() > 0)
-                ? Optional.of(plan(
-                        new Shape(
-                                inDuckDb(statement, sources, List.of(), deadline), Map.of(), sources, Set.of(), false),
-                        arguments,
-                        deadline))
-                : Optional.empty();
+        if (!statement.shapingParameters().isEmpty() || (statement.makesRows() && statement.parameterCount() > 0)) {
+            return Optional.empty();
+        }
+        Shape shape = new Shape(inDuckDb(statement, sources, List.of(), deadline), Map.of(), sources, Set.of(), false);
+        Bound bound = bind(shape, arguments, deadline);
+        // No fragment filters a table that counts as read in place.
+        BlockPlanner.Context context = new BlockPlanner.Context(
+                bound.sources(),
+                Set.of(),
+                false,
+                bound.binder(),
+                new ArrayList<>(),
+                Map.of(),
+                bound.sources().keySet());
+        Query planned = BlockPlanner.plan(bound.query(), context);
+        List<Read> reads = List.copyOf(context.reads());
+        String sql = bound.binder().print(forEngine(planned, reads, bound.columns(), bound.binder()));
+        return Optional.of(new Plan(sql, reads, bound.columns(), StepPlanner.plan(planned, reads, bound.columns())));
     }
 
     /**

@@ -55,6 +55,13 @@ public sealed interface Read {
             return wantsFewRows() || Conditions.hasStartTime(conditions, table);
         }
 
+        /** Whether it gives the rows that have given values in some column, from a start time on. Those are usually few. */
+        public boolean picksRecentRows() {
+            return fragment == null
+                    && Conditions.hasStartTime(conditions, table)
+                    && conditions.stream().anyMatch(condition -> condition.kind() == Conditions.Kind.ONE_OF);
+        }
+
         /** Whether it asks for given keys or any few rows, and so passes over most of the files that it meets. */
         public boolean wantsFewRows() {
             return Conditions.namesKeys(conditions, table) || (fragment != null && fragment.work() == Work.LIMIT);

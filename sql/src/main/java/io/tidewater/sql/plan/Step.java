@@ -27,6 +27,9 @@ public sealed interface Step {
 
     record Filter(List<Conditions.Condition> conditions) implements Step {}
 
+    /** Keeps the columns before {@code place}, and puts there a time that is rounded down to a multiple of the step. */
+    record Bucket(Rollup.Key time, int place) implements Step {}
+
     /** Gives the keys and then the measures. */
     record Group(List<Column> keys, List<Rollup.Measure> measures) implements Step {
         /** Floating-point zeros of either sign are one group, and so are all NaNs, which it would not know. */

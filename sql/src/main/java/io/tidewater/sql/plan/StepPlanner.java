@@ -14,7 +14,9 @@ import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -54,6 +56,8 @@ final class StepPlanner {
 
     private final Read read;
     private final List<Step> steps = new ArrayList<>();
+    /** Those of the blocks so far. Each has a generated name, which no other has. */
+    private final Map<String, Query.Cte> ctes = new HashMap<>();
 
     private StepPlanner(Read read) {
         this.read = read;
@@ -88,9 +92,12 @@ final class StepPlanner {
 
     /** Adds all of a block but its LIMIT, and returns its columns. */
     private List<Column> addBlock(Query block) {
-        if (!(block.body() instanceof Select select) || !block.ctes().isEmpty()) {
+        if (!(block.body() instanceof Select select)) {
             throw new NotPushable();
         }
+        block.ctes()
+                .forEach(cte -> NotPushable.unless(
+                        !cte.recursive() && cte.columns().isEmpty() && ctes.put(cte.name(), cte) == null));
         NotPushable.unless(select.distinctOn() == null
                 && select.having() == null
                 && select.qualify() == null
@@ -126,6 +133,12 @@ final class StepPlanner {
     }
 
     private Rows addFrom(Relation from) {
+        if (from instanceof Relation.Table(List<String> path, Relation.Alias alias) && path.size() == 1) {
+            Query.Cte cte = ctes.remove(path.getFirst());
+            if (cte != null) {
+                return addFrom(new Relation.Derived(cte.query(), alias));
+            }
+        }
         if (from instanceof Relation.Derived(Query query, Relation.Alias alias)) {
             NotPushable.unless(query.limit().equals(Query.Limit.NONE));
             List<Column> given = addBlock(query);
@@ -167,16 +180,24 @@ final class StepPlanner {
     private List<Column> addGroup(Select.GroupBy groupBy, List<Item> items, Rows rows) {
         NotPushable.unless(!groupBy.all() && groupBy.isPlain());
         List<Column> keys = new ArrayList<>();
-        for (Expr key : groupBy.keys()) {
-            OptionalInt ordinal = Exprs.ordinal(key, items.size());
-            keys.add(rows.require(
-                    ordinal.isPresent() ? items.get(ordinal.getAsInt()).value() : key));
+        Map<Expr, Integer> buckets = new HashMap<>();
+        for (Expr written : groupBy.keys()) {
+            Expr key = keyOf(written, items, rows);
+            if (key instanceof Expr.Name) {
+                keys.add(rows.require(key));
+            } else {
+                Rollup.Key time = Rollups.keyOrBucket(key, rows::find).orElseThrow(NotPushable::new);
+                int place = rows.columns().size() + buckets.size();
+                NotPushable.unless(buckets.put(key, keys.size()) == null);
+                steps.add(new Step.Bucket(time, place));
+                keys.add(Step.columnAt(place, "", time.column().type()));
+            }
             NotPushable.unless(Step.Group.takesKey(keys.getLast().type()));
         }
         List<Rollup.Measure> measures = new ArrayList<>();
         Function<Expr, Column> grouped = expr -> {
-            if (expr instanceof Expr.Name) {
-                int key = keys.indexOf(rows.require(expr));
+            if (expr instanceof Expr.Name || buckets.containsKey(expr)) {
+                int key = buckets.containsKey(expr) ? buckets.get(expr) : keys.indexOf(rows.require(expr));
                 NotPushable.unless(key >= 0);
                 return Step.columnAt(key, "", keys.get(key).type());
             }
@@ -189,6 +210,26 @@ final class StepPlanner {
                 items.stream().map(item -> valueOf(item.value(), grouped)).toList();
         steps.add(new Step.Group(List.copyOf(keys), List.copyOf(measures)));
         return values;
+    }
+
+    /** In GROUP BY, a column comes before an alias of the same name. */
+    private static Expr keyOf(Expr written, List<Item> items, Rows rows) {
+        OptionalInt ordinal = Exprs.ordinal(written, items.size());
+        if (ordinal.isPresent()) {
+            return items.get(ordinal.getAsInt()).value();
+        }
+        if (written instanceof Expr.Name(List<String> path)
+                && path.size() == 1
+                && !isSameName(rows.alias(), path.getFirst())
+                && rows.columns().stream().noneMatch(column -> isSameName(column.name(), path.getFirst()))) {
+            List<Item> named = items.stream()
+                    .filter(item -> isSameName(item.name(), path.getFirst()))
+                    .toList();
+            // DuckDB names a column that has no name after its text, which has a parenthesis.
+            NotPushable.unless(named.size() == 1 && !path.getFirst().contains("("));
+            return named.getFirst().value();
+        }
+        return written;
     }
 
     /** Looks through casts that change no value. */

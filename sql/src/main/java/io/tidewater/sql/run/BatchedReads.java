@@ -3,6 +3,7 @@ package io.tidewater.sql.run;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryPage;
@@ -18,19 +19,22 @@ import io.tidewater.sql.direct.DirectStream;
 import io.tidewater.sql.plan.Arguments;
 import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Read;
+import io.tidewater.sql.plan.TextParameters;
 import io.tidewater.sql.resolve.DeadRows;
 import io.tidewater.sql.resolve.KeyLookup;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Turns short statements that need no DuckDB into reads for the {@link BatchScheduler}, and their rows into results. */
+/** Turns short statements whose nodes need no DuckDB into reads for the {@link BatchScheduler}, and their rows into results. */
 public final class BatchedReads implements ShortReadPath {
     private static final long[] NO_POSITIONS = new long[0];
+    private static final CompletableFuture<Optional<Answer>> DECLINED =
+            CompletableFuture.completedFuture(Optional.empty());
     private static final int MAX_DOUBLINGS = 6;
     private static final long TRUST_MILLIS = 3_000;
 
@@ -40,9 +44,12 @@ public final class BatchedReads implements ShortReadPath {
     private final QueryReaders readers;
     private final ScanSource scans;
     private final BatchScheduler scheduler;
+    private final Finishers finishers;
     private final Counters counters;
 
-    public BatchedReads(Metrics metrics, QueryReaders readers, ScanSource scans, BatchScheduler scheduler) {
+    public BatchedReads(
+            Metrics metrics, QueryReaders readers, ScanSource scans, BatchScheduler scheduler, Finishers finishers) {
+        this.finishers = finishers;
         this.readers = readers;
         this.scans = scans;
         this.scheduler = scheduler;
@@ -57,7 +64,12 @@ public final class BatchedReads implements ShortReadPath {
     public Optional<Prepared> prepare(String sql, CachedPlan cached) {
         return Optional.ofNullable(cached.inJava)
                 .filter(BatchedReads::isLookup)
-                .map(plan -> new Statement(cached.table, plan));
+                .<Prepared>map(plan -> new Statement(cached.table, plan, false))
+                .or(() -> cached.plain()
+                        .filter(select -> select.plan().reads().size() == 1
+                                && select.plan().reads().getFirst() instanceof Read.Scan scan
+                                && scan.picksRecentRows())
+                        .map(select -> new Statement(cached.table, select.plan(), select.hasDates())));
     }
 
     @Override
@@ -85,6 +97,7 @@ public final class BatchedReads implements ShortReadPath {
     private final class Statement implements Prepared {
         private final TableDefinition table;
         private final Plan plan;
+        private final boolean hasDates;
         private final Read read;
         private final List<ColumnType> inputTypes;
         private final AtomicInteger declinedInARow = new AtomicInteger();
@@ -92,7 +105,8 @@ public final class BatchedReads implements ShortReadPath {
         private final AtomicInteger toSkip = new AtomicInteger();
         private volatile long answeredMillis = Deadline.nowMillis();
 
-        Statement(TableDefinition table, Plan plan) {
+        Statement(TableDefinition table, Plan plan, boolean hasDates) {
+            this.hasDates = hasDates;
             this.table = table;
             this.plan = plan;
             this.read = plan.reads().getFirst();
@@ -107,10 +121,13 @@ public final class BatchedReads implements ShortReadPath {
                 return null;
             }
             Pruning pruning = Pruning.inJava(arguments);
-            BoundSteps steps = BoundSteps.of(Objects.requireNonNull(plan.steps()), arguments, pruning::exactFilters)
-                    .orElse(null);
-            Batched request = steps == null ? null : requestOf(pruning, new ReadRequests(arguments));
-            if (steps == null || request == null) {
+            BoundSteps steps = plan.steps() == null
+                    ? null
+                    : BoundSteps.of(plan.steps(), arguments, pruning::exactFilters)
+                            .orElse(null);
+            boolean isInDoubt = steps == null && (plan.steps() != null || TextParameters.areIn(params, hasDates));
+            Batched request = isInDoubt ? null : requestOf(pruning, new ReadRequests(arguments));
+            if (request == null) {
                 return null;
             }
             long beganMillis = Deadline.nowMillis();
@@ -118,8 +135,10 @@ public final class BatchedReads implements ShortReadPath {
             return scheduler
                     .submit(request.read(), caller, timeoutMillis)
                     .whenComplete((_, _) -> open.decrementAndGet())
-                    .thenApply(result -> {
-                        Optional<Answer> answer = result.map(rows -> finish(steps, rows, request.lookup()));
+                    .thenCompose(found -> found.map(
+                                    result -> finish(result, request.lookup(), steps, arguments, timeoutMillis))
+                            .orElse(DECLINED))
+                    .thenApply(answer -> {
                         adjustSkipping(answer.isPresent(), beganMillis);
                         return answer;
                     });
@@ -156,11 +175,39 @@ public final class BatchedReads implements ShortReadPath {
             return request == null ? null : new Batched(request, null);
         }
 
-        private @Nullable Answer finish(BoundSteps steps, ReadResult result, @Nullable KeyLookup lookup) {
-            List<ColumnBatch> rows = DirectStream.finish(
-                    steps, inputTypes, lookup == null ? result.rows() : lookup.finish(result.rows()));
-            QueryPage.Head head = new QueryPage.Head(plan.columns(), result.cut(), List.of(), null);
-            return rows == null ? null : new Answer(new QueryPage(head, rows, 0), result.lastNode());
+        /** @param steps null if DuckDB must finish it */
+        private CompletableFuture<Optional<Answer>> finish(
+                ReadResult result,
+                @Nullable KeyLookup lookup,
+                @Nullable BoundSteps steps,
+                Arguments arguments,
+                int timeoutMillis) {
+            long bytes = 0;
+            for (ColumnBatch batch : result.rows()) {
+                bytes += batch.sizeBytes();
+            }
+            Supplier<Optional<Answer>> work = () -> {
+                List<ColumnBatch> live = lookup == null ? result.rows() : lookup.finish(result.rows());
+                List<ColumnBatch> rows = steps == null
+                        ? inEngine(live, arguments, timeoutMillis)
+                        : DirectStream.finish(steps, inputTypes, live);
+                QueryPage.Head head = new QueryPage.Head(plan.columns(), result.cut(), List.of(), null);
+                return Optional.ofNullable(rows).map(all -> new Answer(new QueryPage(head, all, 0), result.lastNode()));
+            };
+            if (steps != null) {
+                return CompletableFuture.completedFuture(work.get());
+            }
+            CompletableFuture<Optional<Answer>> answer = new CompletableFuture<>();
+            return finishers.tryExecute(bytes, () -> answer.completeAsync(work, Runnable::run)) ? answer : DECLINED;
+        }
+
+        /** Null after any error, which the statement will give when it runs by itself. */
+        private @Nullable List<ColumnBatch> inEngine(List<ColumnBatch> rows, Arguments arguments, int timeoutMillis) {
+            try {
+                return finishers.inEngine(plan, arguments, rows, timeoutMillis);
+            } catch (TidewaterException _) {
+                return null;
+            }
         }
 
         /**
