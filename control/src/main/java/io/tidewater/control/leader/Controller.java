@@ -1,6 +1,7 @@
 package io.tidewater.control.leader;
 
 import io.tidewater.control.plan.Autoscaler;
+import io.tidewater.control.plan.Homes;
 import io.tidewater.control.plan.PlacementPlanner;
 import io.tidewater.control.plan.ReadRoles;
 import io.tidewater.control.protocol.ControlProtocol;
@@ -67,6 +68,7 @@ public final class Controller {
     private final LeaseManager leases;
     private final Autoscaler autoscaler;
     private final ReadRoles readRoles;
+    private final Homes homes = new Homes();
     private final long startedAtMillis;
     private final List<CompletableFuture<ControlState>> waiters = new ArrayList<>();
 
@@ -516,13 +518,10 @@ public final class Controller {
         planner.assignReads(readRoles, isRound, nowMillis);
         if (isRound) {
             balancedAtMillis = nowMillis;
-            if (unbalanced && nowMillis >= restUntilMillis) {
-                balance(planner);
+            boolean isResting = nowMillis < restUntilMillis;
+            if (planner.reviewHomes(homes, nowMillis) || (unbalanced && !isResting)) {
+                balance(planner, isResting);
             }
-            if (!unbalanced) {
-                planner.balanceLoad(heartbeats.loads());
-            }
-            planner.relieve();
         }
         List<Member> cut = heartbeats.hasSuspicions() ? planner.cutFromLeaders() : List.of();
         Stream.concat(planner.awaitedForZones().stream(), cut.stream())
@@ -530,11 +529,13 @@ public final class Controller {
         return awaited;
     }
 
-    private void balance(PlacementPlanner planner) {
-        switch (planner.balance()) {
-            case EVEN -> unbalanced = false;
-            case LEADERS_AWAY -> restUntilMillis = nowMillis + planner.restMillis();
-            case REPLICAS_AWAY -> autoscaler.noteReplicasMoving(nowMillis);
+    private void balance(PlacementPlanner planner, boolean isResting) {
+        PlacementPlanner.Spread spread = planner.balance(homes, isResting, nowMillis);
+        unbalanced = spread != PlacementPlanner.Spread.EVEN;
+        if (spread == PlacementPlanner.Spread.REPLICAS_AWAY) {
+            autoscaler.noteReplicasMoving(nowMillis);
+        } else if (unbalanced && !isResting) {
+            restUntilMillis = nowMillis + planner.restMillis();
         }
     }
 

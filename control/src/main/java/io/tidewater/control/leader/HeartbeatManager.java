@@ -1,9 +1,9 @@
 package io.tidewater.control.leader;
 
 import io.tidewater.control.plan.CpuLoad;
-import io.tidewater.control.plan.LeaderLoad;
 import io.tidewater.control.plan.NodeUtilization;
 import io.tidewater.control.plan.ObservedHealth;
+import io.tidewater.control.plan.PartitionWeights;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.SyncReport;
 import io.tidewater.control.state.ControlState;
@@ -13,7 +13,6 @@ import io.tidewater.control.state.StateDraft;
 import io.tidewater.spi.cluster.Member;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,8 +51,7 @@ final class HeartbeatManager implements ObservedHealth {
     /** Runs that have just registered, and so are known to be alive before their first report. */
     private final Set<String> newcomers = new HashSet<>();
 
-    /** By node, what it has measured since the state last changed. */
-    private final Map<String, LeaderLoad> loads = new HashMap<>();
+    private final PartitionWeights weights;
 
     private ControlState state;
     private List<String> awaited = List.of();
@@ -70,6 +68,7 @@ final class HeartbeatManager implements ObservedHealth {
         this.timeouts = timeouts;
         this.effects = effects;
         this.partitionedNodes = new PartitionedNodes(timeouts.replaceAfterMillis());
+        this.weights = new PartitionWeights(state, nowMillis);
         this.deltas = new DeltaBuffer(state);
         this.distributor = new StateDistributor(deltas, nowMillis);
         this.nowMillis = nowMillis;
@@ -90,7 +89,7 @@ final class HeartbeatManager implements ObservedHealth {
     ControlState committed(StateDelta change, byte[] encoded) {
         if (change.version() != state.version()) {
             state = deltas.take(change, encoded);
-            loads.clear();
+            weights.follow(state, nowMillis);
             followMembers();
         }
         return state;
@@ -188,8 +187,8 @@ final class HeartbeatManager implements ObservedHealth {
                     || before.prepared() != report.prepared()
                     || !report.started().isEmpty()
                     || !report.exhausted().isEmpty();
-            if (report.load() != null && report.version() == state.version()) {
-                loads.put(nodeId, report.load());
+            if (report.load() != null) {
+                weights.hear(nodeId, report.load(), nowMillis);
             }
             if (before != null && report.version() > before.version()) {
                 distributor.offer(Objects.requireNonNull(state.members().get(nodeId)), report.version());
@@ -216,8 +215,9 @@ final class HeartbeatManager implements ObservedHealth {
         return result;
     }
 
-    Map<String, LeaderLoad> loads() {
-        return loads;
+    @Override
+    public PartitionWeights weights() {
+        return weights;
     }
 
     boolean isQuiet() {

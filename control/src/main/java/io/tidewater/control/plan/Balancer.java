@@ -1,6 +1,7 @@
 package io.tidewater.control.plan;
 
 import io.tidewater.control.state.StateDraft;
+import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.Assignment;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,18 +10,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
- * One round of moves toward {@link TargetPlacement}. This one mechanism re-replicates, drains, fills new nodes and hands
+ * One round of moves toward the homes that {@link Homes} and {@link TargetPlacement} give. This one mechanism re-replicates, drains, fills new nodes and hands
  * leaderships back. A partition takes one step in a round: it swaps one replica, or changes its leader.
  */
 final class Balancer {
     /** A node takes part in about this many moves in a round, since each pauses a partition for a recovery. */
     static final int MAX_MOVES_PER_NODE = 128;
-
-    /** See {@link NodeEligibility#movesSparingly}. */
-    private static final int FEW_ROUNDS = 3;
 
     private record Swap(String outgoing, String incoming, List<String> replicas) {}
 
@@ -38,7 +35,7 @@ final class Balancer {
         int partitions = draft.tables().values().stream()
                 .mapToInt(StateDraft.Table::size)
                 .sum();
-        int leastStep = nodes.movesSparingly() ? Math.ceilDiv(partitions, FEW_ROUNDS * ring.size()) : 0;
+        int leastStep = nodes.movesSparingly() ? Math.ceilDiv(partitions, SlowStart.SPARING_STEPS * ring.size()) : 0;
         leaderships = new SlowStart(Math.max(1, leastStep));
         replicas = new SlowStart(Ring.REPLICAS * leastStep);
         for (StateDraft.Table table : draft.tables().values()) {
@@ -50,11 +47,12 @@ final class Balancer {
     }
 
     /** Returns how far the placement was from its homes. */
-    PlacementPlanner.Spread run() {
+    PlacementPlanner.Spread run(Map<PartitionId, List<String>> weighed, boolean movesLight) {
         boolean replicasAway = false;
         List<StateDraft.Table> tables = List.copyOf(draft.tables().values());
-        TargetPlacement targets = new TargetPlacement(tables, Ring.windows(draft.ring(), nodes));
+        TargetPlacement targets = new TargetPlacement(tables, new Windows(nodes), weighed);
         List<Runnable> repairs = new ArrayList<>();
+        List<Runnable> forWeight = new ArrayList<>();
         List<Runnable> others = new ArrayList<>();
         for (int index = 0; index < tables.size(); index++) {
             StateDraft.Table table = tables.get(index);
@@ -63,75 +61,49 @@ final class Balancer {
                 Assignment assignment = table.get(partition);
                 List<String> home = targets.of(index, partition);
                 replicasAway |= !home.containsAll(assignment.replicas());
-                if (!home.containsAll(assignment.replicas()) || !home.getFirst().equals(assignment.leader())) {
-                    (ring.containsAll(assignment.replicas()) ? others : repairs)
-                            .add(() -> step(table, partition, home));
+                if (!ring.containsAll(assignment.replicas())) {
+                    repairs.add(() -> step(table, partition, home, false));
+                } else if (!home.containsAll(assignment.replicas())
+                        || !home.getFirst().equals(assignment.leader())) {
+                    boolean isWeighed = weighed.containsKey(
+                            new PartitionId(table.definition().id(), partition));
+                    (isWeighed ? forWeight : others).add(() -> step(table, partition, home, isWeighed));
                 }
             }
         }
         repairs.forEach(Runnable::run);
-        others.forEach(Runnable::run);
+        forWeight.forEach(Runnable::run);
+        if (movesLight) {
+            others.forEach(Runnable::run);
+        }
         if (replicasAway) {
             return PlacementPlanner.Spread.REPLICAS_AWAY;
         }
-        return repairs.isEmpty() && others.isEmpty()
+        return repairs.isEmpty() && forWeight.isEmpty() && others.isEmpty()
                 ? PlacementPlanner.Spread.EVEN
                 : PlacementPlanner.Spread.LEADERS_AWAY;
     }
 
-    /** Gives a few leaderships of each saturated node to followers with CPU to spare. They go home once it has some. */
-    void relieve() {
-        Map<String, Integer> given = new HashMap<>();
-        for (StateDraft.Table table : draft.tables().values()) {
-            for (int partition = 0; partition < table.size(); partition++) {
-                Assignment assignment = table.get(partition);
-                String leader = assignment.leader();
-                if (!cpu(leader).saturated() || given.getOrDefault(leader, 0) >= leaderships.smallStep(leader)) {
-                    continue;
-                }
-                List<String> spare = assignment.replicas().stream()
-                        .filter(id -> cpu(id).spare())
-                        .sorted(Comparator.comparingInt(id -> cpu(id).percent()))
-                        .toList();
-                for (String follower : spare) {
-                    // These two are a quorum. The third may well be down or behind, which is often why the leader is
-                    // saturated.
-                    if (nodes.isLive(leader) && mayLead(follower, assignment)) {
-                        lead(table, partition, follower);
-                        given.merge(leader, 1, Integer::sum);
-                        break;
-                    }
-                }
-            }
-        }
-    }
-
-    /** Takes the first step of each trade. That brings both partitions nearest to their new homes, so later rounds finish it. */
-    void trade(List<PartitionTrades.Trade> trades) {
-        for (PartitionTrades.Trade trade : trades) {
-            boolean isNeeded =
-                    !nodes.movesSparingly() || cpu(trade.busyHome().getFirst()).percent() > CpuLoad.TRADING_PERCENT;
-            if (isNeeded
-                    && Stream.concat(trade.busyHome().stream(), trade.quietHome().stream())
-                            .allMatch(this::isFitToLead)) {
-                step(trade.table(), trade.busy(), trade.quietHome());
-                step(trade.table(), trade.quiet(), trade.busyHome());
-            }
-        }
-    }
-
-    private void step(StateDraft.Table table, int partition, List<String> home) {
-        if (home.containsAll(table.get(partition).replicas())) {
-            moveLeader(table, partition, home.getFirst());
-        } else {
+    private void step(StateDraft.Table table, int partition, List<String> home, boolean isWeighed) {
+        Assignment assignment = table.get(partition);
+        String head = home.getFirst();
+        if (!home.containsAll(assignment.replicas())) {
             moveReplica(table, partition, home);
         }
-    }
-
-    private void moveLeader(StateDraft.Table table, int partition, String head) {
-        Assignment assignment = table.get(partition);
-        if (assignment.replicas().stream().allMatch(nodes::isCaughtUp) && mayLead(head, assignment)) {
-            lead(table, partition, head);
+        if (table.get(partition).epoch() != assignment.epoch()
+                || head.equals(assignment.leader())
+                || !assignment.replicas().contains(head)) {
+            return;
+        }
+        // The two leaders are a quorum. The third may well be down or behind, which is often why the leader is too
+        // full.
+        boolean isRecoverable = isWeighed
+                ? nodes.isLive(assignment.leader())
+                : home.containsAll(assignment.replicas())
+                        && assignment.replicas().stream().allMatch(nodes::isCaughtUp);
+        if (isRecoverable && mayLead(head, assignment)) {
+            leaderships.gains(head);
+            table.issueEpoch(partition, head, assignment.replicas());
         }
     }
 
@@ -141,11 +113,6 @@ final class Balancer {
                 && mayGainLeadership(nodeId, assignment)
                 && assignment.replicas().stream().noneMatch(id -> nodes.health().areDisconnected(nodeId, id))
                 && reserve(nodeId, assignment.leader());
-    }
-
-    private void lead(StateDraft.Table table, int partition, String nodeId) {
-        leaderships.gains(nodeId);
-        table.issueEpoch(partition, nodeId, table.get(partition).replicas());
     }
 
     private void moveReplica(StateDraft.Table table, int partition, List<String> home) {
@@ -170,7 +137,8 @@ final class Balancer {
                 .filter(swap -> isSafe(swap, assignment))
                 .max(Comparator.<Swap, Long>comparing(swap -> nodes.countZones(swap.replicas()))
                         .thenComparing(swap -> !ring.contains(swap.outgoing()))
-                        .thenComparing(swap -> !swap.outgoing().equals(assignment.leader())))
+                        .thenComparing(swap -> !swap.outgoing().equals(assignment.leader()))
+                        .thenComparing(swap -> swap.incoming().equals(home.getFirst())))
                 .ifPresent(swap -> {
                     String leader = leaderAfter(swap, assignment, home.getFirst());
                     if (reserve(swap.incoming(), leader)) {
@@ -238,27 +206,16 @@ final class Balancer {
     }
 
     private boolean mayGainLeadership(String nodeId, Assignment assignment) {
-        CpuLoad cpu = cpu(nodeId);
-        return isFitToLead(nodeId)
-                && !(cpu.latelySaturated() && nodes.movesSparingly())
-                && cpu.mayTakeFrom(cpu(assignment.leader()))
-                && (cpu.isBusy() ? leaderships.allowsSmallStep(nodeId) : leaderships.allows(nodeId));
-    }
-
-    private CpuLoad cpu(String nodeId) {
-        return nodes.health().cpu(nodeId);
-    }
-
-    private boolean isFitToLead(String nodeId) {
-        return isFitToFollow(nodeId) && nodes.isOnDuty(nodeId);
+        return isFitToFollow(nodeId)
+                && nodes.isOnDuty(nodeId)
+                && nodes.hasCpuToTake(nodeId, assignment.leader())
+                && (nodes.health().cpu(nodeId).isBusy()
+                        ? leaderships.allowsSmallStep(nodeId)
+                        : leaderships.allows(nodeId));
     }
 
     private boolean isFitToFollow(String nodeId) {
-        return nodes.isStaying(nodeId)
-                && !nodes.health().isSlow(nodeId)
-                && nodes.isCaughtUp(nodeId)
-                && nodes.health().isSteady(nodeId)
-                && !nodes.health().isStrained(nodeId);
+        return nodes.mayGainReplicas(nodeId) && nodes.isCaughtUp(nodeId);
     }
 
     private boolean reserve(String nodeId, String otherId) {

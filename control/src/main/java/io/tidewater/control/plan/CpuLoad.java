@@ -16,9 +16,6 @@ public record CpuLoad(int percent, boolean saturated, boolean latelySaturated, b
 
     public static final int SATURATED_PERCENT = 95;
 
-    /** In a large cluster, only a node that is busier trades partitions for load. */
-    static final int TRADING_PERCENT = 65;
-
     private static final int BUSY_PERCENT = 50;
     private static final int NOISE_PERCENT = 5;
 

@@ -16,10 +16,13 @@ final class Failover {
 
     private final StateDraft draft;
     private final NodeEligibility nodes;
+    private final PartitionWeights weights;
+    private final Map<String, Long> weightsLed = new HashMap<>();
 
     Failover(StateDraft draft, NodeEligibility nodes) {
         this.draft = draft;
         this.nodes = nodes;
+        this.weights = nodes.health().weights();
     }
 
     static Map<String, Integer> countLeaderships(StateDraft draft) {
@@ -46,9 +49,14 @@ final class Failover {
                 if (successors.isEmpty()) {
                     continue;
                 }
-                Optional<String> next =
-                        successors.get().stream().min(Comparator.comparing(id -> given.getOrDefault(id, 0)));
+                long tableId = table.definition().id();
+                Optional<String> next = successors.get().stream()
+                        .min(Comparator.comparingLong(
+                                weights.isHeavy(tableId, partition)
+                                        ? id -> weightsLed().getOrDefault(id, 0L)
+                                        : id -> given.getOrDefault(id, 0)));
                 if (next.isPresent()) {
+                    weightsLed().merge(next.get(), weights.of(tableId, partition), Long::sum);
                     given.merge(next.get(), 1, Integer::sum);
                     table.issueEpoch(partition, next.get(), assignment.replicas());
                 }
@@ -56,6 +64,18 @@ final class Failover {
             }
         }
         return unresolved;
+    }
+
+    /** By node. It is worked out when the first partition needs it. */
+    private Map<String, Long> weightsLed() {
+        if (weightsLed.isEmpty()) {
+            draft.tables().forEach((tableId, table) -> {
+                for (int partition = 0; partition < table.size(); partition++) {
+                    weightsLed.merge(table.get(partition).leader(), weights.of(tableId, partition), Long::sum);
+                }
+            });
+        }
+        return weightsLed;
     }
 
     /** Empty if the leader can stay. Otherwise the equally good replicas to take over, of which there may be none. */

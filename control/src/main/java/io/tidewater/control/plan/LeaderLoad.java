@@ -12,7 +12,7 @@ import java.util.Map;
  */
 public record LeaderLoad(long rowsPerSecond, List<Busy> busiest) {
     /** Few enough that a report's size does not grow with the partitions. */
-    private static final int MAX_LISTED = 32;
+    private static final int MAX_LISTED = 256;
 
     public record Busy(long tableId, int partition, long rowsPerSecond) {}
 
@@ -28,14 +28,5 @@ public record LeaderLoad(long rowsPerSecond, List<Busy> busiest) {
                                 .thenComparingInt(Busy::partition))
                         .limit(MAX_LISTED)
                         .toList());
-    }
-
-    /** The most that a partition of this node can be taking. */
-    long atMost(long tableId, int partition) {
-        return busiest.stream()
-                .filter(busy -> busy.tableId() == tableId && busy.partition() == partition)
-                .mapToLong(Busy::rowsPerSecond)
-                .findFirst()
-                .orElse(busiest.size() < MAX_LISTED ? 0 : busiest.getLast().rowsPerSecond());
     }
 }

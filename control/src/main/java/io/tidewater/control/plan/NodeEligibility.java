@@ -32,6 +32,18 @@ record NodeEligibility(StateDraft draft, ObservedHealth health) {
         return matches(nodeId, Member::isOnDuty);
     }
 
+    /** Whether work may be moved to it for balance, once it has caught up. */
+    boolean mayGainReplicas(String nodeId) {
+        return isStaying(nodeId) && !health.isSlow(nodeId) && health.isSteady(nodeId) && !health.isStrained(nodeId);
+    }
+
+    /** Whether its machine has room, or is no worse off than the other node's. */
+    boolean hasCpuToTake(String nodeId, String fromId) {
+        CpuLoad cpu = health.cpu(nodeId);
+        CpuLoad from = health.cpu(fromId);
+        return cpu.mayTakeFrom(from) && !(movesSparingly() && cpu.latelySaturated() && !from.latelySaturated());
+    }
+
     /** Whether it has lately had reads of the kind that mirrors answer. */
     boolean isRead(String nodeId) {
         return !health.usage(nodeId).mirrors().tables().isEmpty();

@@ -16,6 +16,8 @@ public interface ObservedHealth {
 
     CpuLoad cpu(String nodeId);
 
+    PartitionWeights weights();
+
     /** By its last report. One that does not answer uses nothing. */
     NodeUtilization usage(String nodeId);
 

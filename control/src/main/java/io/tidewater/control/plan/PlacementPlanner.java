@@ -104,28 +104,23 @@ public final class PlacementPlanner {
         return unresolved;
     }
 
-    /** Takes one bounded round of steps toward the even placement. It returns how far that was. */
-    public Spread balance() {
-        return draft.ring().isEmpty() ? Spread.EVEN : new Balancer(draft, nodes).run();
+    /** Weighs the partitions anew. It returns whether that gives {@link #balance} something to do at once. */
+    public boolean reviewHomes(Homes homes, long nowMillis) {
+        return !draft.ring().isEmpty() && homes.review(nodes, nowMillis);
+    }
+
+    /** Takes one bounded round of steps toward the partitions' homes. It returns how far they were. */
+    public Spread balance(Homes homes, boolean isResting, long nowMillis) {
+        if (draft.ring().isEmpty()) {
+            return Spread.EVEN;
+        }
+        boolean movesLight = !isResting && nodes.health().weights().areKnown(draft.ring(), nowMillis);
+        return new Balancer(draft, nodes).run(homes.decided(), movesLight);
     }
 
     /** How long to collect leaderships that can return to their preferred node, so that their moves share one pause. */
     public long restMillis() {
         return nodes.movesSparingly() ? SPARING_REST_MILLIS : 0;
-    }
-
-    /** Moves some leaderships from nodes that stay saturated to followers that have CPU to spare. */
-    public void relieve() {
-        if (draft.ring().stream().anyMatch(nodeId -> nodes.health().cpu(nodeId).saturated())) {
-            new Balancer(draft, nodes).relieve();
-        }
-    }
-
-    /** Starts trades between busy nodes and their neighbours. Call it only while the placement is even. */
-    public void balanceLoad(Map<String, LeaderLoad> loads) {
-        if (!draft.ring().isEmpty() && !loads.isEmpty()) {
-            new Balancer(draft, nodes).trade(PartitionTrades.choose(draft, Ring.windows(draft.ring(), nodes), loads));
-        }
     }
 
     /**

@@ -9,7 +9,10 @@ import java.util.Map;
  */
 final class SlowStart {
     private static final int FIRST_GAIN = 2;
-    private static final int SMALL_STEPS = 6;
+    /** A busy machine gains or loses its share in so many steps, or in fewer where {@link NodeEligibility#movesSparingly}. */
+    static final int SMALL_STEPS = 6;
+
+    static final int SPARING_STEPS = 3;
 
     private final Map<String, Integer> held = new HashMap<>();
     private final Map<String, Integer> gained = new HashMap<>();
@@ -30,11 +33,7 @@ final class SlowStart {
 
     /** For a busy machine, which must show what one step costs it before it gets the next. */
     boolean allowsSmallStep(String nodeId) {
-        return gained.getOrDefault(nodeId, 0) < smallStep(nodeId);
-    }
-
-    int smallStep(String nodeId) {
-        return Math.max(leastStep, held.getOrDefault(nodeId, 0) / SMALL_STEPS);
+        return gained.getOrDefault(nodeId, 0) < Math.max(leastStep, held.getOrDefault(nodeId, 0) / SMALL_STEPS);
     }
 
     boolean allows(String nodeId) {

@@ -1,24 +1,23 @@
 package io.tidewater.control.plan;
 
 import io.tidewater.control.state.StateDraft;
+import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.Assignment;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Chooses each partition's <em>home</em>: the replica set that it should end up on, among the {@link Ring}'s windows.
- * Every window gets an equal share of each table, and the remainders of all tables are shared out too. Partitions
- * choose in order of how little would have to move, so a placement that is already even is left alone.
+ * Gives each partition that is too light for {@link Homes} a window. Every window gets an equal share of each table, which is the
+ * best guess for a load that has not come yet, and the remainders of all tables are shared out too. Partitions choose in order of
+ * how little would have to move, so a placement that is already even is left alone.
  */
 final class TargetPlacement {
     /** Two points for each replica that is already in the window, and one if its head already leads. */
     private static final int PERFECT_FIT = 2 * Ring.REPLICAS + 1;
 
-    private static final int NONE = -1;
+    private static final int NONE = Windows.NONE;
 
     /** The claims on windows by one table. */
     private final class Claims {
@@ -36,6 +35,10 @@ final class TargetPlacement {
             remainder = table.size() % windows.size();
         }
 
+        PartitionId idOf(int partition) {
+            return new PartitionId(table.definition().id(), partition);
+        }
+
         boolean hasRoom(int window, int extrasAllowed) {
             return counts[window] < share
                     || (counts[window] == share && remainder > 0 && extras[window] < extrasAllowed);
@@ -50,22 +53,19 @@ final class TargetPlacement {
         }
     }
 
-    private final List<List<String>> windows;
-    private final Map<String, List<Integer>> windowsOfNode = new HashMap<>();
+    private final Windows windows;
+    private final Map<PartitionId, List<String>> weighed;
     private final int[] extras;
     private final List<Claims> claims;
 
-    TargetPlacement(Collection<StateDraft.Table> tables, List<List<String>> windows) {
+    TargetPlacement(Collection<StateDraft.Table> tables, Windows windows, Map<PartitionId, List<String>> weighed) {
         this.windows = windows;
         extras = new int[windows.size()];
-        for (int window = 0; window < windows.size(); window++) {
-            for (String nodeId : windows.get(window)) {
-                windowsOfNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(window);
-            }
-        }
+        this.weighed = weighed;
         claims = tables.stream().map(Claims::new).toList();
         int fairExtras =
                 Math.ceilDiv(claims.stream().mapToInt(table -> table.remainder).sum(), windows.size());
+        claims.forEach(this::claimWeighed);
         // The second pass places the last few, whose only open windows already have their share of remainders.
         for (int extrasAllowed : new int[] {fairExtras, Integer.MAX_VALUE}) {
             for (int fit = PERFECT_FIT; fit >= 0; fit--) {
@@ -78,7 +78,19 @@ final class TargetPlacement {
 
     /** The window for a partition of the table at this index. */
     List<String> of(int tableIndex, int partition) {
-        return windows.get(claims.get(tableIndex).homes[partition]);
+        Claims table = claims.get(tableIndex);
+        return weighed.getOrDefault(table.idOf(partition), windows.get(table.homes[partition]));
+    }
+
+    /** They count toward a window's share, and may pass it. */
+    private void claimWeighed(Claims table) {
+        for (int partition = 0; partition < table.homes.length; partition++) {
+            List<String> home = weighed.get(table.idOf(partition));
+            int window = home == null ? NONE : windows.indexOf(home);
+            if (window != NONE) {
+                table.claim(partition, window);
+            }
+        }
     }
 
     private void claimAll(Claims table, int fit, int extrasAllowed) {
@@ -103,7 +115,7 @@ final class TargetPlacement {
     private void claimNearby(Claims table, int partition, int fit, int extrasAllowed) {
         Assignment assignment = table.table.get(partition);
         for (String replica : assignment.replicas()) {
-            for (int window : windowsOfNode.getOrDefault(replica, List.of())) {
+            for (int window : windows.with(replica)) {
                 if (table.hasRoom(window, extrasAllowed) && fit(assignment, windows.get(window)) == fit) {
                     table.claim(partition, window);
                     return;

@@ -386,7 +386,7 @@ class RolesByLoadTest {
         cluster = withDefaults(size, 300);
     }
 
-    static Simulation withDefaults(int size, int partitions) {
+    static Simulation withDefaults(int size, int... partitions) {
         Set<String> voters = Set.of("n0", "n1", "n2");
         Simulation cluster = new Simulation(
                 size, size, 3, id -> voters.contains(id) ? Set.of(CONTROLLER, INGEST, QUERY) : Set.of(INGEST, QUERY));

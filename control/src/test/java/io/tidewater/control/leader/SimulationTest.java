@@ -6,14 +6,12 @@ import static io.tidewater.control.leader.Placements.createTables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.Tables;
-import io.tidewater.control.plan.LeaderLoad;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -22,7 +20,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
     /** Run more with {@code -Dseeds=1000}. */
@@ -38,55 +35,6 @@ class SimulationTest {
         assertThat(cluster.isServing()).isTrue();
         assertEven(cluster, cluster.nodes.size());
         cluster.nodes.values().forEach(node -> assertThat(node.link.state()).isEqualTo(cluster.state()));
-    }
-
-    @ParameterizedTest(name = "{0} nodes")
-    @ValueSource(ints = {3, 6, 24})
-    void busyPartitionsThatShareALeaderAreSpreadAndThenLeftAlone(int size) {
-        Simulation cluster = new Simulation(size, size, 3);
-        createTables(cluster, PARTITIONS);
-        cluster.settle();
-        Map<PartitionId, Long> rates = new HashMap<>();
-        cluster.state().tables().forEach((tableId, table) -> {
-            for (int partition = 0; partition < table.assignments().size(); partition++) {
-                boolean busy = table.assignments().size() == 256
-                        && partition < 6 * size
-                        && table.leader(partition).equals("n0");
-                rates.put(new PartitionId(tableId, partition), busy ? 100_000 : cluster.random.nextLong(20));
-            }
-        });
-
-        long busiestBefore = measureAndReport(cluster, rates);
-        for (int period = 0; period < 24; period++) {
-            measureAndReport(cluster, rates);
-        }
-        long changes = cluster.changes();
-        long busiestAfter = measureAndReport(cluster, rates);
-
-        assertThat(busiestBefore).isGreaterThan(600_000);
-        assertThat(busiestAfter).isLessThan(220_000);
-        assertThat(cluster.changes()).isEqualTo(changes);
-        assertThat(cluster.isServing()).isTrue();
-        assertEven(cluster, size);
-    }
-
-    /** Runs one period of measurement, and returns the load of the busiest leader at its start. */
-    private static long measureAndReport(Simulation cluster, Map<PartitionId, Long> rates) {
-        long busiest = 0;
-        for (Simulation.Node node : cluster.nodes.values()) {
-            Map<PartitionId, Long> led = new HashMap<>(rates);
-            led.keySet()
-                    .removeIf(id -> !cluster.state()
-                            .tables()
-                            .get(id.tableId())
-                            .leader(id.partition())
-                            .equals(node.member.id()));
-            LeaderLoad load = LeaderLoad.of(led);
-            node.link.setLoad(load);
-            busiest = Math.max(busiest, load.rowsPerSecond());
-        }
-        cluster.run(5_000);
-        return busiest;
     }
 
     @Test

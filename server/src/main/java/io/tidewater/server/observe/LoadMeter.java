@@ -10,8 +10,8 @@ import java.util.function.Consumer;
 
 /** Measures the rows a second in each partition that this node leads, from how far its position has moved. */
 public final class LoadMeter implements Runnable {
-    /** Long enough to smooth out batches and short bursts. */
-    public static final long PERIOD_MILLIS = 5_000;
+    /** Long enough to smooth out batches. The controller smooths further. */
+    public static final long PERIOD_MILLIS = 2_000;
 
     private final Cluster cluster;
     private final HotTier hotTier;
@@ -25,20 +25,19 @@ public final class LoadMeter implements Runnable {
         this.report = report;
     }
 
-    /** Reports nothing for a period in which a leadership here began or ended, since its figures would mislead. */
+    /** Leaves out a partition whose leadership began or ended in the period, since its figure would mislead. */
     @Override
     public void run() {
         long nowNanos = System.nanoTime();
         Map<Long, long[]> now = new HashMap<>();
         cluster.state().tables().keySet().forEach(tableId -> now.put(tableId, hotTier.ledPositions(tableId)));
         Map<PartitionId, Long> rowsPerSecond = new HashMap<>();
-        boolean steady = true;
         for (Map.Entry<Long, long[]> table : now.entrySet()) {
             long[] positions = table.getValue();
             long[] earlier = before.getOrDefault(table.getKey(), positions);
             for (int partition = 0; partition < Math.min(positions.length, earlier.length); partition++) {
-                steady &= Position.epoch(positions[partition]) == Position.epoch(earlier[partition]);
-                if (positions[partition] > earlier[partition]) {
+                boolean steady = Position.epoch(positions[partition]) == Position.epoch(earlier[partition]);
+                if (steady && positions[partition] > earlier[partition]) {
                     double rows = (double) (positions[partition] - earlier[partition]);
                     rowsPerSecond.put(
                             new PartitionId(table.getKey(), partition),
@@ -48,8 +47,6 @@ public final class LoadMeter implements Runnable {
         }
         before = now;
         beforeNanos = nowNanos;
-        if (steady) {
-            report.accept(rowsPerSecond);
-        }
+        report.accept(rowsPerSecond);
     }
 }

@@ -1,0 +1,227 @@
+package io.tidewater.control.plan;
+
+import static io.tidewater.control.plan.PartitionWeights.NEGLIGIBLE_ROWS_PER_SECOND;
+
+import io.tidewater.control.plan.Scales.Item;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Plans on the {@link Scales} how weight goes from the fullest nodes to those with room. A partition takes the nearest
+ * home that has room, and nearest of all is one of its own followers. See journal/placing-by-weight.md.
+ */
+final class Leveller {
+    /** A node is too full above this many times the level, and is then brought down to the goal. Noise stays between them. */
+    private static final double FULL = 1.22;
+
+    private static final double GOAL = 1.1;
+    /** The same for one that has too little. */
+    private static final double EMPTY = 0.6;
+
+    private static final double FILLED = 0.9;
+    /** A partition displaces only those of at most this share of its weight, so every chain of moves ends. */
+    private static final double DISPLACED = 0.75;
+
+    private final Scales scales;
+    private final Windows windows;
+    private final NodeEligibility nodes;
+    /** The ring's nodes that may lead more, if they have the CPU. */
+    private final List<String> fit;
+    /** Those of them that have as much CPU to spare as most, or lead more than most. */
+    private final List<String> able;
+
+    private final Set<String> followers;
+    private final long level;
+
+    Leveller(Scales scales, Windows windows, NodeEligibility nodes) {
+        this.scales = scales;
+        this.windows = windows;
+        this.nodes = nodes;
+        List<String> ring = nodes.draft().ring();
+        followers = ring.stream().filter(nodes::mayGainReplicas).collect(Collectors.toSet());
+        fit = ring.stream()
+                .filter(id -> followers.contains(id) && nodes.isOnDuty(id))
+                .toList();
+        List<String> byCpu = fit.stream()
+                .sorted(Comparator.comparingInt(id -> nodes.health().cpu(id).percent()))
+                .toList();
+        long mean = scales.level(fit);
+        able = fit.stream()
+                .filter(id -> scales.led(id) >= mean || nodes.hasCpuToTake(id, byCpu.get((byCpu.size() - 1) / 2)))
+                .toList();
+        level = scales.level(able);
+    }
+
+    List<String> tooFull() {
+        return fit.stream().filter(id -> scales.led(id) > limit(id, FULL)).toList();
+    }
+
+    List<String> tooEmpty() {
+        long share = share();
+        return able.stream()
+                .filter(id -> scales.led(id) < EMPTY * share && share - scales.led(id) > NEGLIGIBLE_ROWS_PER_SECOND / 4)
+                .toList();
+    }
+
+    /** A plan that gains less than moving a twentieth of the level is not worth its pause. */
+    double leastGain() {
+        return 2 * Math.pow(level / 20.0, 2);
+    }
+
+    /** Brings every node down to the goal, as far as the sizes of the partitions allow. */
+    void drain() {
+        Queue<Item> lifted = new PriorityQueue<>(Scales.HEAVIEST_FIRST);
+        fit.forEach(nodeId -> liftExcess(nodeId, Long.MAX_VALUE, lifted));
+        while (!lifted.isEmpty()) {
+            Item item = lifted.remove();
+            long displaced = (long) (DISPLACED * item.weight);
+            long goal = Math.max(goal(), (long) (GOAL * item.weight));
+            List<List<String>> homes = homesFor(item).toList();
+            Optional<List<String>> roomy = nearest(item, homes, id -> scales.led(id) + item.weight <= goal)
+                    .or(() -> nearest(item, homes, id -> keptBeside(id, displaced) + item.weight <= goal));
+            if (roomy.isPresent()) {
+                scales.put(item, roomy.get());
+                liftExcess(item.leader(), displaced, lifted);
+            } else {
+                long staying = scales.led(item.leader()) - level / 10;
+                scales.put(
+                        item,
+                        homes.stream()
+                                .filter(home -> scales.led(home.getFirst()) < staying)
+                                .min(Comparator.<List<String>>comparingLong(home -> scales.led(home.getFirst()))
+                                        .thenComparing(byDistanceOf(item)))
+                                .orElse(item.home));
+            }
+        }
+    }
+
+    /** Brings the node up to its share, from nodes that keep theirs. */
+    void fill(String nodeId) {
+        record Offer(Item item, List<String> home, int distance) {}
+        long share = share();
+        List<Offer> offers = fit.stream()
+                .filter(donor -> scales.led(donor) > share)
+                .flatMap(donor -> scales.items(donor).stream())
+                .filter(item -> item.heavy)
+                .flatMap(item -> homesFor(item, nodeId).min(byDistanceOf(item)).stream()
+                        .map(home -> new Offer(item, home, Windows.distance(item.assignment.replicas(), home))))
+                .sorted(Comparator.comparingInt(Offer::distance).thenComparing(Offer::item, Scales.HEAVIEST_FIRST))
+                .toList();
+        for (Offer offer : offers) {
+            Item item = offer.item();
+            if (scales.led(nodeId) < (offer.distance() == 0 ? share : FILLED * share)
+                    && scales.led(nodeId) + item.weight <= GOAL * share
+                    && scales.led(item.leader()) - item.weight >= FILLED * share) {
+                scales.lift(item);
+                scales.put(item, offer.home());
+            }
+        }
+    }
+
+    /**
+     * A machine without CPU to spare is too full whatever it leads. It gives a step of that to followers that have some. It
+     * copies nothing, which would cost it more.
+     */
+    void shed(String nodeId) {
+        long step = scales.led(nodeId) / (nodes.movesSparingly() ? SlowStart.SPARING_STEPS : SlowStart.SMALL_STEPS);
+        long goal = scales.led(nodeId)
+                - Math.max(step, nodes.movesSparingly() ? Math.ceilDiv(share(), SlowStart.SPARING_STEPS) : 1);
+        long room = limit(0, level + scales.led(nodeId) / Math.max(1, able.size() - 1), FULL);
+        List<Item> items =
+                scales.items(nodeId).stream().sorted(Scales.HEAVIEST_FIRST).toList();
+        for (Item item : items) {
+            long excess = scales.led(nodeId) - goal;
+            if (excess > 0 && (item.weight <= 2 * excess || item == items.getLast())) {
+                item.assignment.replicas().stream()
+                        .filter(id -> fit.contains(id) && nodes.health().cpu(id).spare())
+                        .filter(id -> nodes.hasCpuToTake(id, nodeId) && scales.led(id) + item.weight <= room)
+                        .min(Comparator.comparingLong(scales::led))
+                        .ifPresent(follower -> {
+                            scales.lift(item);
+                            scales.put(item, Windows.ledBy(follower, item.assignment.replicas()));
+                        });
+            }
+        }
+    }
+
+    /** Lifts the fewest partitions that bring the node to the goal. Its heaviest stays. */
+    private void liftExcess(String nodeId, long maxWeight, Collection<Item> lifted) {
+        long goal = limit(nodeId, GOAL);
+        if (scales.led(nodeId) <= goal) {
+            return;
+        }
+        List<Item> items = scales.items(nodeId).stream()
+                .sorted(Scales.HEAVIEST_FIRST)
+                .skip(1)
+                .filter(item -> item.heavy && item.weight <= maxWeight)
+                .toList();
+        for (int i = 0; i < items.size() && scales.led(nodeId) > goal; i++) {
+            if (i + 1 == items.size() || scales.led(nodeId) - items.get(i + 1).weight > goal) {
+                scales.lift(items.get(i));
+                lifted.add(items.get(i));
+            }
+        }
+    }
+
+    private long keptBeside(String nodeId, long displaced) {
+        return scales.items(nodeId).stream()
+                .filter(item -> !item.heavy || item.weight > displaced)
+                .mapToLong(item -> item.weight)
+                .sum();
+    }
+
+    private Optional<List<String>> nearest(Item item, List<List<String>> homes, Predicate<String> hasRoom) {
+        return homes.stream()
+                .filter(home -> hasRoom.test(home.getFirst()))
+                .min(byDistanceOf(item).thenComparingLong(home -> scales.led(home.getFirst())));
+    }
+
+    /** A change of leader counts less than a copied replica. */
+    private static Comparator<List<String>> byDistanceOf(Item item) {
+        return Comparator.<List<String>>comparingInt(home -> Windows.distance(item.assignment.replicas(), home))
+                .thenComparing(home -> !home.getFirst().equals(item.assignment.leader()));
+    }
+
+    private Stream<List<String>> homesFor(Item item) {
+        return fit.stream().flatMap(nodeId -> homesFor(item, nodeId));
+    }
+
+    /** A partition can copy replicas only while all that it has are running. */
+    private Stream<List<String>> homesFor(Item item, String leader) {
+        List<String> replicas = item.assignment.replicas();
+        if (!leader.equals(item.assignment.leader()) && !nodes.hasCpuToTake(leader, item.assignment.leader())) {
+            return Stream.empty();
+        }
+        return windows.with(leader).stream()
+                .map(windows::get)
+                .filter(window -> window.containsAll(item.home)
+                        || (followers.containsAll(window) && replicas.stream().allMatch(nodes::isLive)))
+                .map(window -> Windows.ledBy(leader, window));
+    }
+
+    /** The level once the nodes that are away are back, so that the first to return do not take the others' part. */
+    private long share() {
+        return Math.ceilDiv(level * fit.size(), nodes.draft().ring().size());
+    }
+
+    private long goal() {
+        return limit(0, level, GOAL);
+    }
+
+    private long limit(String nodeId, double ratio) {
+        return limit(scales.heaviest(nodeId), level, ratio);
+    }
+
+    private static long limit(long heaviest, long level, double ratio) {
+        long base = Math.max(heaviest, level);
+        return base + (long) ((ratio - 1) * Math.max((double) base, NEGLIGIBLE_ROWS_PER_SECOND / (FULL - 1)));
+    }
+}

@@ -1,0 +1,40 @@
+# Partitions are placed by weight
+
+**Problem.** At 12M rows a second on [300 nodes](runs-300-nodes.md), the heaviest leader had 610,000, three times the mean, and every mirror fell behind it. Forty producers write five eighths of the rows, and hash onto 60 leaders.
+Three rules were at work. Homes went by count. A saturated node gave leaderships away, also by count. And load only traded partitions between neighbours, while all were at home, so the second rule blocked the third.
+Any change of the state also dropped all measurements. With the real controller and a model of those machines, the heaviest leader went from 670,000 to 576,000 in five minutes, and to 442,000 without the second rule.
+
+| Option | Verdict |
+|---|---|
+| Work out the best placement in each round | Reasoned. Noise would move most partitions every time |
+| Keep every leader at the head of its window | Reasoned. Every move would then copy a replica, which needs all three caught up, just when one is overloaded |
+| Place all partitions by weight, with a small weight for idle ones | Reasoned. One number for each node cannot spread each table, which is the only guide before a burst comes |
+| **Heavy partitions stay until a node is too full or too empty. One plan then moves them, nearest first. Light ones fill up by count** | Built |
+
+So count still places the partitions whose rows do not matter. The trades and the separate relief are gone: a saturated node is one more kind of full node. [The controller's page](../docs/internals/controller.md#placement) has the rules.
+
+The plan is made whole on paper before anything moves. A partition of 187,000 fits on no node at first, since each has 75,000 in smaller ones. It displaces those, and only their final homes are ever issued.
+
+## In the simulation
+
+`PlacingByWeightTest` has the burst at 12M on 300 members, with every measurement off by up to 10%. These are 30 seeds. Replicas catch up at once there, so real copies will add seconds.
+
+| | Median | Worst |
+|---|---|---|
+| The heaviest leader at first, over the greater of the mean and the heaviest partition | 3.1 | 4.2 |
+| The same after 30 s | 1.12 | 1.18 |
+| Seconds until it is under 1.3 | 7 | 10 |
+| Rounds with moves | 4 | 4 |
+| Epochs issued | 390 | 502 |
+
+## What went wrong
+
+- **Small partitions moved for nothing.** The first limit for a heavy partition was absolute, 135 rows a second here, and filling a node took all of its neighbours' small ones first: 656 to 810 epochs. They also cost more in messages than their rows say. With a limit of a quarter of the mean partition, the same seeds took 381 to 454.
+- **A trickle of moves followed.** Noise took partitions across that limit, and each that became light could be moved by count. A partition now becomes light only when it moves anyway, or the whole load changes by half.
+- One to three moves still came a minute later in half of the seeds. I blamed the noise again, and tried to settle it for longer, with no gain. They are leaderships that wait out a node's minute after saturation, and nothing moves after them.
+
+## Left
+
+- Weight is rows. A wide row, or a table with many views, weighs no more than a narrow one. Only a node's CPU corrects for that.
+- Followers' load is not levelled by itself. It is at most that of the four neighbours.
+- One producer cannot be divided, so the heaviest partition is the floor.
