@@ -108,3 +108,20 @@ ALTER TABLE beside_capitals RENAME Latest TO Last
 INSERT INTO beside_capitals VALUES (1, 7, 9)
 SELECT * FROM {{capitals|(SELECT * FROM beside_capitals WHERE last = 9) q|star1|star2|star3|(SELECT * FROM star4 WHERE h > 1) q|star5|(SELECT * FROM star6 WHERE f = 1) q|star7|star8}} ORDER BY 1
 SELECT column_name::text, data_type::text, character_maximum_length::int FROM information_schema.columns WHERE table_name = 'capitals' ORDER BY ordinal_position
+
+-- Floats that are too small, and aggregates that are too large
+CREATE TABLE edges (id INTEGER, x FLOAT8, r REAL, s TEXT)
+INSERT INTO edges VALUES (1, 1e-200, 1e-30, '1e-400'), (2, 5e-324, 1e-45, '1e-50'), (3, 0, 0, '0e-999'), (4, 1e308, 3e38, '1e-30'), (5, 1.5e308, 3e38, NULL), (6, 'Infinity', 'Infinity', 'inf'), (7, -1e200, NULL, NULL), (8, 'NaN', 'NaN', 'NaN')
+FAILS SELECT {{x * x|x * x + 1|1 + 2 * (x * x)|x / 1e200::float8|x ^ 2|power(x, 3)|r * r|r * r + 1|r / 1e30::real|exp(-1 / x)|1 / (1 + exp(-800 - x))|x::real|s::float8|s::real|x * (SELECT x)|sqrt(x * x)|sum(x * x)|gamma(x - 200.5)|x * x > 0|'1e-400'::float8|'1e-50'::real|1e-50::real|1e-400::float8}} FROM edges WHERE id = 1 GROUP BY x, r, s
+FAILS SELECT {{x / 3|x * 0.1|radians(x)|s::real|r * r}} FROM edges WHERE id = 2
+FAILS INSERT INTO edges (r) SELECT x FROM edges WHERE id = 1
+SELECT {{x * 0|x * 2|0 / x|x - x|x * 1.0|x / 'Infinity'::float8|exp(x)|x ^ 1|0 ^ x|r * 2}} FROM edges WHERE id IN (1, 2) ORDER BY id
+SELECT x * x, x / 3, x ^ 2, radians(x), x::real, s::float8, s::real, exp(-x) FROM edges WHERE id IN (3, 6, 8) ORDER BY id
+FAILS SELECT {{sum(x)|avg(x)|sum(r)|sum(DISTINCT x)|sum(-x)|stddev(x)|var_pop(x)|corr(x, id)|covar_pop(id, x)|regr_slope(x, id)|regr_avgx(id, x)|sum(x + 0 * random())|sum(x) FILTER (WHERE x > 0)|sum(x) OVER ()|avg(x) OVER (ORDER BY id)|sum(x ORDER BY id)}} FROM edges WHERE id IN (4, 5)
+FAILS SELECT {{avg|stddev|variance}}(x) FROM edges WHERE id IN (3, 7)
+FAILS SELECT count(*) FROM edges WHERE id IN (4, 5) HAVING sum(x) > 0
+SELECT {{sum(x)|avg(x)|sum(r)|avg(r)|stddev(x)|sum(DISTINCT x)|regr_avgx(id, x)}} FROM edges WHERE id IN (3, {{1|6|8|9}})
+SELECT id, sum(x) FILTER (WHERE id < 5) OVER (ORDER BY id) FROM edges ORDER BY id
+SELECT id % 2, sum(x) FROM edges WHERE id < 5 GROUP BY 1 ORDER BY sum(x)
+CREATE MATERIALIZED VIEW edge_sums AS SELECT id / 2 AS pair, sum(x) AS total FROM edges GROUP BY 1
+FAILS SELECT * FROM edge_sums

@@ -142,29 +142,37 @@ class PostgresLeniencyTest extends PostgresFixture {
         }
     }
 
-    /** PostgreSQL counts 1. The join has two columns called a, so no list of names can stand for its star. */
+    /** The joins have two columns called a, so no list of names can stand for their stars. */
     @Test
-    void expectedFailureAStarOverUsingWithARepeatedNameTakesALaterColumn() throws SQLException {
-        run("CREATE TABLE twice (id INTEGER, a INTEGER); INSERT INTO twice VALUES (1, 2)");
-        run("CREATE VIEW doubled AS SELECT count(*) FROM (SELECT DISTINCT * FROM twice x JOIN twice y USING (id)) q");
-        run("ALTER TABLE twice ADD COLUMN later INTEGER");
-        run("INSERT INTO twice VALUES (1, 2, 3)");
+    void aViewThatWouldTakeInLaterColumnsIsRefused() throws SQLException {
+        run("CREATE TABLE twice (id INTEGER, a INTEGER); CREATE TABLE apart (b INTEGER)");
+        run("CREATE TABLE capitals (\"ID\" INTEGER)");
 
-        assertThat(run("SELECT * FROM doubled")).containsExactly("4");
+        for (String query : List.of(
+                "SELECT count(*) FROM (SELECT DISTINCT * FROM twice x JOIN twice y USING (id)) q",
+                "SELECT count(*) FROM twice NATURAL JOIN apart",
+                "SELECT count(*) FROM twice NATURAL JOIN capitals",
+                "SELECT count(*) FROM (twice x JOIN twice y USING (id)) NATURAL JOIN apart",
+                "SELECT (SELECT count(*) FROM twice NATURAL JOIN (SELECT b AS id) q) FROM apart")) {
+            assertThat(stateOf(() -> run("CREATE VIEW doubled AS " + query)))
+                    .as(query)
+                    .isEqualTo("0A000");
+        }
+        run("CREATE VIEW doubled AS SELECT b FROM apart WHERE EXISTS (SELECT * FROM twice x JOIN twice y USING (id))");
     }
 
-    /** PostgreSQL fails with 22003. */
     @ParameterizedTest
     @ValueSource(strings = {"sum", "avg"})
-    void expectedFailureAnAggregateOfFloatsOverflowsToInfinity(String aggregate) throws SQLException {
-        assertThat(run("SELECT %s(x) FROM (VALUES (1e308::float8), (1e308::float8)) v(x)".formatted(aggregate)))
-                .containsExactly("Infinity");
+    void anAggregateOfFloatsThatOverflowsFails(String aggregate) throws SQLException {
+        String sql = "SELECT %s(x) FROM (VALUES (1e308::float8), ('%s'::float8)) v(x)";
+
+        assertThat(stateOf(() -> run(sql.formatted(aggregate, "1e308")))).isEqualTo("22003");
+        assertThat(run(sql.formatted(aggregate, "Infinity"))).containsExactly("Infinity");
     }
 
-    /** PostgreSQL fails with 22003. */
     @Test
-    void expectedFailureAFloatUnderflowsToZero() throws SQLException {
-        assertThat(run("SELECT x FROM (VALUES (1e-200::float8)) v(x) WHERE x * x = 0"))
-                .hasSize(1);
+    void aFloatThatUnderflowsFails() {
+        assertThat(stateOf(() -> run("SELECT x FROM (VALUES (1e-200::float8)) v(x) WHERE x * x = 0")))
+                .isEqualTo("22003");
     }
 }

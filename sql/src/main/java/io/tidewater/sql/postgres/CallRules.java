@@ -255,6 +255,18 @@ final class CallRules {
 
     /** An aggregate or a window function. {@code placed} puts a call in its place, over the same rows. */
     private Term summary(Expr.Call call, Function<Expr.Call, Expr> placed, List<Term> operands) {
+        List<Term> choosers = operands.subList(call.arguments().size(), operands.size());
+        return new FloatAggregates(terms)
+                .checked(call, uncheckedSummary(call, placed, operands), operands, (name, arguments) -> {
+                    List<Item> items =
+                            arguments.stream().map(each -> Item.of(each.expr())).toList();
+                    return terms.over(
+                            placed.apply(new Expr.Call(name, items, false, List.of(), call.filter())),
+                            Stream.concat(arguments.stream(), choosers.stream()).toList());
+                });
+    }
+
+    private Term uncheckedSummary(Expr.Call call, Function<Expr.Call, Expr> placed, List<Term> operands) {
         Function<String, Term> named = name -> terms.over(
                         placed.apply(
                                 new Expr.Call(name, call.arguments(), call.distinct(), call.orderBy(), call.filter())),

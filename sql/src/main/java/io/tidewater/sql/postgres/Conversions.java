@@ -40,7 +40,7 @@ final class Conversions {
                         ? toNumeric(value)
                         : terms.cast(size < 0 ? value : digits(value, type), type);
             case INT4, INT8 -> terms.cast(whole(value), type);
-            case FLOAT4, FLOAT8 -> terms.cast(value.orDigits(), type);
+            case FLOAT4, FLOAT8 -> terms.cast(new FloatChecks(terms).beforeCast(value.orDigits(), target), type);
             case TEXT -> {
                 Term text = terms.cast(toText(value), "TEXT");
                 yield size < 0
@@ -117,7 +117,7 @@ final class Conversions {
                 || value.hasMixedScales();
         return switch (isFloating ? TypeKind.of(type) : TypeKind.OTHER) {
             case INT4, INT8 -> whole(value);
-            case FLOAT4, FLOAT8 -> value.orDigits();
+            case FLOAT4, FLOAT8 -> new FloatChecks(terms).beforeCast(value.orDigits(), TypeKind.of(type));
             case NUMERIC -> digits(value, type);
             default -> value;
         };

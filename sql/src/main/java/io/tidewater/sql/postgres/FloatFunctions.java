@@ -15,7 +15,7 @@ import java.util.function.DoublePredicate;
 
 /**
  * {@code pg_float(operator, a, b)} computes an operator, and {@code pg_float(function, a)} gives a function's operand back. Both fail
- * where PostgreSQL has no value, or only one that is too large. The name is the same in all rows.
+ * where PostgreSQL has no value, or only one that is too large or too small. The name is the same in all rows.
  */
 public final class FloatFunctions implements ScalarFunction.Library {
     /** The largest operands whose results are finite. */
@@ -50,7 +50,10 @@ public final class FloatFunctions implements ScalarFunction.Library {
             case "acos", "asin", "atanh" -> x -> Math.abs(x) > 1;
             case "acosh" -> x -> x < 1;
             case "sin", "cos", "tan", "cot" -> Double::isInfinite;
-            case "exp" -> x -> Double.isFinite(x) && Double.isInfinite(Math.exp(x));
+            case "exp" -> x -> Double.isFinite(x) && (Double.isInfinite(Math.exp(x)) || Math.exp(x) == 0);
+            case "radians" -> x -> x != 0 && Math.toRadians(x) == 0;
+            case "not zero" -> x -> x == 0;
+            case "real" -> x -> x != 0 && (float) x == 0;
             case "degrees" -> x -> Double.isFinite(x) && Double.isInfinite(Math.toDegrees(x));
             case "gamma" -> x -> isPole(x) || Double.isInfinite(1 / x) || (Double.isFinite(x) && x > MAX_GAMMA);
             case "lgamma" -> x -> Double.isFinite(x) && (isPole(x) || x > MAX_LOG_GAMMA);
@@ -76,8 +79,21 @@ public final class FloatFunctions implements ScalarFunction.Library {
             if (!Double.isFinite(result) && Double.isFinite(left) && Double.isFinite(right)) {
                 throw outOfRange(left, name, right);
             }
+            if (result == 0 && vanishes(left, name, right)) {
+                throw failure("Out of Range Error: %s %s %s underflows".formatted(left, name, right));
+            }
             results.addDouble(result);
         }
+    }
+
+    /** Whether a result of zero stands for a number that is too small to hold. */
+    private static boolean vanishes(double left, String operator, double right) {
+        return !operator.equals("+")
+                && !operator.equals("-")
+                && left != 0
+                && right != 0
+                && Double.isFinite(left)
+                && Double.isFinite(right);
     }
 
     private static DoubleBinaryOperator operatorOf(String name) {

@@ -12,11 +12,13 @@ import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
+import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -26,6 +28,7 @@ import java.util.stream.Stream;
 /**
  * Writes the columns that a view's stars stand for into its text, as PostgreSQL does, so that it takes in none that is added later. A star
  * over a subquery stays, since the subquery's own are spelled out. {@code TABLE t} is a star too, and a NATURAL JOIN gets its USING.
+ * A view is refused if no list of names can stand for one of them.
  *
  * @param describer gives a query's columns
  */
@@ -63,7 +66,13 @@ record SpelledStars(Function<String, Query> parser, Function<Query, List<ResultC
                                 .toList();
                         joinsOf(body.from())
                                 .filter(join -> join.using().equals(List.of(MARK)))
-                                .forEach(join -> shared.addAll(sharedBy(join, ctes)));
+                                .forEach(join -> {
+                                    shared.addAll(sharedBy(join, ctes));
+                                    if (shared.isEmpty() && partsOf(join).anyMatch(part -> mayGrow(part, ctes))) {
+                                        throw SqlErrors.notAsInPostgres(
+                                                "This NATURAL JOIN in a view", "write USING or ON");
+                                    }
+                                });
                     }
                     return block;
                 }))
@@ -95,23 +104,48 @@ record SpelledStars(Function<String, Query> parser, Function<Query, List<ResultC
         IntFunction<String> written = index ->
                 select.substring(stars.get(index).start(), stars.get(index).end());
         Map<String, String> spelled = new HashMap<>();
-        parser.apply(replace(
-                        select, stars, index -> "%s EXCLUDE (\"%s%s\")".formatted(written.apply(index), MARK, index)))
-                .rewriteWithCtes(List.of(), (block, outer) -> {
-                    if (block.body() instanceof Select body) {
-                        List<Query.Cte> ctes = Stream.concat(outer.stream(), block.ctes().stream())
-                                .toList();
-                        for (Item item : body.items()) {
-                            if (item.value() instanceof Expr.Star star && isMarked(star)) {
-                                columnsOf(star.relation(), body.from(), ctes)
-                                        .ifPresent(columns -> spelled.put(markOf(star), columns));
-                            }
-                        }
-                        return block.withBody(body.withItems(Item.map(body.items(), SpelledStars::unmarked)));
+        Query marked = parser.apply(
+                replace(select, stars, index -> "%s EXCLUDE (\"%s%s\")".formatted(written.apply(index), MARK, index)));
+        Set<Expr> unread = itemsOfExists(marked);
+        marked.rewriteWithCtes(List.of(), (block, outer) -> {
+            if (block.body() instanceof Select body) {
+                List<Query.Cte> ctes =
+                        Stream.concat(outer.stream(), block.ctes().stream()).toList();
+                for (Item item : body.items()) {
+                    if (item.value() instanceof Expr.Star star && isMarked(star) && !unread.contains(star)) {
+                        columnsOf(star.relation(), body.from(), ctes)
+                                .ifPresent(columns -> spelled.put(markOf(star), columns));
                     }
-                    return block;
-                });
+                }
+                return block.withBody(body.withItems(Item.map(body.items(), SpelledStars::unmarked)));
+            }
+            return block;
+        });
         return replace(select, stars, index -> spelled.getOrDefault(MARK + index, written.apply(index)));
+    }
+
+    /** Nothing reads their columns. */
+    private static Set<Expr> itemsOfExists(Query query) {
+        return query.allNodes()
+                .flatMap(node -> node instanceof Expr.Subquery subquery
+                                && subquery.form() == Expr.Subquery.Form.EXISTS
+                                && subquery.query().body() instanceof Select body
+                                && body.distinctOn() == null
+                        ? body.items().stream().map(Item::value)
+                        : Stream.empty())
+                .collect(Collectors.toSet());
+    }
+
+    /** Whether it can gain columns. A WITH query cannot, since its own stars are spelled out. */
+    private static boolean mayGrow(Relation part, List<Query.Cte> ctes) {
+        return part instanceof Relation.Table table
+                && ctes.stream().noneMatch(cte -> Identifiers.same(cte.name(), table.name()));
+    }
+
+    private static void requireFixed(List<Relation> parts, List<Query.Cte> ctes) {
+        if (parts.stream().anyMatch(part -> mayGrow(part, ctes))) {
+            throw SqlErrors.notAsInPostgres("A view's * over this join", "list the columns");
+        }
     }
 
     /** @param relation empty for a bare star */
@@ -126,7 +160,11 @@ record SpelledStars(Function<String, Query> parser, Function<Query, List<ResultC
                 && parts.stream().noneMatch(part -> nameOf(part).isEmpty())
                 && (!relation.isEmpty() || from.nodes(Relation.Join.class).allMatch(SpelledStars::keepsAllColumns));
         if (!listsEachPart) {
-            return names("", from, ctes);
+            Optional<String> names = names("", from, ctes);
+            if (names.isEmpty()) {
+                requireFixed(parts, ctes);
+            }
+            return names;
         }
         return Optional.of(parts.stream()
                 .map(part -> {
