@@ -249,3 +249,13 @@ FAILS SELECT {{json_build_object(code, id)|substr(code, 1, -id)}} FROM documents
 CREATE MATERIALIZED VIEW by_field AS SELECT j::json ->> 'k' AS k, max(array_to_string(ARRAY[code], ',')) AS codes, array_to_string(ARRAY[min(id)], ',') AS low FROM documents GROUP BY 1
 SELECT * FROM by_field ORDER BY k
 SELECT count(w) FROM documents d LEFT JOIN (SELECT id + 1 AS other, n FROM compared) w ON other = d.id
+
+-- Times by a pattern, and other functions that DuckDB lacks
+SELECT {{to_timestamp|to_date}}({{'2027-01-05 13:04:05.000123', 'YYYY-MM-DD HH24:MI:SS.US'|'2027-01-05', 'YYYY-MM-DD HH24:MI:SS'|'5/1/27', 'DD/MM/YY'|'31.12.70', 'dd.mm.yy'|'20270105130405', 'YYYYMMDDHH24MISS'|'05 jan 2027', 'DD Mon YYYY'|'March 7, 2027 12:30 am', 'Month DD, YYYY HH12:MI PM'|'2027-01-05 01:30 PM', 'YYYY-MM-DD HH:MI AM'|'2027-01-05T23:04:05.3-05:30', 'YYYY-MM-DD"T"HH24:MI:SS.MSTZH:TZM'|'2027-01-05 01:04:05 +02', 'YYYY-MM-DD HH24:MI:SS TZH'|'27/2', 'YYYY-MM'|'2027-01-05 12', 'YYYY-MM-DD HH'|NULL, 'YYYY'}})
+REFUSED SELECT to_timestamp({{'2027  1', 'YYYY MM'|'2027-5', 'YYYY-DDD'|'10:00', 'HH24:MI'|'2027-01-05 x', 'YYYY-MM-DD'|'2027-01-05 10-05', 'YYYY-MM-DD HH24 TZH'|'2027-00-00', 'YYYY-MM-DD'|'12027-01', 'YYYY-MM'|'2027015', 'YYYYMMDD'}})
+FAILS SELECT to_date({{'2027-02-30'|'2027-13-01'|'x'}}, 'YYYY-MM-DD')
+SELECT make_interval({{days => 3|1, 2|hours => 5, mins => -7|secs => 1.5|0, 1, weeks => 2|1, 2, 3, 4, 5, 6, 7.0000005|days => NULL}})
+FAILS SELECT make_interval({{day => 1|1, years => 1}})
+SELECT initcap('hi THOMAS o''neil-smith 1st x_y élan'), every(n > 0), every(n > 1) FROM generate_series(1, 3) n
+SELECT width_bucket({{n|n * 0.1|n / 10::float8}}, {{0, 1|0.3, 0|0, 10|0.1::float8, 0.7}}, {{3|10}}) FROM generate_series(-1, 11) n ORDER BY n
+FAILS SELECT width_bucket(1, {{0, 0, 1|0, 2, 0|0.0, 0.0, 1|'NaN'::float8, 2, 1}})

@@ -59,6 +59,14 @@ def test_every_type_reads_back(client, catalog, table):
     assert sorted(rows, key=lambda row: row["id"]) == [EMPTY, FULL]
 
 
+def test_json_is_a_string(client, catalog, table):
+    client.query(f"CREATE TABLE {table} (doc JSON)")
+    client.producer(table).write([{"doc": {"a": [1.5]}}], "durable")
+
+    rows = catalog.load_table(f"default.{table}").scan(selected_fields=("doc",)).to_arrow().to_pylist()
+    assert rows == [{"doc": '{"a":[1.5]}'}]
+
+
 def test_each_snapshot_holds_exactly_the_rows_up_to_a_durable_watermark(client, catalog, table):
     client.query(f"CREATE TABLE {table} (id BIGINT, ts TIMESTAMP) WITH (partitions = 8, time = 'ts', key = 'id')")
     producers = [client.producer(table, f"p{number}") for number in range(6)]

@@ -673,9 +673,33 @@ def require_alike(real: psycopg.Connection, port: psycopg.Connection, lines: Ite
     assert not wrong, "\n".join(wrong)
 
 
-@pytest.mark.parametrize("file", ["postgres_dialect.sql", "postgres_numeric.sql", "postgres_domains.sql"])
+@pytest.mark.parametrize(
+    "file", ["postgres_dialect.sql", "postgres_numeric.sql", "postgres_domains.sql", "postgres_json.sql"]
+)
 def test_statements(real: psycopg.Connection, port: psycopg.Connection, file: str) -> None:
     require_alike(real, port, statements(file))
+
+
+def test_what_superset_sends(real: psycopg.Connection, port: psycopg.Connection) -> None:
+    create, *rest = statements("postgres_superset.sql")
+    real.execute(create)
+    port.execute(f"{create} WITH (partitions = 1)")
+    grains = ("second", "minute", "hour", "day", "week", "month", "quarter", "year")
+    for sql in dict.fromkeys(each.replace("GRAIN", grain) for each in rest for grain in grains):
+        answers = []
+        for each in real, port:
+            ((oid,),) = ask(each, "SELECT oid FROM pg_class WHERE relname = 'charted'").rows
+            found = ask(each, sql.replace("OID", str(oid)).replace("indisprimary = 'f'", "indisprimary"))
+            answers.append(found._replace(rows=sorted(found.rows, key=str)))
+        want, got = answers
+        if "indkey::varchar" in sql:
+            assert [row[6:8] for row in got.rows] == [row[6:8] for row in want.rows] == [["1 2", "0 0"]] * 2
+        elif sql == "SELECT pg_backend_pid()":
+            assert got.rows == [[str(port.info.backend_pid)]]
+        elif "pg_" in sql or "charted" not in sql:
+            assert got.names == want.names, sql
+        elif not sql.endswith("LIMIT 1"):
+            assert not differences(real, want, got), sql
 
 
 def test_spaces_are_those_of_the_c_library(real: psycopg.Connection, port: psycopg.Connection) -> None:

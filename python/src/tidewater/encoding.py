@@ -6,6 +6,7 @@ import decimal
 import json
 import math
 import numbers
+import re
 import sys
 import uuid
 from collections.abc import Callable, Collection, Iterable, Mapping
@@ -24,6 +25,7 @@ Sliceable: TypeAlias = "list[Mapping[str, Any]] | pyarrow.Table | pyarrow.Record
 
 _BYTES = (bytes, bytearray, memoryview)
 _IMMUTABLE = frozenset({type(None), bool, int, float, str, bytes, decimal.Decimal, datetime.date, datetime.datetime})
+_JSON_SCALARS = frozenset({type(None), bool, int, float, str})
 _FAMILIES = (bool, int, float, decimal.Decimal, str, datetime.date)
 _SQL_TYPES = ((datetime.date, "DATE"), (decimal.Decimal, "DECIMAL"), (_BYTES, "BLOB"))
 _MAX_MESSAGE = 300
@@ -44,7 +46,19 @@ def _kind(value: object) -> str:
     return getattr(getattr(value, "dtype", None), "kind", "")
 
 
+class _Digits:
+    """A decimal within an object or array, where it is a number. The encoder can write it only as a marked string."""
+
+    MARK = uuid.uuid4().hex
+    MARKED = re.compile(f'"{MARK}([^"]*)"')
+
+    def __init__(self, number: decimal.Decimal) -> None:
+        self.marked = f"{self.MARK}{number}"
+
+
 def _plain(value: object) -> object:
+    if isinstance(value, _Digits):
+        return value.marked
     if is_missing(value):
         return None
     if isinstance(value, datetime.date):
@@ -61,8 +75,16 @@ def _plain(value: object) -> object:
     raise TypeError(f"Tidewater has no type for a {type(value).__name__}")
 
 
+_ENCODER = json.JSONEncoder(default=_plain, separators=(",", ":"))
+
+
 def to_json(value: object) -> bytes:
-    return json.dumps(value, default=_plain, separators=(",", ":")).encode()
+    text = _ENCODER.encode(value)
+    return (_Digits.MARKED.sub(r"\1", text) if _Digits.MARK in text else text).encode()
+
+
+def _json_text(value: object) -> str | None:
+    return None if is_missing(value) else to_json(_nested(value)).decode()
 
 
 def to_parameter(values: Iterable[object]) -> str:
@@ -153,6 +175,9 @@ def _made_alike(column: "pandas.Series[Any]", name: str) -> list[object] | None:
     So only a mixture that one type holds may pass. Returns None if the values already have one class.
     """
     classes = set(map(type, column.dropna()))
+    # Arrow would give all objects the same names, and all numbers in one place the same type.
+    if any(issubclass(kind, Mapping | list | tuple) for kind in classes):
+        return [None if missing else _json_text(value) for value, missing in zip(column, column.isna(), strict=True)]
     # Arrow would take a NumPy time's unit of 10 s for 1 s.
     if len(classes) <= 1 and not any(kind.__name__ == "datetime64" for kind in classes):
         return None
@@ -211,17 +236,28 @@ def _refuse_addresses(rows: "pyarrow.Table | pyarrow.RecordBatch") -> None:
             raise TidewaterError("INVALID_ROW", message, outcome="not_written")
 
 
+def _without_nesting(rows: "pyarrow.Table | pyarrow.RecordBatch") -> "pyarrow.Table | pyarrow.RecordBatch":
+    """Structs, maps and lists become JSON's text."""
+    for index, field in enumerate(rows.schema):
+        if pyarrow.types.is_nested(field.type):
+            values = rows.column(index).to_pylist()
+            if pyarrow.types.is_map(field.type):
+                values = [pairs if pairs is None else dict(pairs) for pairs in values]
+            rows = rows.set_column(index, field.name, pyarrow.array(map(_json_text, values), "large_string"))
+    return rows
+
+
 def names_in(rows: Sliceable) -> set[str]:
     return set().union(*rows) if isinstance(rows, list) else set(rows.schema.names)
 
 
 def to_sequence(rows: Rows, is_column: Callable[[str], bool]) -> Sliceable:
     if hasattr(rows, "to_parquet"):
-        return _from_frame(_with_index(cast("pandas.DataFrame", rows)))
+        return _without_nesting(_from_frame(_with_index(cast("pandas.DataFrame", rows))))
     if isinstance(rows, pyarrow.Table | pyarrow.RecordBatch):
         _refuse_lost_index(rows.schema, is_column)
         _refuse_addresses(rows)
-        return rows
+        return _without_nesting(rows)
     return list(map(_as_it_is_now, [rows] if isinstance(rows, Mapping) else rows))
 
 
@@ -230,9 +266,18 @@ def _as_it_is_now(value: Any) -> Any:
     if isinstance(value, Mapping):
         if _IMMUTABLE.issuperset(map(type, value.values())):
             return dict(value)
-        return {name: each if type(each) in _IMMUTABLE else _as_it_is_now(each) for name, each in value.items()}
+        return {name: each if type(each) in _IMMUTABLE else _nested(each) for name, each in value.items()}
+    return _nested(value)
+
+
+def _nested(value: Any) -> Any:
+    """A copy of a column's value, or of a part of one."""
+    if isinstance(value, dict | Mapping):
+        return {name: each if type(each) in _JSON_SCALARS else _nested(each) for name, each in value.items()}
     if isinstance(value, list | tuple):
-        return list(map(_as_it_is_now, value))
+        return [each if type(each) in _JSON_SCALARS else _nested(each) for each in value]
+    if isinstance(value, decimal.Decimal):
+        return _Digits(value)
     if isinstance(value, _BYTES):
         return bytes(value)
     return value.copy() if type(value).__name__ in ("ndarray", "MaskedArray") else value

@@ -35,7 +35,7 @@ SELECT substr(s, 0, 2), split_part(s, '_', 2) FROM r WHERE id = 1
 
 -- A formula of floats is tested once, and a group key keeps its own test
 TRANSLATE SELECT sqrt(x * x + 1) FROM r
-> SELECT CASE WHEN (NOT isfinite(sqrt(((x * x) + 1)))) THEN sqrt(pg_float('sqrt', pg_float('+', pg_float('*', x, x), CAST(1 AS DOUBLE)))) ELSE sqrt(((x * x) + 1)) END AS sqrt FROM r
+> SELECT CASE WHEN ((NOT isfinite(sqrt(((x * x) + 1)))) OR (((x * x) = 0) AND (x != 0) AND (x != 0))) THEN sqrt(pg_float('sqrt', pg_float('+', pg_float('*', x, x), CAST(1 AS DOUBLE)))) ELSE sqrt(((x * x) + 1)) END AS sqrt FROM r
 TRANSLATE SELECT x * 2 + 1 FROM r GROUP BY x * 2
 > SELECT CASE WHEN (NOT isfinite((CASE WHEN (NOT isfinite((x * 2))) THEN pg_float('*', x, CAST(2 AS DOUBLE)) ELSE (x * 2) END + 1))) THEN pg_float('+', CASE WHEN (NOT isfinite((x * 2))) THEN pg_float('*', x, CAST(2 AS DOUBLE)) ELSE (x * 2) END, CAST(1 AS DOUBLE)) ELSE (CASE WHEN (NOT isfinite((x * 2))) THEN pg_float('*', x, CAST(2 AS DOUBLE)) ELSE (x * 2) END + 1) END AS ?column? FROM r GROUP BY CASE WHEN (NOT isfinite((x * 2))) THEN pg_float('*', x, CAST(2 AS DOUBLE)) ELSE (x * 2) END
 TRANSLATE SELECT x * random() FROM r
@@ -81,7 +81,7 @@ SELECT extract(year FROM t) FROM (SELECT ts - INTERVAL '3000 years' AS t FROM r)
 VIEW6 SELECT sum(ln(x)) FILTER (WHERE n <> 0 AND 7 / n > 0), max(extract(year FROM ts)) FROM r
 > SELECT sum(ln(x)) FILTER (WHERE ((n != 0) AND ((7 // n) > 0))) AS sum, max(date_part('YEAR', ts)) AS max FROM r
 VIEW7 SELECT sum(ln(x)), max(extract(year FROM ts)) FROM r
-> SELECT sum(CASE WHEN (NOT isfinite(ln(x))) THEN ln(pg_float('ln', x)) ELSE ln(x) END) AS sum, max(date_part('YEAR', CASE WHEN (CASE WHEN (isinf(ts) OR (ts < CAST('0001-01-01' AS DATE))) THEN pg_numeric('error', 'The year of a time that is infinite or BC is not supported', '0') ELSE NULL END IS NULL) THEN ts ELSE NULL END)) AS max FROM r
+> SELECT CASE WHEN (CASE WHEN ((NOT isfinite(sum(CASE WHEN (NOT isfinite(ln(x))) THEN ln(pg_float('ln', x)) ELSE ln(x) END))) AND isfinite(max(abs(CASE WHEN (NOT isfinite(ln(x))) THEN ln(pg_float('ln', x)) ELSE ln(x) END)))) THEN pg_numeric('error', 'Out of Range Error: an aggregate of floats overflows', '0') ELSE NULL END IS NULL) THEN sum(CASE WHEN (NOT isfinite(ln(x))) THEN ln(pg_float('ln', x)) ELSE ln(x) END) ELSE NULL END AS sum, max(date_part('YEAR', CASE WHEN (CASE WHEN (isinf(ts) OR (ts < CAST('0001-01-01' AS DATE))) THEN pg_numeric('error', 'The year of a time that is infinite or BC is not supported', '0') ELSE NULL END IS NULL) THEN ts ELSE NULL END)) AS max FROM r
 
 -- What cannot have PostgreSQL's value is refused
 SELECT ln(price) FROM r

@@ -5,6 +5,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.JsonText;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Rows on their way into a batch. Each is checked as it comes, since a node would refuse them all for one bad row. */
 final class OpenBatch {
     private final List<Column> columns;
+    private final boolean hasJson;
     private final BatchBuilder builder;
     private CompletableFuture<WriteAck> acknowledged = new CompletableFuture<>();
 
@@ -30,11 +32,12 @@ final class OpenBatch {
     OpenBatch(Schema schema) {
         columns = schema.columns();
         builder = new BatchBuilder(schema);
+        hasJson = columns.stream().anyMatch(column -> column.syntax() != null);
     }
 
     void add(@Nullable Object[] values) {
         int row = rowCount;
-        builder.addRow(values);
+        builder.addRow(hasJson ? withJsonSpelled(values, row) : values);
         try {
             for (int index = 0; index < values.length; index++) {
                 verify(values[index], columns.get(index), row);
@@ -73,6 +76,20 @@ final class OpenBatch {
         rowCount = 0;
         sizeBytes = 0;
         return builder.buildForWrite();
+    }
+
+    private @Nullable Object[] withJsonSpelled(@Nullable Object[] values, int row) {
+        @Nullable Object[] spelled = values.clone();
+        for (int index = 0; index < Math.min(values.length, columns.size()); index++) {
+            Object value = values[index];
+            Column.Syntax syntax = columns.get(index).syntax();
+            try {
+                spelled[index] = value == null || syntax == null ? value : JsonText.of(value, syntax);
+            } catch (IllegalArgumentException e) {
+                throw BatchCheck.invalidValue(row, columns.get(index), String.valueOf(e.getMessage()));
+            }
+        }
+        return spelled;
     }
 
     private static void verify(@Nullable Object value, Column column, int row) {

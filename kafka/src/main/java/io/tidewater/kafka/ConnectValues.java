@@ -8,7 +8,9 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.IsoTime;
+import io.tidewater.core.batch.JsonText;
 import io.tidewater.core.batch.TextParser;
+import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.ColumnType.Kind;
 import io.tidewater.kafka.JsonBytes.Fraction;
@@ -68,7 +70,10 @@ final class ConnectValues {
     static void add(ColumnBuilder column, @Nullable Schema schema, Object value, @Nullable TimeUnit epochUnit) {
         Kind kind = column.column().type().kind();
         boolean isTime = kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
-        if (isTime) {
+        Column.Syntax syntax = column.column().syntax();
+        if (syntax != null) {
+            addText(column, JsonText.of(jsonTextOf(schema, value), syntax));
+        } else if (isTime) {
             column.addLong(microsOf(schema, value, epochUnit));
         } else if (kind == Kind.DATE) {
             long micros = microsOf(schema, value, epochUnit);
@@ -98,6 +103,16 @@ final class ConnectValues {
         } else {
             column.add(value instanceof ByteBuffer buffer ? bytesOf(buffer) : value);
         }
+    }
+
+    /** A field that a schema calls a string holds JSON's text, as from a database. In a record without one, it is JSON's string. */
+    private static String jsonTextOf(@Nullable Schema schema, Object value) {
+        if (value instanceof byte[] || value instanceof ByteBuffer) {
+            throw new IllegalArgumentException("bytes need a BLOB column, or a converter that reads them as JSON");
+        }
+        return schema != null && value instanceof String text
+                ? text
+                : jsonOf(schema, value).toString();
     }
 
     /** Its shortest digits, with an exponent only where JSON's writers use one too. */

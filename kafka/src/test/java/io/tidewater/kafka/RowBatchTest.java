@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import java.math.BigDecimal;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,6 +62,25 @@ class RowBatchTest {
         batch.add(record(Map.of("v", "é🌊")));
 
         assertThat(batch.take().rowCount()).isEqualTo(2);
+    }
+
+    @Test
+    void aColumnOfJsonTakesAnyValueAndTheTextOfATypedString() {
+        RowBatch batch = new RowBatch(
+                new io.tidewater.core.schema.Schema(
+                        1, List.of(new Column(3, "v", ColumnType.TEXT, true, null, Column.Syntax.JSON)), 3),
+                CONFIG);
+        Schema typed = SchemaBuilder.struct().field("v", Schema.STRING_SCHEMA).build();
+        Function<String, SinkRecord> withText =
+                text -> new SinkRecord("t", 0, null, null, typed, new Struct(typed).put("v", text), 0);
+        batch.add(record(Map.of("v", Map.of("a", List.of(1, true)))));
+        batch.add(record(Map.of("v", "word")));
+        assertThatThrownBy(() -> batch.add(withText.apply("word"))).hasMessageContaining("not valid JSON");
+        batch.add(withText.apply("[1.50]"));
+
+        ColumnVector stored = batch.take().column(0);
+        assertThat(IntStream.range(0, stored.rowCount()).mapToObj(stored::textAt))
+                .containsExactly("{\"a\":[1,true]}", "\"word\"", "[1.50]");
     }
 
     @Test

@@ -150,9 +150,8 @@ class PostgresLeniencyTest extends PostgresFixture {
 
         for (String query : List.of(
                 "SELECT count(*) FROM (SELECT DISTINCT * FROM twice x JOIN twice y USING (id)) q",
-                "SELECT count(*) FROM twice NATURAL JOIN apart",
                 "SELECT count(*) FROM twice NATURAL JOIN capitals",
-                "SELECT count(*) FROM (twice x JOIN twice y USING (id)) NATURAL JOIN apart",
+                "SELECT count(*) FROM (twice x JOIN twice y USING (id)) NATURAL JOIN (SELECT 1 AS id) q",
                 "SELECT (SELECT count(*) FROM twice NATURAL JOIN (SELECT b AS id) q) FROM apart")) {
             assertThat(stateOf(() -> run("CREATE VIEW doubled AS " + query)))
                     .as(query)

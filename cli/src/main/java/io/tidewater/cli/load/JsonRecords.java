@@ -8,7 +8,12 @@ import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.Schema;
+import io.tidewater.server.format.RawValues;
 import java.io.IOException;
+import java.lang.foreign.ValueLayout;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -34,8 +39,15 @@ final class JsonRecords implements RecordReader {
     private final List<String> names = new CopyOnWriteArrayList<>();
     private @Nullable FileRow first;
 
-    JsonRecords(Path file) throws IOException {
-        parser = JSON.createParser(RecordReader.bytesOf(file));
+    private final RawValues raw;
+    private final @Nullable Schema schema;
+    /** By their indexes, the names of columns of JSON. These take any value as it is spelled. */
+    private final BitSet ofJson = new BitSet();
+
+    JsonRecords(Path file, @Nullable Schema schema) throws IOException {
+        this.schema = schema;
+        raw = new RawValues(RecordReader.bytesOf(file));
+        parser = JSON.createParser(raw);
     }
 
     @Override
@@ -78,13 +90,18 @@ final class JsonRecords implements RecordReader {
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             if (!indexes.containsKey(name)) {
                 indexes.put(name, names.size());
+                ofJson.set(
+                        names.size(),
+                        schema != null && schema.find(name).map(Column::syntax).isPresent());
                 names.add(name);
                 values.add(null);
             }
             int index = Objects.requireNonNull(indexes.get(name));
             JsonToken token = parser.nextToken();
-            strings.set(index, token == JsonToken.VALUE_STRING);
-            if (token != JsonToken.VALUE_NULL) {
+            strings.set(index, token == JsonToken.VALUE_STRING && !ofJson.get(index));
+            if (token != JsonToken.VALUE_NULL && ofJson.get(index)) {
+                values.set(index, new String(raw.take(parser).toArray(ValueLayout.JAVA_BYTE), StandardCharsets.UTF_8));
+            } else if (token != JsonToken.VALUE_NULL) {
                 values.set(index, token.isStructStart() ? JSON.readTree(parser).toString() : parser.getText());
             }
         }

@@ -56,7 +56,7 @@ interface RecordReader extends AutoCloseable {
         RecordReader own = isParquet(file)
                 ? new ParquetRecords(file, options, schema, isAllText)
                 : name.matches(".*\\.(json|jsonl|ndjson)")
-                        ? new JsonRecords(file)
+                        ? new JsonRecords(file, schema)
                         : new CsvRecords(file, options, schema);
         List<String> folders = FolderRecords.foldersOf(file);
         try {

@@ -158,6 +158,7 @@ public final class BatchCheck {
                     throw invalidValue(row, column, "the text is not UTF-8");
                 }
                 verifyLengths(vector, column);
+                JsonSyntax.verify(vector, column);
             }
             case INTEGER, BIGINT, REAL, DOUBLE, BLOB, UUID -> {}
         }

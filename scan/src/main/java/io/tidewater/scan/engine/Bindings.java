@@ -189,7 +189,7 @@ final class Bindings {
                                                         isByPlace && fieldIndex(files.stored(), column) < 0
                                                                 ? "NULL"
                                                                 : "stored." + inFile(column),
-                                                        column.type(),
+                                                        column.sqlType(),
                                                         Identifiers.quote(column.name())))
                                         .collect(joining(", ")),
                                 paths,

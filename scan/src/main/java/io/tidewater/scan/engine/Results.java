@@ -16,7 +16,8 @@ public final class Results {
 
     public static List<ResultColumn> columnsOf(List<Column> columns) {
         return columns.stream()
-                .map(column -> ResultColumn.of(column.name(), column.type()))
+                .map(column ->
+                        new ResultColumn(column.name(), column.sqlType(), column.type(), column.syntax() != null))
                 .toList();
     }
 

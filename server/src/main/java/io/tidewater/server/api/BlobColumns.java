@@ -46,7 +46,7 @@ record BlobColumns(List<String> names) {
                 throw new TidewaterException(
                         ErrorCode.INVALID_ROW,
                         "Column %s is a %s, and takes %s"
-                                .formatted(column.name(), column.type(), isBlob ? "only bytes" : "no bytes"));
+                                .formatted(column.name(), column.sqlType(), isBlob ? "only bytes" : "no bytes"));
             }
         }
     }

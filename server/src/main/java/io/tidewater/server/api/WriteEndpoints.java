@@ -72,7 +72,7 @@ public final class WriteEndpoints {
                 .columns()
                 .forEach(column -> columns.addObject()
                         .put("name", column.name())
-                        .put("type", column.type().toString())
+                        .put("type", column.sqlType())
                         .put("nullable", column.nullable()));
         Json.send(exchange, 200, body);
     }

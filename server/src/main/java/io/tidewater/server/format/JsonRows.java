@@ -41,17 +41,20 @@ final class JsonRows {
 
     private final JsonParser parser;
     private final RowAssembler rows;
+    private final @Nullable RawValues raw;
     private final Map<ColumnBuilder, Field> fields = new HashMap<>();
     private @Nullable Field first;
 
-    private JsonRows(JsonParser parser, RowAssembler rows) {
+    private JsonRows(JsonParser parser, RowAssembler rows, @Nullable RawValues raw) {
+        this.raw = raw;
         this.parser = parser;
         this.rows = rows;
     }
 
     static void read(InputStream body, RowAssembler rows) throws IOException {
-        try (JsonParser parser = JSON.createParser(body)) {
-            JsonRows reader = new JsonRows(parser, rows);
+        RawValues raw = rows.takesJson() ? new RawValues(body) : null;
+        try (JsonParser parser = JSON.createParser(raw == null ? body : raw)) {
+            JsonRows reader = new JsonRows(parser, rows, raw);
             for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
                 if (token != JsonToken.START_ARRAY) {
                     reader.readRow();
@@ -80,6 +83,8 @@ final class JsonRows {
             JsonToken value = parser.nextToken();
             if (value == JsonToken.VALUE_NULL) {
                 column.addNull();
+            } else if (raw != null && column.column().syntax() != null) {
+                column.addBytes(raw.take(parser));
             } else if (suits(value, column.column().type().kind())) {
                 rows.addText(column, parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength());
             } else {

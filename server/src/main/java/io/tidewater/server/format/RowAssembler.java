@@ -83,6 +83,10 @@ public final class RowAssembler {
         }
     }
 
+    boolean takesJson() {
+        return schema.columns().stream().anyMatch(column -> column.syntax() != null);
+    }
+
     int columnCount() {
         return builder.columnCount();
     }

@@ -247,7 +247,8 @@ public final class PostgresServer implements AutoCloseable {
         Origin origin = new Origin(plain.getInetAddress(), login.settings().get("application_name"));
         Supplier<Access> access = () -> login.access().get().from(origin);
         try (PostgresSession session =
-                new PostgresSession(services, access, login.settings(), statementMillis, memory, in::turn)) {
+                new PostgresSession(services, access, login.settings(), statementMillis, memory, in::turn, (int)
+                        (cancelKey >> Integer.SIZE))) {
             byCancelKey.put(cancelKey, new Client(plain, session, in, out, memory));
             out.send('K', body -> body.writeLong(cancelKey));
             new MessageLoop(session, in, out, memory, services.calls()).run();

@@ -86,11 +86,7 @@ public record ErasureCondition(
                 .flatMap(columns -> columns)
                 .forEach(column -> byField.putIfAbsent(
                         column.fieldId(),
-                        new Column(
-                                column.fieldId(),
-                                Deletion.nameOf(column.fieldId()),
-                                column.type(),
-                                column.nullable())));
+                        column.readAs(Deletion.nameOf(column.fieldId()), column.type(), column.nullable())));
         return List.copyOf(byField.values());
     }
 }

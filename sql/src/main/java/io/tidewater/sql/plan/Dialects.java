@@ -148,6 +148,10 @@ final class Dialects {
                 fields.stream()
                         .filter(field -> !field.nullable())
                         .map(Column::name)
+                        .collect(Collectors.toSet()),
+                fields.stream()
+                        .filter(field -> field.syntax() == Column.Syntax.JSONB)
+                        .map(Column::name)
                         .collect(Collectors.toSet()));
     }
 }

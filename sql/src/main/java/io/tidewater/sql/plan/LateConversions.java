@@ -64,7 +64,16 @@ final class LateConversions {
                     .toList();
             boolean hasKey = conditions.stream().anyMatch(LateConversions::isPlainKey)
                     || joins.stream().anyMatch(join -> !join.using().isEmpty());
-            if (!hasKey && joins.isEmpty() && conditions.stream().allMatch(Functions::isPerRow)) {
+            // DuckDB would move a condition in among those of the HAVING, and run the cheapest first.
+            // Even a plain one may fail there, since its column can be a formula.
+            boolean isOverHaving = select.from() instanceof Relation.Derived derived
+                    && derived.query()
+                            .blocks()
+                            .anyMatch(inner -> inner.body() instanceof Select own && own.having() != null);
+            if (!hasKey
+                    && joins.isEmpty()
+                    && !isOverHaving
+                    && conditions.stream().allMatch(Functions::isPerRow)) {
                 return block;
             }
             Relation from = select.from()
@@ -75,7 +84,10 @@ final class LateConversions {
             List<Expr> guards =
                     Stream.concat(Stream.of(ANCHOR), plainKeys(select.where())).toList();
             return block.withBody(select.withFrom(from)
-                    .withWhere(delay(select.where(), guards, condition -> mayFail(condition, hasKey))));
+                    .withWhere(delay(
+                            select.where(),
+                            guards,
+                            condition -> isOverHaving ? Functions.isPerRow(condition) : mayFail(condition, hasKey))));
         });
     }
 

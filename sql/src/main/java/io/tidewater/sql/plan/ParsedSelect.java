@@ -190,7 +190,7 @@ public final class ParsedSelect {
                     && (type.endsWith("]") || found.get(index).sqlType().equals(ResultColumn.UNKNOWN_TYPE))) {
                 parameters.set(index, new ResultColumn(found.get(index).name(), type, ColumnType.TEXT, false));
             }
-            if ("TEXT".equals(type)) {
+            if ("TEXT".equals(type) || "JSONB".equals(type)) {
                 parameters.set(index, parameters.get(index).withPostgresType(type));
             }
         }

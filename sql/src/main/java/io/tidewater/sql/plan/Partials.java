@@ -58,7 +58,7 @@ final class Partials {
         if (SMALL_INTEGERS.contains(type.sqlType())) {
             return ColumnType.BIGINT;
         }
-        if (type.sqlType().equals("TIME")) {
+        if (type.sqlType().equals("TIME") || type.sqlType().equals("JSON")) {
             return ColumnType.TEXT;
         }
         return StoredTypes.named(type.sqlType())
@@ -158,6 +158,12 @@ final class Partials {
                 .<Expr>mapToObj(Literal::of)
                 .toList();
         return Query.of(Select.of(items, from, where).withGroupBy(Select.GroupBy.of(ordinals)));
+    }
+
+    /** The keys and states, before they are cast to the types that carry them. */
+    Query inOwnTypes(Relation from) {
+        Select select = (Select) fromRows(from, null).body();
+        return Query.of(select.withItems(overRows().stream().map(Item::of).toList()));
     }
 
     /** The first keys, as columns. */

@@ -1,5 +1,6 @@
 package io.tidewater.sql.plan;
 
+import io.tidewater.core.Build;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -22,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -30,6 +32,7 @@ public final class ViewCompiler {
     /** What a plan calls the view's table. */
     static final String INPUT = "view_rows";
 
+    private static final int JSON_LEVEL = 7;
     private static final int CACHED_PLANS = 1024;
 
     private final Engine engine;
@@ -84,8 +87,7 @@ public final class ViewCompiler {
         List<Column> fields = new ArrayList<>();
         then.forEach(column -> table.schema()
                 .find(column.fieldId())
-                .ifPresent(
-                        now -> fields.add(new Column(column.fieldId(), column.name(), now.type(), column.nullable()))));
+                .ifPresent(now -> fields.add(column.readAs(column.name(), now.type(), column.nullable()))));
         Binder binder = new Binder(engine, 0, List.of(), deadline);
         binder.declare(INPUT, Results.columnsOf(fields));
         Select whole = (Select) written.body();
@@ -108,6 +110,12 @@ public final class ViewCompiler {
         NotPushable.unless(!aggregation.hasGroupingSets(), "it cannot have ROLLUP, CUBE or GROUPING SETS");
         Expr where =
                 Exprs.mapNullable(select.where(), expr -> scope.resolveAll(expr).orElseThrow(NotPushable::new));
+        if (Objects.requireNonNullElse(view.featureLevel(), Build.FIRST_LEVEL) < JSON_LEVEL) {
+            NotPushable.unless(
+                    binder.describe(aggregation.partials().inOwnTypes(select.from())).columns().stream()
+                            .noneMatch(ResultColumn::json),
+                    "values of type JSON cannot be stored below feature level 7");
+        }
         Set<String> used = aggregation
                 .partials()
                 .fromRows(select.from(), where)

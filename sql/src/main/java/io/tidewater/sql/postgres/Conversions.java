@@ -26,6 +26,12 @@ final class Conversions {
 
     Term cast(Term value, String type) {
         TypeKind target = TypeKind.of(type);
+        if (target == TypeKind.JSONB) {
+            return new JsonbRules(terms).toJsonb(value);
+        }
+        if (terms.mayHaveJsonb() && value.kind() == TypeKind.JSONB) {
+            return cast(new JsonbRules(terms).beforeCast(value, target), type);
+        }
         int size = type.indexOf('(');
         boolean isDay = target == TypeKind.DATE || target == TypeKind.TIMESTAMP || target == TypeKind.TIMESTAMPTZ;
         if (isDay && String.valueOf(value.string()).matches("(?s)\\s*\\d\\d?[-/].*")) {
@@ -107,6 +113,9 @@ final class Conversions {
 
     /** The value from which DuckDB's own cast makes what PostgreSQL stores in a column of this type. */
     Term beforeStoring(Term value, String type) {
+        if (terms.mayHaveJsonb() && value.kind() == TypeKind.JSONB) {
+            return cast(value, type);
+        }
         if (TypeKind.of(type) == TypeKind.TEXT) {
             // Some values, such as grouping(a), have a type only within their statement.
             return value.kind() == TypeKind.INVALID ? value : toText(value);

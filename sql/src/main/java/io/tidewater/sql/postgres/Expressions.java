@@ -25,6 +25,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Translates expressions, the operands first. In DuckDB's dialect it finds their types, and changes only {@link Intervals#corrected}. */
@@ -95,7 +96,7 @@ final class Expressions {
     }
 
     Term translate(Expr written, Namespace names) {
-        Expr expr = rewrites ? qualified(written, names) : written;
+        Expr expr = rewrites ? qualified(RespelledCalls.of(written), names) : written;
         if (rewrites) {
             noteWholeRows(expr, names);
             Optional<Term> whole = new BareNames(terms)
@@ -168,7 +169,9 @@ final class Expressions {
         }
         // The tree has no parentheses. But JSON is never a key, so there the statement had them.
         return Exprs.isCall(key, "->>")
-                        && translate(key.children().getFirst(), names).kind() != TypeKind.JSON
+                        && !Set.of(TypeKind.JSON, TypeKind.JSONB)
+                                .contains(translate(key.children().getFirst(), names)
+                                        .kind())
                 ? Expr.Call.of(
                         "->>",
                         new Expr.Operation(
@@ -320,6 +323,15 @@ final class Expressions {
                 .map(child -> translate(child, names))
                 .toList();
         Query query = block.query();
+        if (rewrites && !values.isEmpty()) {
+            new JsonbRules(terms)
+                    .requireNone(
+                            "A comparison with a subquery",
+                            Stream.of(block)
+                                    .flatMap(own -> own.columns().list().stream())
+                                    .map(Namespace.Column::value));
+            new JsonbRules(terms).requireNone("A comparison with a subquery", values.stream());
+        }
         if (rewrites
                 && values.size() == 1
                 && subquery.query().body() instanceof Select select
@@ -386,6 +398,12 @@ final class Expressions {
                             : translate(child, names));
             return operands.getLast().expr();
         });
+        Optional<Term> ofJsonb = isRewritten
+                ? new JsonbRules(terms).translate(rebuilt, operands, given -> rule(withChildren(rebuilt, given), given))
+                : Optional.empty();
+        if (ofJsonb.isPresent()) {
+            return ofJsonb.get();
+        }
         if (isRewritten && Exprs.isOperation(expr, Operator.IN) && filters.contains(expr)) {
             return operations.among(Operator.IN, operands, true);
         }

@@ -44,6 +44,13 @@ record FloatAggregates(Terms terms) {
     }
 
     private Term ofOne(String name, Term value, List<Term> arguments, BiFunction<String, List<Term>, Term> over) {
+        if (name.equals("sum") && !(arguments.getFirst().expr() instanceof Expr.Name)) {
+            // DuckDB computes a formula anew for each aggregate.
+            return terms.fill(
+                    CHECKED.formatted("NOT isfinite($1) AND isfinite($2)", OVERFLOW),
+                    value,
+                    over.apply("max", List.of(terms.fill("abs($1)", arguments))));
+        }
         String overflows = name.equals("sum")
                 ? "NOT isfinite($1)"
                 : "(NOT isfinite($1) OR CAST($3 AS DOUBLE) - $2 > %s)".formatted(MAX_SPREAD);

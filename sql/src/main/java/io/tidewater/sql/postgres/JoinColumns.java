@@ -46,6 +46,9 @@ record JoinColumns(Terms terms, SqlDialect dialect) {
                 if (dialect == SqlDialect.POSTGRES && Conversions.areRealAndExact(column.value(), other.value())) {
                     terms.refuse("USING of a real and an exact number", "use ON");
                 }
+                if (dialect == SqlDialect.POSTGRES) {
+                    new JsonbRules(terms).requireNone("USING", Stream.of(column.value(), other.value()));
+                }
                 rest.set(rest.indexOf(other), other.hidden());
                 Term merged = switch (join.type()) {
                     case FULL -> {

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
@@ -201,10 +202,39 @@ final class SelectTranslator {
                         ? Order.map(query.orderBy(), key -> ColumnLabels.withCollatedColumn(key, select, names))
                         : query.orderBy())
                 .stream().map(key -> sortKey(key, select, values, names)).toList();
+        if (dialect == SqlDialect.POSTGRES && terms.mayHaveJsonb()) {
+            new JsonbRules(terms)
+                    .requireNone(
+                            "A group, a sort or DISTINCT",
+                            comparedValues(query, select, outputs(translated, values, names), names));
+        }
         return new Block(
                 new Query(List.of(), translated, keys, query.limit().map(translate)),
                 new Columns(() -> outputs(translated, values, names)),
                 values);
+    }
+
+    /** What a block sorts, groups or tells apart by. */
+    private Stream<Term> comparedValues(Query query, Select select, List<Column> outputs, Namespace names) {
+        List<Expr> keys = new ArrayList<>(select.groupBy().keys());
+        query.orderBy().forEach(key -> keys.add(key.value()));
+        keys.addAll(Objects.requireNonNullElse(select.distinctOn(), List.of()));
+        if (List.of().equals(select.distinctOn())
+                || select.groupBy().all()
+                || keys.stream().anyMatch(SelectTranslator::hasStar)) {
+            return outputs.stream().map(Column::value);
+        }
+        return keys.stream().flatMap(key -> {
+            OptionalInt place = Exprs.ordinal(key, outputs.size());
+            Stream<Term> labelled = outputs.stream()
+                    .filter(column -> key instanceof Expr.Name(List<String> path)
+                            && path.size() == 1
+                            && column.isNamed(path.getFirst()))
+                    .map(Column::value);
+            return place.isPresent()
+                    ? Stream.of(outputs.get(place.getAsInt()).value())
+                    : Stream.concat(labelled, Stream.of(expressions.translate(key, names)));
+        });
     }
 
     /** An item keeps the name that it would have had as it was written. */
@@ -392,6 +422,9 @@ final class SelectTranslator {
                                         stored.columns().stream().map(field -> {
                                             Term value = Column.of(field.name(), field.sqlType())
                                                     .value();
+                                            if (stored.jsonb().contains(field.name())) {
+                                                value = value.withKind(TypeKind.JSONB);
+                                            }
                                             return new Column(
                                                     field.name(),
                                                     stored.notNull().contains(field.name())

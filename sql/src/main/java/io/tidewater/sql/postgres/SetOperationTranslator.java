@@ -44,6 +44,16 @@ record SetOperationTranslator(Terms terms, SqlDialect dialect, Expressions expre
                     .mapToObj(index -> new Column(labels.get(index), terms.anyOf(values.get(index))))
                     .toList();
         });
+        if (dialect == SqlDialect.POSTGRES
+                && !(operation.operator().startsWith("UNION ALL")
+                        && query.orderBy().isEmpty())) {
+            new JsonbRules(terms)
+                    .requireNone(
+                            "A comparison of rows",
+                            parts.stream()
+                                    .flatMap(part -> part.columns().list().stream())
+                                    .map(Column::value));
+        }
         List<Query> sides = parts.stream().map(Block::query).toList();
         Namespace names = new Namespace(columns, outer);
         Query rest = SetOperationKeys.numbered(query, key -> key.contains(Intervals::mayBeWrong))

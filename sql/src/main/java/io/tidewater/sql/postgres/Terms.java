@@ -53,6 +53,7 @@ final class Terms {
 
     private boolean lacksType;
     private boolean findsTypes;
+    private boolean mayHaveJsonb;
     private boolean mayUseLambdas = true;
 
     /** The binder gives no columns for a query that is invalid. */
@@ -100,6 +101,15 @@ final class Terms {
     /** Whether the statement will not run, and only shows the types that its {@link Untyped} values meet. */
     boolean findsTypes() {
         return findsTypes;
+    }
+
+    void noteJsonb() {
+        mayHaveJsonb = true;
+    }
+
+    /** Finding a term's type takes time, which a statement without a {@code jsonb} is spared. */
+    boolean mayHaveJsonb() {
+        return statement == null ? mayHaveJsonb : statement.mayHaveJsonb();
     }
 
     boolean mayUseLambdas() {
@@ -221,6 +231,9 @@ final class Terms {
     }
 
     Term cast(Term value, String type) {
+        if (TypeKind.of(type) == TypeKind.JSONB) {
+            return cast(value, "JSON").withKind(TypeKind.JSONB);
+        }
         Term cast = over(Expr.Cast.of(value.expr(), type), List.of(value)).paddedIf(() -> false);
         if (type.matches("DECIMAL\\(38,\\d+\\)")) {
             return cast.withType(type);
@@ -346,12 +359,14 @@ final class Terms {
         return asNumberOf(scaledLike(any, alternatives), alternatives).mixedIf(() -> MixedScales.differ(alternatives));
     }
 
-    /** If the operands are numbers, the term has the type that is common to them. */
+    /** If the operands are numbers or {@code jsonb}, the term has the type that is common to them. */
     Term asNumberOf(Term term, List<Term> operands) {
         return term.withKind(() -> {
             TypeKind common = common(operands);
             // DuckDB calls a choice among nulls an INTEGER.
-            return common.isNumber() || (common == TypeKind.UNKNOWN && term.kind() == TypeKind.INT4)
+            return common.isNumber()
+                            || common == TypeKind.JSONB
+                            || (common == TypeKind.UNKNOWN && term.kind() == TypeKind.INT4)
                     ? common
                     : term.kind();
         });

@@ -12,6 +12,7 @@ import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import io.tidewater.sql.tree.SqlErrors;
 import io.tidewater.sql.tree.SqlPrinter;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Turns a confined query in PostgreSQL's dialect into one that means the same to DuckDB. Any thread may call, and calls block. */
 public final class Translator {
@@ -69,8 +71,12 @@ public final class Translator {
     /** What a table or a materialized view is to the translation. */
     public sealed interface Table {}
 
-    /** @param notNull the names of the columns that are never null */
-    public record Stored(List<ResultColumn> columns, Set<String> notNull) implements Table {}
+    /** The sets name the columns that are never null, and those of JSON that are {@code jsonb}. */
+    public record Stored(List<ResultColumn> columns, Set<String> notNull, Set<String> jsonb) implements Table {
+        public Stored(List<ResultColumn> columns, Set<String> notNull) {
+            this(columns, notNull, Set.of());
+        }
+    }
 
     /** A materialized view in PostgreSQL's dialect, whose columns have their types there. */
     public record Defined(Query query, Catalog catalog) implements Table {}
@@ -110,6 +116,8 @@ public final class Translator {
     /** Whether this dialect has a rule for the function, be it one that DuckDB lacks. */
     public static boolean knows(String function) {
         return Overloads.has(function)
+                || JsonbRules.knows(function)
+                || RespelledCalls.knows(function)
                 || function.equals(BareNames.UNQUOTED)
                 || function.equals(SingleDraws.SIMPLE_CASE);
     }
@@ -125,6 +133,9 @@ public final class Translator {
                 template -> parse(template, deadline),
                 catalog.isDescribed(),
                 catalog.featureLevel());
+        if (hasJsonb(query, catalog)) {
+            terms.noteJsonb();
+        }
         terms = catalog.isStored() ? terms.ofStoredMaterializedView() : terms;
         terms.noteMarksIn(query);
         if (catalog.isDescribed()) {
@@ -153,6 +164,19 @@ public final class Translator {
                                 .toList()
                         : List.of(),
                 terms.parameterTypes());
+    }
+
+    private static boolean hasJsonb(Query query, Catalog catalog) {
+        return query.allNodes().anyMatch(JsonbRules::isNamedBy)
+                || query.blocks()
+                        .flatMap(block -> block.body() instanceof Select select
+                                ? select.from().nodes(Relation.Table.class)
+                                : Stream.empty())
+                        .anyMatch(table -> switch (catalog.table(table.name()).orElse(null)) {
+                            case null -> false;
+                            case Defined view -> hasJsonb(view.query(), view.catalog());
+                            case Stored stored -> !stored.jsonb().isEmpty();
+                        });
     }
 
     private static String typeOf(Term value) {

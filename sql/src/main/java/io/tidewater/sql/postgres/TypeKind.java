@@ -19,6 +19,8 @@ enum TypeKind {
     TIMESTAMPTZ,
     INTERVAL,
     JSON,
+    /** DuckDB has it as JSON. See {@link JsonbRules}. */
+    JSONB,
     ARRAY,
     OTHER,
     /** A string, a NULL or a parameter, which has the type of what it meets. */
@@ -49,6 +51,7 @@ enum TypeKind {
             case "TIMESTAMPTZ", "TIMESTAMP WITH TIME ZONE" -> TIMESTAMPTZ;
             case "INTERVAL" -> INTERVAL;
             case "JSON" -> JSON;
+            case "JSONB" -> JSONB;
             default -> OTHER;
         };
     }
@@ -75,10 +78,13 @@ enum TypeKind {
         return this == INT4 || this == INT8;
     }
 
-    /** The type of both, if they are numbers or one is UNKNOWN. Otherwise OTHER. */
+    /** The type of both, if they are numbers or one is UNKNOWN or JSONB. Otherwise OTHER. */
     TypeKind with(TypeKind other) {
         if (this == UNKNOWN || other == UNKNOWN) {
             return this == UNKNOWN ? other : this;
+        }
+        if (this == JSONB || other == JSONB) {
+            return JSONB;
         }
         return !isNumber() || !other.isNumber() ? OTHER : compareTo(other) < 0 ? other : this;
     }

@@ -335,7 +335,7 @@ public final class DeadRows {
     }
 
     static Column plainlyNamed(Column column) {
-        return new Column(column.fieldId(), nameOf(column), column.type(), column.nullable());
+        return column.readAs(nameOf(column), column.type(), column.nullable());
     }
 
     private static String namesOf(List<Column> columns) {

@@ -69,8 +69,7 @@ final class CatalogTables {
         return switch (entry.kind()) {
             case TABLE ->
                 entry.table().schema().columns().stream()
-                        .map(column ->
-                                new Described(column.name(), column.type().toString(), column.nullable()))
+                        .map(column -> new Described(column.name(), column.sqlType(), column.nullable()))
                         .toList();
             case VIEW ->
                 describe(views.compile(entry.table(), entry.view(), deadline).columns());
@@ -104,7 +103,8 @@ final class CatalogTables {
                     }
                     boolean differs = other != null
                             && !other.isEmpty()
-                            && (own.endsWith("]") || own.matches("INTEGER|BIGINT|HUGEINT|DOUBLE|DECIMAL\\(38, ?0\\)"))
+                            && (own.endsWith("]")
+                                    || own.matches("JSON|INTEGER|BIGINT|HUGEINT|DOUBLE|DECIMAL\\(38, ?0\\)"))
                             && !(own.startsWith("DECIMAL") && other.startsWith("DECIMAL"));
                     return other != null && differs ? other.replaceFirst("^DECIMAL\\(.*\\)$", "DECIMAL") : own;
                 })

@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Operator;
@@ -13,6 +14,11 @@ final class InsertCasts {
     /** NULL if the value has none of this type. */
     static Expr plain(Expr value, ColumnType type) {
         return new Expr.Cast(value, type.toString(), true);
+    }
+
+    /** Text stays as it is, and any other value is spelled as JSON. */
+    static Expr json(Expr value) {
+        return new Expr.Cast(value, Column.Syntax.JSON.name(), true);
     }
 
     /** A DECIMAL with places takes the digits that print a float, as in a write. DuckDB would multiply the float, and so add noise to it. */

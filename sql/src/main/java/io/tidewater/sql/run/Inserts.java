@@ -275,7 +275,10 @@ final class Inserts {
         List<Expr> pairs = new ArrayList<>();
         for (int index = 0; index < columns.size(); index++) {
             ColumnType type = columns.get(index).type();
-            pairs.add(cast.apply(values.apply(index), type));
+            pairs.add(
+                    columns.get(index).syntax() == null
+                            ? cast.apply(values.apply(index), type)
+                            : InsertCasts.json(values.apply(index)));
             pairs.add(isNull(values.apply(index), type.toString()));
         }
         return pairs;
@@ -350,7 +353,7 @@ final class Inserts {
                 throw BatchCheck.invalidValue(
                         rowsBefore + row,
                         column,
-                        wasNull.booleanAt(row) ? "it cannot be NULL" : "the value is not a valid " + column.type());
+                        wasNull.booleanAt(row) ? "it cannot be NULL" : "the value is not a valid " + column.sqlType());
             }
         }
     }

@@ -28,13 +28,15 @@ public final class CommandParser {
     private static final Set<String> SMALL_INTEGERS = Set.of("smallint", "int2", "tinyint");
 
     /** @param maxLength as in a {@link Column} */
-    private record Declared(ColumnType type, @Nullable Integer maxLength) {}
+    private record Declared(ColumnType type, @Nullable Integer maxLength, Column.@Nullable Syntax syntax) {}
 
     private final SqlTokenizer tokens;
     private final boolean keepsLengths;
+    private final boolean hasJson;
 
     private CommandParser(String sql, int featureLevel) {
         tokens = new SqlTokenizer(sql);
+        hasJson = featureLevel >= 7;
         keepsLengths = featureLevel >= 6 && SqlDialect.of(SqlDialect.trimmed(sql)) == SqlDialect.POSTGRES;
     }
 
@@ -227,7 +229,13 @@ public final class CommandParser {
         if (nullable) {
             tokens.accept("NULL");
         }
-        return new Column(fieldId, name, declared.type(), nullable, keepsLengths ? declared.maxLength() : null);
+        return new Column(
+                fieldId,
+                name,
+                declared.type(),
+                nullable,
+                keepsLengths ? declared.maxLength() : null,
+                declared.syntax());
     }
 
     private void refuseConstraint() {
@@ -241,6 +249,12 @@ public final class CommandParser {
     private Declared type() {
         Token first = tokens.peek();
         String name = tokens.name("a type");
+        if (name.matches("(?i)jsonb?")) {
+            if (!hasJson) {
+                throw tokens.errorAt(first, "A column of JSON needs feature level 7. Raise the level, or use TEXT");
+            }
+            return new Declared(ColumnType.TEXT, null, Column.Syntax.valueOf(name.toUpperCase(Locale.ROOT)));
+        }
         if (!tokens.accept("PRECISION")) {
             name = tokens.accept("VARYING") ? "varchar" : name.equalsIgnoreCase("character") ? "char" : name;
         }
@@ -253,9 +267,8 @@ public final class CommandParser {
         String length = sizes.isEmpty() && name.equalsIgnoreCase("char") ? "1" : String.join(",", sizes);
         return new Declared(
                 storedType(first, name, sizes),
-                name.matches("(?i)(var|bp)?char") && length.matches("0*[1-9]\\d{0,8}")
-                        ? Integer.valueOf(length)
-                        : null);
+                name.matches("(?i)(var|bp)?char") && length.matches("0*[1-9]\\d{0,8}") ? Integer.valueOf(length) : null,
+                null);
     }
 
     private ColumnType storedType(Token first, String written, List<String> sizes) {
@@ -279,7 +292,7 @@ public final class CommandParser {
                 .orElseThrow(() -> tokens.errorAt(
                         first,
                         "A column's type must be BOOLEAN, INTEGER, BIGINT, REAL, DOUBLE, DECIMAL (up to 38 digits), DATE,"
-                                + " TIMESTAMP, TIMESTAMPTZ, TEXT, BLOB or UUID"));
+                                + " TIMESTAMP, TIMESTAMPTZ, TEXT, JSON, BLOB or UUID"));
     }
 
     private ParsedCommand alter() {
@@ -320,7 +333,8 @@ public final class CommandParser {
             if (!column.nullable()) {
                 throw SqlErrors.invalid("An added column cannot be NOT NULL, since earlier rows have no value for it");
             }
-            return new ParsedCommand.AddColumn(column.name(), column.type(), column.maxLength(), ifNotExists);
+            return new ParsedCommand.AddColumn(
+                    column.name(), column.type(), column.maxLength(), column.syntax(), ifNotExists);
         }
         if (tokens.isAt("PRIMARY KEY") || tokens.isAt("CONSTRAINT")) {
             throw tokens.errorAt(tokens.peek(), "A table's constraints cannot change");
@@ -337,7 +351,7 @@ public final class CommandParser {
         tokens.accept("SET DATA");
         tokens.expect("TYPE");
         Declared wider = type();
-        return new ParsedCommand.WidenColumn(name, wider.type(), wider.maxLength(), keepsLengths);
+        return new ParsedCommand.WidenColumn(name, wider.type(), wider.maxLength(), wider.syntax(), keepsLengths);
     }
 
     private ObjectKind objectKind() {

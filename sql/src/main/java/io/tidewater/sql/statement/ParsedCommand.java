@@ -125,7 +125,12 @@ public sealed interface ParsedCommand {
     /** What ALTER TABLE does. */
     sealed interface Change {}
 
-    record AddColumn(String name, ColumnType type, @Nullable Integer maxLength, boolean ifNotExists)
+    record AddColumn(
+            String name,
+            ColumnType type,
+            @Nullable Integer maxLength,
+            Column.@Nullable Syntax syntax,
+            boolean ifNotExists)
             implements Change {}
 
     record DropColumn(String name, boolean ifExists) implements Change {}
@@ -133,7 +138,12 @@ public sealed interface ParsedCommand {
     record RenameColumn(String name, String newName) implements Change {}
 
     record WidenColumn(
-            String name, ColumnType type, @Nullable Integer maxLength, boolean keepsLengths) implements Change {}
+            String name,
+            ColumnType type,
+            @Nullable Integer maxLength,
+            Column.@Nullable Syntax syntax,
+            boolean keepsLengths)
+            implements Change {}
 
     record RenameTable(String newName) implements Change {}
 

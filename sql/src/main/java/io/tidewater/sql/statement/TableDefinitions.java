@@ -47,6 +47,7 @@ public final class TableDefinitions {
                 time == null || TIME_TYPES.contains(time.type()),
                 "The time column must be a TIMESTAMP, TIMESTAMPTZ or DATE");
         require(key == null || !INEXACT_TYPES.contains(key.type()), "The key cannot be a REAL or DOUBLE column");
+        require(key == null || key.syntax() == null, "The key cannot be a JSON column");
         requireTime(fieldId(time), command.retentionMillis());
         return TableDefinition.builder(id, objectName(command.name()), command.partitions(), schema)
                 .timeFieldId(fieldId(time))
@@ -67,6 +68,9 @@ public final class TableDefinitions {
         require(
                 columns.stream().map(Column::type).noneMatch(INEXACT_TYPES::contains),
                 "A primary key cannot have a REAL or DOUBLE column");
+        require(
+                columns.stream().allMatch(column -> column.syntax() == null),
+                "A primary key cannot have a JSON column");
         // Otherwise retention could remove a row and keep the one that it replaced, and a lookup could miss its
         // replacement.
         Stream.of(command.time(), command.key())
@@ -93,7 +97,13 @@ public final class TableDefinitions {
     private static Schema withoutNulls(Schema schema, PrimaryKey key) {
         List<Column> columns = schema.columns().stream()
                 .map(column -> key.uses(column.fieldId())
-                        ? new Column(column.fieldId(), column.name(), column.type(), false, column.maxLength())
+                        ? new Column(
+                                column.fieldId(),
+                                column.name(),
+                                column.type(),
+                                false,
+                                column.maxLength(),
+                                column.syntax())
                         : column)
                 .toList();
         return new Schema(schema.version(), columns, schema.lastFieldId());
@@ -125,13 +135,21 @@ public final class TableDefinitions {
                         table,
                         plus(
                                 schema.columns(),
-                                new Column(schema.lastFieldId() + 1, add.name(), add.type(), true, add.maxLength())));
+                                new Column(
+                                        schema.lastFieldId() + 1,
+                                        add.name(),
+                                        add.type(),
+                                        true,
+                                        add.maxLength(),
+                                        add.syntax())));
             case ParsedCommand.DropColumn drop
             when drop.ifExists() && schema.find(drop.name()).isEmpty() -> table;
             case ParsedCommand.DropColumn drop -> dropColumn(table, column(schema, drop.name()), columnsOfView);
             case ParsedCommand.RenameColumn(String name, String newName) -> {
                 Column old = column(schema, name);
-                yield replace(table, new Column(old.fieldId(), newName, old.type(), old.nullable(), old.maxLength()));
+                yield replace(
+                        table,
+                        new Column(old.fieldId(), newName, old.type(), old.nullable(), old.maxLength(), old.syntax()));
             }
             case ParsedCommand.WidenColumn wider -> widen(table, wider, columnsOfView);
         };
@@ -181,7 +199,9 @@ public final class TableDefinitions {
 
     public static TableDefinition addIndex(TableDefinition table, ParsedCommand.CreateIndex command, long id) {
         Column column = column(table.schema(), command.column());
-        require(column.type().equals(ColumnType.TEXT), "Only a TEXT column can have a search index");
+        require(
+                column.type().equals(ColumnType.TEXT) && column.syntax() == null,
+                "Only a TEXT column can have a search index");
         require(
                 table.indexes().stream()
                         .noneMatch(
@@ -241,7 +261,12 @@ public final class TableDefinitions {
             ParsedCommand.WidenColumn change,
             Function<ViewDefinition, List<Column>> columnsOfView) {
         Column old = column(table.schema(), change.name());
-        Column wider = new Column(old.fieldId(), old.name(), change.type(), old.nullable(), change.maxLength());
+        Column wider = new Column(
+                old.fieldId(), old.name(), change.type(), old.nullable(), change.maxLength(), change.syntax());
+        require(
+                wider.syntax() == old.syntax(),
+                "%s cannot change from %s to %s. Add another column"
+                        .formatted(old.name(), old.declaredType(), wider.declaredType()));
         boolean shortens = wider.type().equals(old.type()) && lengthOf(wider) < lengthOf(old);
         // DuckDB's dialect gives no column a length.
         if (wider.equals(old) || (shortens && old.maxLength() == null && !change.keepsLengths())) {

@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 final class TypeNames {
     private static final Set<String> COMPUTED = Set.of(("decimal,numeric,dec,tinyint,smallint,short,int1,int2,int16,"
                     + "hugeint,int128,utinyint,usmallint,uinteger,ubigint,uhugeint,time,timetz,time with time zone,"
-                    + "interval,timestamp_s,timestamp_ms,timestamp_us,timestamp_ns,json,bit,bitstring,enum,map")
+                    + "interval,timestamp_s,timestamp_ms,timestamp_us,timestamp_ns,json,jsonb,bit,bitstring,enum,map")
             .split(",", -1));
 
     /** An array is allocated whole for each row, however short its text. */

@@ -28,12 +28,19 @@ public final class CatalogRewriter {
 
         List<String> cursors();
 
+        /** The number that the client was given for its cancel requests. */
+        int processId();
+
         /** A table or view of this name hides the catalog's, unless the query says {@code pg_catalog}. */
         boolean isUserRelation(String name);
     }
 
     private static final int MAX_DEPTH = 100;
     private static final Pattern ARGUMENT = Pattern.compile("\\$(\\d)");
+
+    /** These columns are lists here. In PostgreSQL they have a type whose text has spaces between the numbers. */
+    private static final Pattern VECTOR = Pattern.compile("(?i)\\s*(\\w+\\.)?(indkey|indoption)");
+
     private static final Set<String> LIVE_RELATIONS = Set.of("pg_settings", "pg_cursors");
     private static final Set<String> BARE_FUNCTIONS =
             Set.of("current_user", "session_user", "current_role", "current_schema", "current_catalog");
@@ -103,6 +110,7 @@ public final class CatalogRewriter {
 
     private static boolean isFunction(String name) {
         return CatalogDefinitions.FUNCTIONS.containsKey(name)
+                || name.equals("pg_backend_pid")
                 || name.equals("current_setting")
                 || name.equals("set_config");
     }
@@ -136,6 +144,9 @@ public final class CatalogRewriter {
     private String expand(String function, List<String> arguments) {
         if (function.equals("current_setting")) {
             return setting(arguments);
+        }
+        if (function.equals("pg_backend_pid")) {
+            return "CAST(%s AS INTEGER)".formatted(context.processId());
         }
         if (function.equals("set_config")) {
             return unchangedSetting(arguments);
@@ -278,6 +289,11 @@ public final class CatalogRewriter {
             String type = path();
             if (namesObject(type)) {
                 return " " + expand(isGiven(operand) ? "to_" + type : "pg_show_" + type, List.of(operand));
+            }
+            if (namesRelation
+                    && type.matches("varchar|text")
+                    && VECTOR.matcher(operand).matches()) {
+                return " array_to_string(%s, ' ')".formatted(operand);
             }
             String written = next > start ? source(next - 1) : "";
             return operand + "::"

@@ -38,8 +38,10 @@ final class BinaryCopyDecoder extends CopyRows {
     BinaryCopyDecoder(Schema schema, List<String> names, LongConsumer memory) {
         super(schema, names, memory);
         types = columns.stream()
-                .map(column ->
-                        PostgresType.of(ResultColumn.of("", column.column().type())))
+                .map(ColumnBuilder::column)
+                .map(column -> column.syntax() == null
+                        ? PostgresType.of(ResultColumn.of("", column.type()))
+                        : PostgresType.withSqlName(column.declaredType()))
                 .toList();
     }
 

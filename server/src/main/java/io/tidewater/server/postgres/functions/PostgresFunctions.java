@@ -3,6 +3,7 @@ package io.tidewater.server.postgres.functions;
 import static io.tidewater.core.schema.ColumnType.BIGINT;
 import static io.tidewater.core.schema.ColumnType.BLOB;
 import static io.tidewater.core.schema.ColumnType.DOUBLE;
+import static io.tidewater.core.schema.ColumnType.INTEGER;
 import static io.tidewater.core.schema.ColumnType.REAL;
 import static io.tidewater.core.schema.ColumnType.TEXT;
 import static io.tidewater.core.schema.ColumnType.TIMESTAMP;
@@ -57,6 +58,38 @@ public final class PostgresFunctions implements ScalarFunction.Library {
                         BLOB,
                         (all, row) ->
                                 input(text(all, 0, row), text(all, 1, row)).getBytes(UTF_8)),
+                function(
+                        "pg_jsonb",
+                        List.of(TEXT, TEXT, TEXT),
+                        TEXT,
+                        (all, row) -> JsonbOperations.apply(text(all, 0, row), text(all, 1, row), text(all, 2, row))),
+                function(
+                        "pg_from_char",
+                        List.of(TEXT, TEXT, TEXT),
+                        TIMESTAMP,
+                        (all, row) -> FromChar.read(
+                                text(all, 0, row),
+                                text(all, 1, row),
+                                text(all, 2, row).isEmpty())),
+                ofText("pg_initcap", PostgresFunctions::withCapitals),
+                function(
+                        "pg_width_bucket",
+                        List.of(DOUBLE, DOUBLE, DOUBLE, INTEGER),
+                        INTEGER,
+                        (all, row) -> Buckets.of(
+                                all.column(0).doubleAt(row),
+                                all.column(1).doubleAt(row),
+                                all.column(2).doubleAt(row),
+                                all.column(3).intAt(row))),
+                function(
+                        "pg_width_bucket",
+                        List.of(TEXT, TEXT, TEXT, INTEGER),
+                        INTEGER,
+                        (all, row) -> Buckets.of(
+                                new BigDecimal(text(all, 0, row)),
+                                new BigDecimal(text(all, 1, row)),
+                                new BigDecimal(text(all, 2, row)),
+                                all.column(3).intAt(row))),
                 function("pg_whole", List.of(TEXT), TEXT, (all, row) -> WholeText.require(text(all, 0, row))),
                 function("pg_bytea", List.of(TEXT), BLOB, (all, row) -> TextFormat.parseBytes(text(all, 0, row))),
                 function("pg_text", List.of(REAL), TEXT, (all, row) -> output(PostgresType.FLOAT4, all, row)),
@@ -109,6 +142,16 @@ public final class PostgresFunctions implements ScalarFunction.Library {
                         List.of(TEXT, TEXT),
                         TEXT,
                         (all, row) -> ToChar.number(new BigDecimal(text(all, 0, row)), text(all, 1, row))));
+    }
+
+    private static String withCapitals(String text) {
+        StringBuilder result = new StringBuilder(text.length());
+        boolean isInWord = false;
+        for (int next : text.codePoints().toArray()) {
+            result.appendCodePoint(isInWord ? Character.toLowerCase(next) : Character.toUpperCase(next));
+            isInWord = Character.isAlphabetic(next) || (next >= '0' && next <= '9');
+        }
+        return result.toString();
     }
 
     private static String prepared(ColumnBatch arguments, int row, RegexSpaces spaces) {

@@ -25,7 +25,7 @@ import java.util.regex.Pattern;
  * The service gives its expressions their meanings.
  */
 final class Dialect implements CatalogRewriter.Context {
-    private static final Pattern MAY_CHANGE = Pattern.compile("(?i)::|\\$|\\\\|float|tablesample|\\[]|'\\{"
+    private static final Pattern MAY_CHANGE = Pattern.compile("(?i)::|[$?#]|\\bat\\b|\\\\|float|tablesample|\\[]|'\\{"
             + "|:\\d\\d?(?:\\.\\d++)?(?:[-+][\\d:]++)?\\s*+[a-y]|\\.\\d{7}|[-/:.]\\d++\\s++[a-z]");
     private static final Pattern NEEDS_DIALECT = Pattern.compile("(?i)insert|delete|erase|view|char|\\bas\\b");
     private static final Pattern DEFINITION = Pattern.compile("(?i)create|alter");
@@ -91,6 +91,12 @@ final class Dialect implements CatalogRewriter.Context {
     }
 
     @Override
+    public int processId() {
+        consulted = true;
+        return session.processId();
+    }
+
+    @Override
     public boolean isUserRelation(String name) {
         consulted = true;
         return cluster.state().findTable(name).isPresent()
@@ -125,6 +131,12 @@ final class Dialect implements CatalogRewriter.Context {
                         .isPresent();
     }
 
+    /** Only DuckDB reserves the word. */
+    private static boolean isColumnNamedAt(List<Lexeme> lexemes, int index) {
+        Lexeme next = lexemes.get(Math.min(index + 1, lexemes.size() - 1));
+        return lexemes.get(index).is("at") && !next.is("time") && !next.is("local") && !next.is("(");
+    }
+
     private String respell(UnrolledStatement statement, List<Lexeme> lexemes, BitSet uncast) {
         String sql = statement.sql();
         StringBuilder result = new StringBuilder();
@@ -143,6 +155,7 @@ final class Dialect implements CatalogRewriter.Context {
             Casts.Span span = cast != null && whole.isPresent()
                     ? new Casts.Span(cast.first(), cast.last(), whole.get())
                     : Casts.membership(lexemes, index);
+            span = span == null ? JsonbOperators.at(lexemes, index) : span;
             if (span != null) {
                 result.append(sql, copied, lexemes.get(span.first()).start())
                         .append(' ')
@@ -169,7 +182,8 @@ final class Dialect implements CatalogRewriter.Context {
                             .or(() -> Casts.withCodePoints(sql.substring(lexeme.start(), lexeme.end())));
                 case NUMBER ->
                     isSampleSize(lexemes, index) ? Optional.of(lexeme.value() + " PERCENT") : Optional.empty();
-                default -> DeclaredColumns.respell(lexemes, index);
+                default ->
+                    isColumnNamedAt(lexemes, index) ? Optional.of("\"at\"") : DeclaredColumns.respell(lexemes, index);
             };
             if (replacement.isPresent()) {
                 result.append(sql, copied, lexeme.start()).append(' ').append(replacement.get());

@@ -40,6 +40,7 @@ public final class PostgresSession implements AutoCloseable {
     private final Object identity = new Object();
 
     private final LongSupplier turn;
+    private final int processId;
     private final Backend backend;
     private final MemoryReservation memory;
     private final MemoryReservation stateMemory;
@@ -74,7 +75,9 @@ public final class PostgresSession implements AutoCloseable {
             Map<String, String> settings,
             long timeoutMillis,
             MemoryReservation memory,
-            LongSupplier turn) {
+            LongSupplier turn,
+            int processId) {
+        this.processId = processId;
         this.turn = turn;
         this.memory = memory;
         this.stateMemory = memory.another();
@@ -86,6 +89,10 @@ public final class PostgresSession implements AutoCloseable {
             throw Errors.of(e.problem());
         }
         backend = new Backend(services, this);
+    }
+
+    int processId() {
+        return processId;
     }
 
     public NamedObjects<PreparedQuery> statements() {

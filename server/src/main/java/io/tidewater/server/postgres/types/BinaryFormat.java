@@ -38,6 +38,8 @@ public final class BinaryFormat {
     private static final Pattern INTERVAL = Pattern.compile(
             "(?:(-?\\d+) years? ?)?(?:(-?\\d+) months? ?)?(?:(-?\\d+) days? ?)?(?:(-?)(\\d+):(\\d+):([\\d.]+))?");
 
+    private static final int JSONB_VERSION = 1;
+
     private BinaryFormat() {}
 
     /** Writes a value that is not null into a buffer on the heap. */
@@ -61,6 +63,7 @@ public final class BinaryFormat {
             case TIME, INTERVAL -> writeInterval(column.textAt(row), type == PostgresType.INTERVAL, out);
             case UUID -> out.writeLong(column.highAt(row)).writeLong(column.lowAt(row));
             case JSON -> TextFormat.write(type, column, row, out);
+            case JSONB -> TextFormat.write(type, column, row, out.writeByte(JSONB_VERSION));
             case BYTEA, TEXT, NAME, BPCHAR, VARCHAR -> TextFormat.copy(column.sliceAt(row), out);
         }
     }
@@ -85,6 +88,12 @@ public final class BinaryFormat {
                 case INTERVAL -> "%s microseconds %s days %s months".formatted(in.getLong(), in.getInt(), in.getInt());
                 case UUID -> new UUID(in.getLong(), in.getLong());
                 case BYTEA -> readBytes(in);
+                case JSONB -> {
+                    if (in.get() != JSONB_VERSION) {
+                        throw new IllegalArgumentException();
+                    }
+                    yield FrontendMessage.decode(in);
+                }
                 case TEXT, JSON, NAME, BPCHAR, VARCHAR -> FrontendMessage.decode(in);
             };
             if (in.hasRemaining()) {

@@ -30,7 +30,8 @@ public enum PostgresType {
     TIMESTAMPTZ(1184, 1185, 8, "timestamp with time zone", "TIMESTAMPTZ"),
     INTERVAL(1186, 1187, 16, "interval", "INTERVAL"),
     NUMERIC(1700, 1231, -1, "numeric", "DECIMAL HUGEINT UBIGINT"),
-    UUID(2950, 2951, 16, "uuid", "UUID");
+    UUID(2950, 2951, 16, "uuid", "UUID"),
+    JSONB(3802, 3807, -1, "jsonb", "JSONB");
 
     private static final Map<String, PostgresType> BY_SQL_NAME = Arrays.stream(values())
             .flatMap(type -> type.sqlNames().stream().map(name -> Map.entry(name, type)))
@@ -58,7 +59,7 @@ public enum PostgresType {
     /** Lists, structs and maps are JSON, and any other type that PostgreSQL lacks is text. */
     public static PostgresType of(ResultColumn column) {
         if (column.json()) {
-            return JSON;
+            return JSONB.name().equals(column.postgresType()) || JSONB.name().equals(column.sqlType()) ? JSONB : JSON;
         }
         return column.carrier().kind() == ColumnType.Kind.DECIMAL
                         || column.sqlType().equals(ResultColumn.NUMERIC_TEXT)

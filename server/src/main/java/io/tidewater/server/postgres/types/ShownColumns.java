@@ -35,7 +35,7 @@ public final class ShownColumns {
         }
         ColumnType carrier = switch (type) {
             case NUMERIC -> WHOLE_NUMERIC;
-            case TIME, INTERVAL, JSON -> ColumnType.TEXT;
+            case TIME, INTERVAL, JSON, JSONB -> ColumnType.TEXT;
             case INT2 -> ColumnType.INTEGER;
             default -> ColumnType.of(ColumnType.Kind.valueOf(type.sqlNames().getFirst()));
         };
@@ -48,7 +48,7 @@ public final class ShownColumns {
                         column.name(),
                         type.sqlNames().getFirst(),
                         carrier,
-                        type == PostgresType.JSON,
+                        type == PostgresType.JSON || type == PostgresType.JSONB,
                         column.postgresType())
                 : column;
     }

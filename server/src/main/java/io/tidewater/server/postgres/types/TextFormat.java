@@ -29,6 +29,7 @@ public final class TextFormat {
         switch (type) {
             case INTERVAL -> ascii(interval(column.textAt(row)), out);
             case JSON -> out.writeCharSequence(StrictJson.keepingValid(column.textAt(row)), UTF_8);
+            case JSONB -> out.writeCharSequence(Jsonb.parse(column.textAt(row)).spelled(), UTF_8);
             default -> write(column, row, out);
         }
     }

@@ -20,7 +20,7 @@ public final class Errors {
     /** INVALID_SQL is several of PostgreSQL's errors. The first match counts. */
     private static final List<Map.Entry<Pattern, SqlState>> BY_WORDS = List.of(
             words("^Conversion Error", SqlState.INVALID_TEXT),
-            words("^Out of Range Error", SqlState.OUT_OF_RANGE),
+            words("^(Invalid Input Error: )?Out of Range Error", SqlState.OUT_OF_RANGE),
             words("^Invalid Input Error", SqlState.DATA_EXCEPTION),
             words("Referenced column|not have a column|no column|no such column", SqlState.UNDEFINED_COLUMN),
             words("^The function|No function matches", SqlState.UNDEFINED_FUNCTION),

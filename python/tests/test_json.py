@@ -1,0 +1,110 @@
+"""Columns of JSON, through each way in and out. postgres_json.sql has what the PostgreSQL port makes of them."""
+
+import json
+from decimal import Decimal
+
+import pandas
+import psycopg
+import pyarrow
+import pyarrow.parquet
+import pytest
+import urllib3
+from psycopg.types.json import Jsonb
+
+from tidewater import TidewaterError
+
+TEXT = '{"fw":"1.2","kwh":12345678901234567890.1234567890,"tags":["é",null]}'
+DOCUMENT = json.loads(TEXT, parse_float=Decimal)
+CSV = 'id,doc\n1,"{}"\n'.format(TEXT.replace('"', '""'))
+
+
+@pytest.fixture(params=["JSON", "JSONB"])
+def events(request, client, table):
+    client.query(f"CREATE TABLE {table} (id BIGINT, doc {request.param}) WITH (partitions = 2)")
+    return table
+
+
+def post(cluster, path, body, content_type="application/json"):
+    answer = urllib3.request("POST", cluster.urls[0] + path, body=body.encode(), headers={"Content-Type": content_type})
+    return json.loads(answer.data, parse_float=Decimal)
+
+
+def connect(cluster):
+    return psycopg.connect(f"postgresql://tidewater@{cluster.record['nodes'][0]['postgres']}", autocommit=True)
+
+
+def test_every_way_in_keeps_every_digit(cluster, client, events, tmp_path):
+    line = f'{{"id":1,"doc":{TEXT}}}'
+    post(cluster, f"/v1/tables/{events}/rows", line)
+    post(cluster, f"/v1/tables/{events}/rows", CSV, "text/csv")
+    producer = client.producer(events)
+    row = {"id": 1, "doc": DOCUMENT}
+    for rows in [row], pandas.DataFrame([row]), pyarrow.Table.from_pylist([row]), pyarrow.table({"doc": [TEXT]}):
+        producer.write(rows)
+    for value in "$1", "$1::JSON":
+        client.query(f"INSERT INTO {events} VALUES (1, {value})", [TEXT])
+    (tmp_path / "rows.jsonl").write_text(line)
+    (tmp_path / "rows.csv").write_text(CSV)
+    pyarrow.parquet.write_table(pyarrow.Table.from_pylist([row]), tmp_path / "rows.parquet")
+    cluster.run("load", events, *map(str, tmp_path.iterdir()))
+    with connect(cluster) as port:
+        for mark in "%t", "%b":
+            port.execute(f"INSERT INTO {events} VALUES (1, {mark})", [Jsonb(TEXT, dumps=str)])
+        with port.cursor().copy(f"COPY {events} FROM STDIN (FORMAT csv, HEADER)") as copy:
+            copy.write(CSV)
+        types = [column.type_code for column in port.execute(f"SELECT * FROM {events}").description]
+        with port.cursor().copy(f"COPY {events} FROM STDIN (FORMAT binary)") as copy:
+            copy.set_types(types)
+            copy.write_row([1, Jsonb(TEXT, dumps=str)])
+    client.query(f"INSERT INTO {events} FROM {events}")
+    select = json.dumps({"sql": f"SELECT doc, [id] FROM {events}"})
+
+    hot = post(cluster, "/v1/sql", select)
+    client.wait(hot["cut"], "durable")
+
+    for answer in hot, post(cluster, "/v1/sql", select):
+        assert answer["columns"][0]["type"] == "JSON"
+        assert [doc for doc, _ in answer["rows"]] == [DOCUMENT] * 30
+
+
+def test_text_that_is_no_json_is_refused(cluster, client, events, tmp_path):
+    assert "Row 1, column doc" in post(cluster, f"/v1/tables/{events}/rows", '{"doc":[NaN]}')["error"]["message"]
+    assert (
+        "Row 2, column doc" in post(cluster, f"/v1/tables/{events}/rows", "doc\n1\n{\n", "text/csv")["error"]["message"]
+    )
+    with pytest.raises(TidewaterError, match="not valid JSON"):
+        client.producer(events).write(pyarrow.table({"doc": ["[1,]"]}))
+    with pytest.raises(TidewaterError, match="not valid JSON"):
+        client.query(f"INSERT INTO {events} SELECT 1, 'nan'")
+    with (
+        connect(cluster) as port,
+        pytest.raises(psycopg.DataError),
+        port.cursor().copy(f"COPY {events} FROM STDIN") as copy,
+    ):
+        copy.write("1\tword\n")
+    (tmp_path / "rows.csv").write_text("id,doc\n1,2\n2,word\n")
+    with pytest.raises(AssertionError, match="line 3"):
+        cluster.run("load", events, str(tmp_path / "rows.csv"))
+
+    assert client.query(f"FROM {events}").to_dicts() == []
+
+
+@pytest.mark.parametrize("level", ["replicated", "durable"])
+def test_views_corrections_and_deletes_see_json(client, table, level):
+    client.query(f"CREATE TABLE {table} (id BIGINT PRIMARY KEY, v BIGINT, doc JSON) WITH (version = 'v')")
+    client.query(
+        f"CREATE MATERIALIZED VIEW {table}_fw AS SELECT doc ->> 'fw' AS fw, count(*) AS n, arg_max(doc, v) AS latest,"
+        f" max(typeof(doc)) AS kind, max(to_json(doc)::TEXT) AS again FROM {table} GROUP BY 1"
+    )
+    rows = [{"id": n % 4, "v": n, "doc": {"fw": "ab"[n % 2], "n": n}} for n in range(6)]
+    client.producer(table).write(rows, level)
+    assert client.query(f"DELETE FROM {table} WHERE doc.n::INT = 5").to_dicts()[0]["rows"] == 1
+
+    latest = {fw: f'{{"fw":"{fw}","n":{n}}}' for fw, n in [("a", 4), ("b", 3)]}
+    assert client.query(f"FROM {table}_fw ORDER BY fw").to_dicts() == [
+        {"fw": fw, "n": n, "latest": latest[fw], "kind": "JSON", "again": latest[fw]} for fw, n in [("a", 2), ("b", 1)]
+    ]
+    for where in "id = 3", "doc.n::INT = 3":
+        found = client.query(f"SELECT doc, typeof(doc) AS kind FROM {table} WHERE {where}").to_dicts()
+        assert found == [{"doc": latest["b"], "kind": "JSON"}]
+    assert "doc JSON" in client.query(f"SHOW CREATE TABLE {table}").to_dicts()[0]["statement"]
