@@ -23,7 +23,8 @@ final class MergeInputs implements AutoCloseable {
     /** As it is stored, as it is loaded, and the room that it grows into. */
     private static final int COLUMN_COPIES = 3;
 
-    private record Page(int order, PageRun run, ValueRange key, long encodedBytes, long heapBytes) {}
+    /** @param order its place among the pages of the merge */
+    record Page(int order, PageRun run, ValueRange key, long encodedBytes, long heapBytes) {}
 
     private final TableDefinition table;
     private final List<FileSource> files = new ArrayList<>();
@@ -77,8 +78,7 @@ final class MergeInputs implements AutoCloseable {
                 .mapToInt(Column::fieldId)
                 .filter(id -> !lacked.get(id))
                 .forEach(kept::set);
-        return FileColumns.of(
-                table, kept, groups.stream().mapToLong(PageRun::rowCount).sum());
+        return FileColumns.of(table, kept, rowCount());
     }
 
     /**
@@ -86,13 +86,7 @@ final class MergeInputs implements AutoCloseable {
      * in exactly one slice, whatever the order. A slice takes at most {@code maxBytes} of heap, unless it is one page.
      */
     List<Slice> slices(long maxBytes) throws IOException {
-        // Older rows first, so that each key's rows stay close to the order of their times.
-        groups.sort((left, right) -> timesOf(left).compareLower(timesOf(right)));
-        int sortFieldId = table.keyColumn().isPresent() ? table.keyFieldId() : table.timeFieldId();
-        List<Page> pages = new ArrayList<>();
-        for (PageRun group : groups) {
-            addPages(group, group.footer().indexOf(sortFieldId), pages);
-        }
+        List<Page> pages = pages();
         pages.sort((left, right) -> left.key().compareLower(right.key()));
         long limit = Slice.evenLimit(pages.stream().mapToLong(Page::heapBytes).sum(), maxBytes);
         List<Slice> slices = new ArrayList<>();
@@ -106,7 +100,38 @@ final class MergeInputs implements AutoCloseable {
         return slices;
     }
 
-    private Slice sliceOf(List<Page> pages, long heapBytes) {
+    /** Older rows first, so that each key's rows stay close to the order of their times. */
+    List<Page> pages() throws IOException {
+        groups.sort((left, right) -> timesOf(left).compareLower(timesOf(right)));
+        int sortFieldId = table.keyColumn().isPresent() ? table.keyFieldId() : table.timeFieldId();
+        List<Page> pages = new ArrayList<>();
+        for (PageRun group : groups) {
+            addPages(group, group.footer().indexOf(sortFieldId), pages);
+        }
+        return pages;
+    }
+
+    PageDecoder decoder() {
+        return decoder;
+    }
+
+    long rowCount() {
+        return groups.stream().mapToLong(PageRun::rowCount).sum();
+    }
+
+    long sizeBytes() {
+        return files.stream().mapToLong(FileSource::sizeBytes).sum();
+    }
+
+    ValueRange extentOf(int fieldId) {
+        return groups.stream()
+                .map(PageRun::footer)
+                .distinct()
+                .map(footer -> footer.extentOf(fieldId))
+                .reduce(ValueRange.Special.EMPTY, ValueRange::union);
+    }
+
+    Slice sliceOf(List<Page> pages, long heapBytes) {
         List<PageRun> runs = PageRun.joined(pages.stream()
                 .sorted(Comparator.comparingInt(Page::order))
                 .map(Page::run)

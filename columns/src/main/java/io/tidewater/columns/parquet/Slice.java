@@ -2,15 +2,23 @@ package io.tidewater.columns.parquet;
 
 import io.tidewater.columns.vector.ColumnValues;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * As many rows as are sorted in memory at once. They are loaded one column at a time.
  *
  * @param encodedBytes about what they take once encoded. The writer does not rely on it
  * @param heapBytes that, with the arrays for sorting and the copies of one column's text
+ * @param ordering null if the rows are all to be written, in order of their key
  */
-record Slice(int rowCount, long encodedBytes, long heapBytes, Supplier<Loader> open) {
+record Slice(
+        int rowCount,
+        long encodedBytes,
+        long heapBytes,
+        Supplier<Loader> open,
+        @Nullable Ordering ordering) {
     /** What the writer's arrays take for each row. */
     static final int ROW_BYTES = 48;
 
@@ -20,6 +28,19 @@ record Slice(int rowCount, long encodedBytes, long heapBytes, Supplier<Loader> o
          * runs {@code afterPart}.
          */
         void load(int fieldId, ColumnValues into, Runnable afterPart) throws IOException;
+    }
+
+    interface Ordering {
+        /** Gives each row a value to be sorted by, and returns the rows that another slice writes. */
+        BitSet loadKeys(ColumnValues into) throws IOException;
+    }
+
+    Slice(int rowCount, long encodedBytes, long heapBytes, Supplier<Loader> open) {
+        this(rowCount, encodedBytes, heapBytes, open, null);
+    }
+
+    Slice orderedBy(Ordering keys) {
+        return new Slice(rowCount, encodedBytes, heapBytes, open, keys);
     }
 
     /** A lower limit that needs about as many slices, so that the last is not a scrap. */

@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts one slice of a table, and writes it as row groups.
@@ -45,19 +46,25 @@ final class SortingWriter implements AutoCloseable {
      * What to do with the rows.
      *
      * @param maxEncodedBytes the most that encoded chunks may take, unless they are one row's
+     * @param cutter if given, it chooses the files of slices that have an ordering
      */
     record Plan(
             FileColumns columns,
             Floors floors,
             DayPartitioner partitioner,
             long maxEncodedBytes,
-            PositionRanges erased) {
+            PositionRanges erased,
+            @Nullable FileCutter cutter) {
         Plan(FileColumns columns, Floors floors, DayPartitioner partitioner, long maxEncodedBytes) {
-            this(columns, floors, partitioner, maxEncodedBytes, PositionRanges.EMPTY);
+            this(columns, floors, partitioner, maxEncodedBytes, PositionRanges.EMPTY, null);
         }
 
         Plan without(PositionRanges rows) {
-            return new Plan(columns, floors, partitioner, maxEncodedBytes, rows);
+            return new Plan(columns, floors, partitioner, maxEncodedBytes, rows, cutter);
+        }
+
+        Plan cutBy(FileCutter files) {
+            return new Plan(columns, floors, partitioner, maxEncodedBytes, erased, files);
         }
     }
 
@@ -91,8 +98,11 @@ final class SortingWriter implements AutoCloseable {
     }
 
     void writeTo(OutputFiles outputs) throws IOException {
-        sort();
-        List<Day> days = splitByDay();
+        if (space.order.length < slice.rowCount()) {
+            space.order = new int[slice.rowCount() + slice.rowCount() / 8];
+        }
+        Slice.Ordering ordering = slice.ordering();
+        List<Day> days = ordering == null ? sortByKey() : sortBy(ordering);
         space.staging.arrange(space.order, slice.rowCount(), space.sorter.intsFor(space.order));
         RowGroupLayout layout = measure();
         List<Group> left = new ArrayList<>();
@@ -192,11 +202,26 @@ final class SortingWriter implements AutoCloseable {
         return space.values;
     }
 
-    private void sort() throws IOException {
-        int rows = slice.rowCount();
-        if (space.order.length < rows) {
-            space.order = new int[rows + rows / 8];
+    private List<Day> sortBy(Slice.Ordering ordering) throws IOException {
+        BitSet leftOut = ordering.loadKeys(emptyColumn(Column.POSITION));
+        space.sorter.sort(space.values, space.order);
+        leftOut.or(droppedRows());
+        int rows = slice.rowCount() - leftOut.cardinality();
+        if (!leftOut.isEmpty()) {
+            char[] groups = new char[slice.rowCount()];
+            leftOut.stream().forEach(row -> groups[row] = 1);
+            space.sorter.regroup(groups, 2, space.order, slice.rowCount());
         }
+        FileCutter cutter = plan.cutter();
+        if (cutter == null) {
+            return rows == 0 ? List.of() : List.of(new Day(Days.NONE, 0, rows));
+        }
+        return cutter.cut(load(cutter.column()), space.order, rows).stream()
+                .map(part -> new Day(part.file(), part.from(), part.to()))
+                .toList();
+    }
+
+    private List<Day> sortByKey() throws IOException {
         TableDefinition table = plan.columns().table();
         Column sortColumn = table.keyColumn().or(table::timeColumn).orElse(null);
         if (sortColumn == null) {
@@ -204,6 +229,7 @@ final class SortingWriter implements AutoCloseable {
         } else {
             space.sorter.sort(load(sortColumn), space.order);
         }
+        return splitByDay();
     }
 
     /** Regroups the sorted rows by day, leaving out those that are dropped. */
@@ -215,10 +241,7 @@ final class SortingWriter implements AutoCloseable {
                 && (timeColumn == null || (plan.partitioner().count() == 1 && removal == null))) {
             return List.of(new Day(plan.partitioner().dayAt().applyAsLong(0), 0, rows));
         }
-        BitSet removed = removal == null ? new BitSet() : removedRows(removal);
-        if (!plan.erased().isEmpty()) {
-            removed.or(erasedRows());
-        }
+        BitSet removed = droppedRows();
         DayPartitioner partitioner = plan.partitioner();
         char[] files = timeColumn == null ? new char[rows] : filesOf(timeColumn);
         removed.stream().forEach(row -> files[row] = (char) partitioner.count());
@@ -227,6 +250,15 @@ final class SortingWriter implements AutoCloseable {
                 .filter(file -> starts[file] < starts[file + 1])
                 .mapToObj(file -> new Day(partitioner.dayAt().applyAsLong(file), starts[file], starts[file + 1]))
                 .toList();
+    }
+
+    private BitSet droppedRows() throws IOException {
+        Removal removal = Removal.of(plan.columns().table().timeColumn().orElse(null), plan.floors());
+        BitSet rows = removal == null ? new BitSet() : removedRows(removal);
+        if (!plan.erased().isEmpty()) {
+            rows.or(erasedRows());
+        }
+        return rows;
     }
 
     private BitSet removedRows(Removal removed) throws IOException {

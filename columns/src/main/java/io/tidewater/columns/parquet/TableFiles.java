@@ -1,10 +1,13 @@
 package io.tidewater.columns.parquet;
 
 import io.tidewater.columns.parquet.SortingWriter.Plan;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.lake.ParquetFiles;
+import io.tidewater.spi.lake.Sorting;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.TableDefinition;
@@ -43,6 +46,9 @@ public final class TableFiles implements ParquetFiles {
      * would wait behind them. Other files are mostly merged and deleted before the kernel has written them.
      */
     private static final long MAX_UNSYNCED_BYTES = 32 << 20;
+
+    /** Each divides the number of pages that overlap by about as many as a slice holds. */
+    private static final int MAX_ROUGH_PASSES = 12;
 
     private final Supplier<Path> newPath;
     private final MemoryPool pool;
@@ -111,7 +117,8 @@ public final class TableFiles implements ParquetFiles {
     @Override
     public List<Written> merge(TableDefinition table, List<Path> inputs, Merge how) {
         try (Merging merging = new Merging(table, how.targetFileBytes(), how.erased())) {
-            return merging.run(inputs, how);
+            Sorting sorting = how.sorting();
+            return sorting == null ? merging.run(inputs, how) : merging.sort(inputs, how.floors(), sorting);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot merge files of table %s: %s".formatted(table.name(), e), e);
         }
@@ -154,6 +161,40 @@ public final class TableFiles implements ParquetFiles {
             }
             results.forEach(file -> unclaimed.remove(file.path()));
             return results;
+        }
+
+        /** Inputs in another order, or too many of them, first pass through temporary files. */
+        List<Written> sort(List<Path> paths, Floors floors, Sorting how) throws IOException {
+            Column cutColumn = table.schema().find(how.cutFieldId()).orElseThrow();
+            List<Path> current = paths;
+            for (int round = 0; round < MAX_ROUGH_PASSES; round++) {
+                List<Path> temporary = round == 0 ? List.of() : current;
+                try (MergeInputs inputs = new MergeInputs(table)) {
+                    for (Path path : current) {
+                        inputs.add(path);
+                        if (round == 0 && paths.size() > 2) {
+                            inputs.requireRoom();
+                        }
+                    }
+                    OrderedSlices ordered = new OrderedSlices(inputs, Sorting.order(table), sliceBytes);
+                    Plan plan = new Plan(inputs.columns(), floors, DayPartitioner.TOGETHER, sliceBytes);
+                    List<Slice> exact = ordered.exact();
+                    if (exact != null) {
+                        FileCutter cutter =
+                                new FileCutter(cutColumn, how, inputs.rowCount(), inputs.sizeBytes(), targetBytes);
+                        List<Written> written = pass(plan.cutBy(cutter), exact, true);
+                        written.forEach(file -> unclaimed.remove(file.path()));
+                        return written.stream().map(Written::asSorted).toList();
+                    }
+                    current = pass(plan, ordered.rough(), false).stream()
+                            .map(Written::path)
+                            .toList();
+                }
+                for (Path path : temporary) {
+                    Files.delete(path);
+                }
+            }
+            throw new TidewaterException(ErrorCode.TOO_LARGE, "The files' rows are too large to sort in one merge");
         }
 
         private @Nullable Days firstPass(List<Path> paths, Merge how) throws IOException {

@@ -100,7 +100,13 @@ public final class Uploader {
             boolean isOffer,
             Consumer<DataFile> onStart) {
         String key = ObjectKeys.dataFile(
-                tableId, basis, ThreadLocalRandom.current().nextLong(), level, written.isFull(), nodeId);
+                tableId,
+                basis,
+                ThreadLocalRandom.current().nextLong(),
+                level,
+                written.isFull(),
+                written.isSorted(),
+                nodeId);
         DataFile file = ObjectKeys.describe(key, written.sizeBytes(), written.rowCount(), written.bounds());
         onStart.accept(file);
         Deadline deadline = Deadline.afterMillis(timeoutMillis(written.sizeBytes()));

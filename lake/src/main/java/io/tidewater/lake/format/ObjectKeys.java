@@ -23,6 +23,7 @@ public final class ObjectKeys {
     private static final HexFormat HEX = HexFormat.of();
     private static final int VERSION_DIGITS = 12;
     private static final String PARQUET = ".parquet";
+    private static final String SORTED = "00";
     private static final String CHECKPOINT = ".checkpoint";
 
     /** Stands before a data file's level. Releases before 0.4.0 put a hyphen there. */
@@ -114,14 +115,15 @@ public final class ObjectKeys {
      * range of keys, and names that only rise would all fall in the last, so files are spread over 256 folders.
      */
     public static String dataFile(long tableId, long basis, long nonce, int level, String writer) {
-        return dataFile(tableId, basis, nonce, level, false, writer);
+        return dataFile(tableId, basis, nonce, level, false, false, writer);
     }
 
-    /** The level of a merged file whose footer is full has a leading zero. */
-    public static String dataFile(long tableId, long basis, long nonce, int level, boolean isFull, String writer) {
+    /** The level of a merged file whose footer is full has a leading zero, and that of a sorted one has two. */
+    public static String dataFile(
+            long tableId, long basis, long nonce, int level, boolean isFull, boolean isSorted, String writer) {
         String plainWriter = PLAIN_NAME.matcher(writer).matches() ? writer : "";
         return table(tableId) + "data/" + HEX.toHexDigits((byte) nonce) + "/" + stem(basis, nonce) + ESCAPES_DOTS
-                + (isFull && level > 0 ? "0" : "") + level + "-" + plainWriter + PARQUET;
+                + (isSorted ? SORTED : isFull && level > 0 ? "0" : "") + level + "-" + plainWriter + PARQUET;
     }
 
     public static DataFile describe(String key, long sizeBytes, long rowCount, List<ColumnBounds> bounds) {
@@ -132,7 +134,12 @@ public final class ObjectKeys {
         return new DataFile(key, sizeBytes, rowCount, level, writer, bounds);
     }
 
-    /** See {@link io.tidewater.spi.lake.ParquetFiles.Written#isFull}. */
+    /** See {@link io.tidewater.spi.lake.ParquetFiles.Written#isSorted}. */
+    public static boolean isSorted(DataFile file) {
+        return file.key().startsWith(SORTED, levelStart(file.key()));
+    }
+
+    /** See {@link io.tidewater.spi.lake.ParquetFiles.Written#isFull}. A sorted file counts as full. */
     public static boolean isFull(DataFile file) {
         return file.level() > 0 && file.key().charAt(levelStart(file.key())) == '0';
     }

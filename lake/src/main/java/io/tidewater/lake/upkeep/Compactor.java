@@ -14,6 +14,7 @@ import io.tidewater.lake.format.Root;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.Sorting;
 import io.tidewater.spi.task.FailureTracker;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
@@ -29,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -70,6 +72,7 @@ final class Compactor implements AutoCloseable {
     private final Task task;
     private final FailureTracker expiring;
     private final FailureTracker erasing;
+    private final FailureTracker sorting;
     private final FailureTracker merging;
     private final FailureTracker parking;
     private volatile long debtBytes;
@@ -77,12 +80,15 @@ final class Compactor implements AutoCloseable {
 
     // Owned by the task.
     private final OutdatedFiles outdated;
+    private final SortPolicy sorts;
     private final MergeBackoff backoff = new MergeBackoff();
     private final List<Running> running = new ArrayList<>();
     private boolean anySucceeded;
+    private long waitingSortBytes;
     private long seenVersion;
     private long changedMillis;
     private final Map<String, Long> avoidedUntilMillis = new HashMap<>();
+    private final Map<String, Long> sortingUntilMillis = new HashMap<>();
 
     /** By manifest, the files that are not settled. A small table has one for each day, so they can be read again. */
     private SoftReference<Map<String, List<FileEntry>>> unsettled = new SoftReference<>(Map.of());
@@ -94,6 +100,8 @@ final class Compactor implements AutoCloseable {
         this.erased = new ErasedFiles(duty.catalog().erasureConditions());
         this.erasing = duty.node().background().failureTracker("Finding files with erased rows", duty.tableId());
         this.policy = new FileMergePolicy(duty.settings());
+        this.sorts = new SortPolicy(duty.settings(), policy.pauseMillis());
+        this.sorting = duty.node().background().failureTracker("Planning the sorting of days", duty.tableId());
         this.expiring = duty.node().background().failureTracker("Applying retention", duty.tableId());
         this.merging = duty.node().background().failureTracker("Merging files", duty.tableId());
         this.parking =
@@ -154,6 +162,7 @@ final class Compactor implements AutoCloseable {
             }
         }
         avoidedUntilMillis.values().removeIf(untilMillis -> Threads.nowMillis() >= untilMillis);
+        sortingUntilMillis.values().removeIf(untilMillis -> Threads.nowMillis() >= untilMillis);
     }
 
     private void noteFailure(Running job, TidewaterException failure) {
@@ -180,7 +189,9 @@ final class Compactor implements AutoCloseable {
                     new TidewaterException(code, "On node %s: %s".formatted(worker, failure.getMessage()), failure));
         }
         long pauseMillis = !answered && code == ErrorCode.TIMEOUT ? SILENT_WORKER_MILLIS : FAILED_WORKER_MILLIS;
-        avoidedUntilMillis.merge(worker, nowMillis + pauseMillis, Math::max);
+        // A node that sorts for another table still has room for other merges.
+        boolean isSorting = !answered && code == ErrorCode.OVERLOADED && isLongSort(job.job());
+        (isSorting ? sortingUntilMillis : avoidedUntilMillis).merge(worker, nowMillis + pauseMillis, Math::max);
     }
 
     /** Cuts the merges that were too large, leaves out the files that are parked, and names those. */
@@ -195,8 +206,10 @@ final class Compactor implements AutoCloseable {
         }
         return due.stream()
                 .filter(job -> job.inputs().stream().noneMatch(input -> parked.contains(input.key())))
-                .flatMap(job -> backoff.parts(job).stream()
-                        .map(part -> part.size() == job.inputs().size() ? job : policy.job(root, part)))
+                .flatMap(job -> job.sorting() != null
+                        ? Stream.of(job)
+                        : backoff.parts(job).stream()
+                                .map(part -> part.size() == job.inputs().size() ? job : policy.job(root, part)))
                 .toList();
     }
 
@@ -216,8 +229,13 @@ final class Compactor implements AutoCloseable {
         int nodes = duty.cluster().state().members().size();
         Set<String> parked = backoff.parked(Threads.nowMillis());
         if (duty.settings().compactionEnabled()) {
-            List<FileEntry> free = unsettledFiles(version)
-                    .filter(entry -> !busy.contains(entry.key()) && !parked.contains(entry.key()))
+            Predicate<FileEntry> isBusy = entry -> busy.contains(entry.key()) || parked.contains(entry.key());
+            List<FileEntry> small = unsettledFiles(version).toList();
+            List<FileMergePolicy.Job> sortJobs = sort(version, small, isBusy, nodes);
+            sortJobs.forEach(job -> job.inputs().forEach(input -> busy.add(input.key())));
+            due.addAll(sortJobs);
+            List<FileEntry> free = small.stream()
+                    .filter(entry -> !isBusy.test(entry) && !sorts.holds(entry))
                     .toList();
             policy.setTrickling(duty.committer().isTrickling());
             due.addAll(0, policy.plan(root, free, nodes, today, Threads.nowMillis()));
@@ -233,13 +251,14 @@ final class Compactor implements AutoCloseable {
         }
         anySucceeded = false;
         debtBytes = Stream.concat(jobs.stream(), running.stream().map(Running::job))
-                .mapToLong(FileMergePolicy.Job::bytes)
-                .sum();
+                        .mapToLong(FileMergePolicy.Job::bytes)
+                        .sum()
+                + waitingSortBytes;
         if (!duty.catalog().store().objects().isKnownDown()) {
             for (FileMergePolicy.Job job : jobs) {
                 List<FileMergePolicy.Job> started =
                         running.stream().map(Running::job).toList();
-                if (!FileMergePolicy.waitsItsTurn(job, jobs.size(), started, nodes, today)
+                if ((job.sorting() != null || !FileMergePolicy.waitsItsTurn(job, jobs.size(), started, nodes, today))
                         && !backoff.isPaused(job, Threads.nowMillis())) {
                     chooseWorker(job)
                             .ifPresent(worker -> start(
@@ -259,12 +278,64 @@ final class Compactor implements AutoCloseable {
         // A result that waits to share a trickle's next commit needs no watching.
         boolean isWatching = running.stream()
                 .anyMatch(job -> !job.call().isDone() || !duty.committer().isTrickling());
-        boolean isIdle =
-                jobs.isEmpty() && !isWatching && parked.isEmpty() && !outdated.isSearching() && !erased.isSearching();
+        boolean isIdle = jobs.isEmpty()
+                && !isWatching
+                && parked.isEmpty()
+                && !outdated.isSearching()
+                && !erased.isSearching()
+                && !sorts.hasWork();
         long pauseMillis = isIdle ? idleMillis(root) : ROUND_MILLIS;
-        return expiring.error().isEmpty() && erasing.error().isEmpty()
+        return expiring.error().isEmpty()
+                        && sorting.error().isEmpty()
+                        && erasing.error().isEmpty()
                 ? pauseMillis
                 : Math.min(pauseMillis, RETRY_MILLIS);
+    }
+
+    /** Only as many as can start now, so that an ERASE never waits for a sort that waits. Long ones run on half of the nodes. */
+    private List<FileMergePolicy.Job> sort(
+            KnownVersion version, List<FileEntry> small, Predicate<FileEntry> isBusy, int nodes) {
+        if (duty.cluster().featureLevel() < Sorting.LEVEL) {
+            return List.of();
+        }
+        List<FileMergePolicy.Job> started = running.stream()
+                .map(Running::job)
+                .filter(job -> job.sorting() != null)
+                .toList();
+        long longRoom = Math.ceilDiv(nodes, 2)
+                - started.stream().filter(Compactor::isLongSort).count();
+        int room = longRoom > 0 ? JOBS_PER_LANE * nodes - started.size() : 0;
+        Deadline deadline = Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS);
+        try {
+            List<FileMergePolicy.Job> chosen = new ArrayList<>();
+            for (FileMergePolicy.Job job : sorts.plan(
+                    new SortPlan.Terms(version.root(), duty.settings(), isBusy, backoff::maxInputs),
+                    ref -> version.entries(ref, deadline),
+                    small.stream()
+                            .filter(entry -> entry.day() == FileEntry.UNSPLIT)
+                            .toList(),
+                    room,
+                    new SortPolicy.Now(Threads.nowMillis(), System.currentTimeMillis()))) {
+                if (chosen.size() < room && (!isLongSort(job) || longRoom-- > 0)) {
+                    chosen.add(job);
+                }
+            }
+            waitingSortBytes = Math.max(
+                    0,
+                    sorts.dueBytes()
+                            - chosen.stream()
+                                    .mapToLong(FileMergePolicy.Job::bytes)
+                                    .sum());
+            sorting.succeeded();
+            return chosen;
+        } catch (RuntimeException e) {
+            sorting.failed(e);
+            return List.of();
+        }
+    }
+
+    private static boolean isLongSort(FileMergePolicy.Job job) {
+        return MergeWorker.Size.of(job) == MergeWorker.Size.LONG_SORT;
     }
 
     /** Merges go on while retention fails, since files that pile up would stop the table's writes. */
@@ -328,7 +399,7 @@ final class Compactor implements AutoCloseable {
      */
     private Optional<String> chooseWorker(FileMergePolicy.Job job) {
         Map<String, Long> load = running.stream()
-                .filter(other -> MergeWorker.isLarge(other.job()) == MergeWorker.isLarge(job))
+                .filter(other -> MergeWorker.Size.of(other.job()) == MergeWorker.Size.of(job))
                 .collect(Collectors.groupingBy(other -> other.worker().nodeId(), Collectors.counting()));
         Map<String, Long> cachedBytes = job.inputs().stream()
                 .map(FileEntry::file)
@@ -346,7 +417,9 @@ final class Compactor implements AutoCloseable {
         return members.stream()
                 .filter(member -> !anyQueryNode || member.roles().contains(Member.Role.QUERY))
                 .map(Member::id)
-                .filter(id -> load.getOrDefault(id, 0L) < JOBS_PER_LANE && !avoidedUntilMillis.containsKey(id))
+                .filter(id -> load.getOrDefault(id, 0L) < (isLongSort(job) ? 1 : JOBS_PER_LANE)
+                        && !avoidedUntilMillis.containsKey(id))
+                .filter(id -> !isLongSort(job) || !sortingUntilMillis.containsKey(id))
                 .min(Comparator.<String, Boolean>comparing(
                                 id -> sparesSelf && id.equals(duty.node().nodeId()))
                         .thenComparingLong(id -> load.getOrDefault(id, 0L))
@@ -354,7 +427,7 @@ final class Compactor implements AutoCloseable {
                         .thenComparing(duty.node().peers().fanout()::isRelay)
                         .thenComparingLong(id -> -cachedBytes.getOrDefault(id, 0L))
                         .thenComparing(Rendezvous.orderFor(
-                                hasSpareNodes && !MergeWorker.isLarge(job)
+                                hasSpareNodes && MergeWorker.Size.of(job) == MergeWorker.Size.SMALL
                                         ? Long.toString(duty.tableId())
                                         : job.inputs().getFirst().key())));
     }
@@ -425,6 +498,7 @@ final class Compactor implements AutoCloseable {
         task.close();
         expiring.close();
         erasing.close();
+        sorting.close();
         merging.close();
         parking.close();
     }

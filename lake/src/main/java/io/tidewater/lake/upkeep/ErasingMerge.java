@@ -52,6 +52,7 @@ public record ErasingMerge(ParquetFiles parquet, ErasedRowFinder finder, Erasure
         return parquet.merge(
                 table,
                 inputs,
-                new ParquetFiles.Merge(how.splitByDay(), how.targetFileBytes(), how.floors(), found.rows()));
+                new ParquetFiles.Merge(
+                        how.splitByDay(), how.targetFileBytes(), how.floors(), found.rows(), how.sorting()));
     }
 }

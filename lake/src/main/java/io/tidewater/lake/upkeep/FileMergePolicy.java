@@ -1,6 +1,7 @@
 package io.tidewater.lake.upkeep;
 
 import io.tidewater.core.Floors;
+import io.tidewater.core.Since;
 import io.tidewater.core.schema.Column;
 import io.tidewater.lake.format.FileBounds;
 import io.tidewater.lake.format.FileEntry;
@@ -10,6 +11,7 @@ import io.tidewater.lake.format.Root;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.ParquetFiles;
+import io.tidewater.spi.lake.Sorting;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses which files of one table to merge. It does no I/O and reads no clock. One thread owns it.
@@ -52,8 +55,18 @@ public final class FileMergePolicy {
     /**
      * @param day of every output, unless {@code splitByDay}
      * @param floors the rows that these remove are left out
+     * @param sorting null for a merge that only makes files larger
      */
-    public record Job(List<FileEntry> inputs, boolean splitByDay, int day, Floors floors) {
+    public record Job(
+            List<FileEntry> inputs,
+            boolean splitByDay,
+            int day,
+            Floors floors,
+            @Since(7) @Nullable Sorting sorting) {
+        public Job(List<FileEntry> inputs, boolean splitByDay, int day, Floors floors) {
+            this(inputs, splitByDay, day, floors, null);
+        }
+
         public long bytes() {
             return inputs.stream().mapToLong(input -> input.file().sizeBytes()).sum();
         }
@@ -79,6 +92,10 @@ public final class FileMergePolicy {
         this.settings = settings;
         this.pauseMillis = Math.clamp(2 * settings.sealIntervalMillis(), QUIET_MILLIS, MAX_PAUSE_MILLIS);
         this.backfill = new BackfillMergePolicy(settings, readSamples, pauseMillis);
+    }
+
+    long pauseMillis() {
+        return pauseMillis;
     }
 
     /** Any thread may add to them. */
@@ -217,6 +234,9 @@ public final class FileMergePolicy {
     /** A merge of files of one group. */
     public Job job(Root root, List<FileEntry> inputs) {
         Floors floors = root.removed();
+        if (ObjectKeys.isSorted(inputs.getFirst().file())) {
+            return new Job(inputs, false, inputs.getFirst().day(), floors, Sorting.whole(root.table()));
+        }
         Job whole = new Job(inputs, false, inputs.getFirst().day(), floors);
         Column time = root.table().timeColumn().orElse(null);
         if (time == null || whole.day() != FileEntry.UNSPLIT) {

@@ -118,6 +118,12 @@ final class MergeBackoff {
         return firstMillis << Math.min(timeouts, MAX_DOUBLINGS);
     }
 
+    /** How many files a merge with this one may have. */
+    int maxInputs(FileEntry file) {
+        Past past = byKey.get(file.key());
+        return past == null ? Integer.MAX_VALUE : past.maxInputs;
+    }
+
     boolean hasLostWorker(FileMergePolicy.Job job) {
         return known(job).stream().anyMatch(past -> !past.lost.isEmpty());
     }

@@ -2,12 +2,14 @@ package io.tidewater.lake.upkeep;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import io.tidewater.lake.commit.Uploader;
 import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.ErasedRowFinder;
@@ -32,11 +34,12 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs merges for any table's committer. Small and large ones have their own threads, so fresh files never wait long.
+ * Runs merges for any table's committer. Small ones, large ones and long sorts have their own threads, so fresh files never wait long.
  */
 public final class MergeWorker implements AutoCloseable {
     private static final long LARGE_ROWS = 20_000_000;
     private static final long LARGE_BYTES = 256 << 20;
+    private static final long LONG_SORT_BYTES = 32 << 20;
     private static final long UPLOADED_BYTES_AT_ONCE = 256 << 20;
     private static final long FIRST_FETCH_MILLIS = 30_000;
 
@@ -59,9 +62,26 @@ public final class MergeWorker implements AutoCloseable {
     static final Method<Empty, Empty> PROBE = Method.of(305, "lake.probe", Method.Lane.BULK, Empty.class, Empty.class)
             .withDetours();
 
+    /** Which threads a merge runs on. */
+    enum Size {
+        SMALL,
+        LARGE,
+        LONG_SORT;
+
+        static Size of(FileMergePolicy.Job job) {
+            if (job.sorting() != null
+                    && (job.inputs().size() > 1
+                            || !ObjectKeys.isSorted(job.inputs().getFirst().file()))
+                    && (job.bytes() >= LONG_SORT_BYTES || job.rows() >= LARGE_ROWS)) {
+                return LONG_SORT;
+            }
+            return job.rows() >= LARGE_ROWS || job.bytes() >= LARGE_BYTES ? LARGE : SMALL;
+        }
+    }
+
     private record Lane(Threads threads, Semaphore room) {
-        Lane(String name, int threads) {
-            this(Threads.platform(name, threads), new Semaphore(threads * JOBS_PER_THREAD));
+        Lane(String name, int threads, int jobs) {
+            this(Threads.platform(name, threads), new Semaphore(jobs));
         }
     }
 
@@ -74,6 +94,7 @@ public final class MergeWorker implements AutoCloseable {
     private final BooleanSupplier sealsBehind;
     private final Lane small;
     private final Lane large;
+    private final Lane sorts;
     private final LongAdder rows;
     private final LongAdder bytes;
     private final LongAdder millis;
@@ -93,17 +114,15 @@ public final class MergeWorker implements AutoCloseable {
         this.targetFileBytes = settings.targetFileBytes();
         this.threads = threads;
         int count = Math.clamp(node.cores() / 8, 1, 2);
-        this.small = new Lane("lake-merge-small", count);
-        this.large = new Lane("lake-merge-large", count);
+        this.small = new Lane("lake-merge-small", count, count * JOBS_PER_THREAD);
+        this.large = new Lane("lake-merge-large", count, count * JOBS_PER_THREAD);
+        // The inputs of one can take a third of the file cache.
+        this.sorts = new Lane("lake-sort", 1, 1);
         this.rows = node.metrics().counter("lake_merged_rows_total", "Rows written by compaction on this node");
         this.bytes = node.metrics().counter("lake_merged_bytes_total", "Bytes written by compaction on this node");
         this.millis = node.metrics().counter("lake_merge_milliseconds_total", "Time spent writing them");
         node.peers().serve(MERGE, (order, _) -> accept(order));
         node.peers().serve(PROBE, (_, _) -> CompletableFuture.completedFuture(Empty.VALUE));
-    }
-
-    static boolean isLarge(FileMergePolicy.Job job) {
-        return job.rows() >= LARGE_ROWS || job.bytes() >= LARGE_BYTES;
     }
 
     /** Completes when the merges that are running now have ended. */
@@ -112,7 +131,11 @@ public final class MergeWorker implements AutoCloseable {
     }
 
     private CompletableFuture<Merged> accept(Order order) {
-        Lane lane = isLarge(order.job()) ? large : small;
+        Lane lane = switch (Size.of(order.job())) {
+            case SMALL -> small;
+            case LARGE -> large;
+            case LONG_SORT -> sorts;
+        };
         // A merge would take from the backlog what little bandwidth there is.
         if (sealsBehind.getAsBoolean() || !lane.room().tryAcquire()) {
             return CompletableFuture.failedFuture(
@@ -261,7 +284,9 @@ public final class MergeWorker implements AutoCloseable {
                     new ParquetFiles.Merge(
                             order.job().splitByDay(),
                             targetFileBytes,
-                            order.job().floors()),
+                            order.job().floors(),
+                            PositionRanges.EMPTY,
+                            order.job().sorting()),
                     erased);
         } finally {
             millis.add(Threads.nowMillis() - startMillis);
@@ -272,5 +297,6 @@ public final class MergeWorker implements AutoCloseable {
     public void close() {
         small.threads().close();
         large.threads().close();
+        sorts.threads().close();
     }
 }

@@ -5,6 +5,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.ParquetFiles;
+import io.tidewater.spi.lake.Sorting;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.objects.BlockChecksums;
@@ -17,7 +18,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -114,14 +118,40 @@ public final class FakeFiles implements ParquetFiles, FileCache {
         if (inputs.stream().anyMatch(path -> path.toFile().length() == 0)) {
             throw new UncheckedIOException(new EOFException("A file is cut short"));
         }
-        Map<Integer, List<Row>> days = inputs.stream()
+        List<Row> kept = inputs.stream()
                 .flatMap(path -> Row.fromBytes(unchecked(() -> Files.readAllBytes(path))).stream())
                 .filter(row -> !how.floors().removes(row.partition(), row.position(), row.timeMicros()))
+                .toList();
+        if (how.sorting() != null) {
+            return sorted(kept, how.sorting(), how.targetFileBytes()).stream()
+                    .map(rows -> write(rows, null).asSorted())
+                    .toList();
+        }
+        Map<Integer, List<Row>> days = kept.stream()
                 .collect(Collectors.groupingBy(
                         row -> how.splitByDay() ? (int) Math.floorDiv(row.timeMicros(), Tables.DAY) : 0));
         return days.entrySet().stream()
                 .map(day -> write(day.getValue(), how.splitByDay() ? day.getKey() : null))
                 .toList();
+    }
+
+    /** The rows of each file that a sorting writes. */
+    public static List<List<Row>> sorted(List<Row> rows, Sorting how, long targetBytes) {
+        long count = Math.max(how.leastFiles(), Math.ceilDiv((long) Row.BYTES * rows.size(), targetBytes));
+        Deque<Long> cuts =
+                new ArrayDeque<>(how.cuts().stream().map(Sorting::numberOf).toList());
+        List<List<Row>> files = new ArrayList<>();
+        for (Row row : rows.stream().sorted(Comparator.comparingLong(Row::key)).toList()) {
+            boolean begins = files.isEmpty() || files.getLast().size() >= Math.ceilDiv(rows.size(), count);
+            for (; !cuts.isEmpty() && cuts.getFirst() <= row.key(); cuts.removeFirst()) {
+                begins = true;
+            }
+            if (begins) {
+                files.add(new ArrayList<>());
+            }
+            files.getLast().add(row);
+        }
+        return files;
     }
 
     @Override

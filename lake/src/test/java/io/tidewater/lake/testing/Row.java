@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 
 /** All that the fakes keep of a row. */
 public record Row(int partition, long position, long key, long timeMicros) {
-    private static final int BYTES = 28;
+    public static final int BYTES = 28;
 
     public static byte[] toBytes(List<Row> rows) {
         ByteBuffer out = ByteBuffer.allocate(rows.size() * BYTES);

@@ -36,6 +36,7 @@ import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.ParquetFiles.Merge;
 import io.tidewater.spi.lake.ParquetFiles.Written;
 import io.tidewater.spi.lake.SortedFileWriter;
+import io.tidewater.spi.lake.Sorting;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.objects.BlockChecksums;
 import io.tidewater.spi.table.TableDefinition;
@@ -452,6 +453,53 @@ class TableFilesTest {
         assertThatThrownBy(() -> files.merge(table, List.of(file.path()), new Merge(false, 1, Floors.NONE)))
                 .hasMessageContaining("checksum");
         assertThat(directory.toFile().list()).hasSize(before);
+    }
+
+    /** Slices hold eight pages of these rows, so the larger cases pass through temporary files. */
+    @ParameterizedTest
+    @CsvSource({"1, 3, 999999, 2", "2, 3, 3, 9", "3, 5, 999999, 9", "4, 5, 9, 3", "5, 7, 40, 5", "6, 8, 999999, 12"})
+    void aSortingWritesFilesThatFollowOneAnother(int seed, int keyFieldId, int distinct, int inputs) {
+        Random random = SampleRows.random(seed);
+        TableDefinition table = SampleRows.table(inputs, 4, keyFieldId, OLD, NEW);
+        List<HotBatch> all = new ArrayList<>();
+        List<Written> sealed = new ArrayList<>();
+        for (int partition = 0; partition < inputs; partition++) {
+            List<HotBatch> own = SampleRows.batches(random, partition == 0 ? OLD : NEW, partition, 7_000, distinct);
+            all.addAll(own);
+            sealed.add(seal(table, own));
+        }
+        int before = directory.toFile().list().length;
+        List<Written> seeded = sort(table, sealed, new Sorting(8, keyFieldId, List.of()), PositionRanges.EMPTY);
+        assertSameRows(seeded, all, "true");
+        assertThat(seeded).hasSizeGreaterThanOrEqualTo(7).allMatch(Written::isSorted);
+        assertThat(directory.toFile().list()).hasSize(before + seeded.size());
+        List<byte[]> ranks = ranksOf(seeded, table.keyColumn().orElseThrow());
+        assertThat(ranks).isNotEmpty().isSortedAccordingTo(Arrays::compareUnsigned);
+
+        byte[] cut = ranks.get(ranks.size() / 2);
+        PositionRanges erased = PositionRanges.of(1, 0, (1L << 32) + 5_000);
+        List<Written> halves = sort(table, sealed, new Sorting(1, keyFieldId, List.of(cut)), erased);
+        assertSameRows(halves, all, "NOT (_partition = 1 AND _position <= 4294972296)");
+        List<byte[]> ends = ranksOf(halves, table.keyColumn().orElseThrow());
+        assertThat(ends).isSortedAccordingTo(Arrays::compareUnsigned);
+        for (int at = 0; at < ends.size(); at += 2) {
+            assertThat(Arrays.compareUnsigned(ends.get(at), cut) < 0)
+                    .isEqualTo(Arrays.compareUnsigned(ends.get(at + 1), cut) < 0);
+        }
+    }
+
+    private static List<Written> sort(TableDefinition table, List<Written> inputs, Sorting how, PositionRanges erased) {
+        return files.merge(table, pathsOf(inputs), new Merge(false, 1 << 30, Floors.NONE, erased, how));
+    }
+
+    /** Those of each file's lower and upper bound. */
+    private static List<byte[]> ranksOf(List<Written> written, Column column) {
+        return written.stream()
+                .flatMap(file -> file.bounds().stream())
+                .filter(bounds -> bounds.fieldId() == column.fieldId() && bounds.lower() != null)
+                .flatMap(bounds -> Stream.of(bounds.lower(), bounds.upper()))
+                .map(bound -> Sorting.rankOf(column.type(), bound))
+                .toList();
     }
 
     @Test

@@ -29,6 +29,7 @@ public interface ParquetFiles {
      * @param checksums as in {@link CheckedFile}
      * @param day for a file that was split by time, its day since 1970, or {@link #OTHER_DAYS}, or null for rows without a time
      * @param isFull whether its footer is so large that merging it again would gain little, however few bytes it has
+     * @param isSorted whether a merge with a {@link Sorting} wrote it
      */
     record Written(
             Path path,
@@ -37,7 +38,19 @@ public interface ParquetFiles {
             long rowCount,
             List<ColumnBounds> bounds,
             @Nullable Integer day,
-            boolean isFull) {
+            boolean isFull,
+            boolean isSorted) {
+        public Written(
+                Path path,
+                long sizeBytes,
+                int[] checksums,
+                long rowCount,
+                List<ColumnBounds> bounds,
+                @Nullable Integer day,
+                boolean isFull) {
+            this(path, sizeBytes, checksums, rowCount, bounds, day, isFull, false);
+        }
+
         public Written(
                 Path path,
                 long sizeBytes,
@@ -48,19 +61,32 @@ public interface ParquetFiles {
             this(path, sizeBytes, checksums, rowCount, bounds, day, false);
         }
 
+        public Written asSorted() {
+            return new Written(path, sizeBytes, checksums, rowCount, bounds, null, isFull, true);
+        }
+
         public CheckedFile file() {
             return new CheckedFile(path, sizeBytes, checksums);
         }
     }
 
     /**
-     * How to merge files. Each row group comes out ordered by key, or by time if the table has no key. Neighbouring
+     * How to merge files. Without a {@code sorting}, each row group comes out ordered by key, or by time if the table has no key. Neighbouring
      * row groups may overlap a little.
      *
-     * @param splitByDay whether each output file holds one day of the time column
+     * @param splitByDay whether each output file holds one day of the time column. A sorting splits none
      * @param floors the rows that these remove are left out, and so are the {@code erased} ones
      */
-    record Merge(boolean splitByDay, long targetFileBytes, Floors floors, PositionRanges erased) {
+    record Merge(
+            boolean splitByDay,
+            long targetFileBytes,
+            Floors floors,
+            PositionRanges erased,
+            @Nullable Sorting sorting) {
+        public Merge(boolean splitByDay, long targetFileBytes, Floors floors, PositionRanges erased) {
+            this(splitByDay, targetFileBytes, floors, erased, null);
+        }
+
         public Merge(boolean splitByDay, long targetFileBytes, Floors floors) {
             this(splitByDay, targetFileBytes, floors, PositionRanges.EMPTY);
         }

@@ -1,0 +1,58 @@
+package io.tidewater.spi.lake;
+
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.spi.table.TableDefinition;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Makes a merge exact: its files follow one another in the table's {@linkplain #order order}, and share at most the value at which one
+ * ends and the next begins.
+ *
+ * <p>A <em>rank</em> stands for a value of a column in that order. Ranks compare as unsigned bytes, and a greater value never has a lower one.
+ *
+ * @param leastFiles the rows are spread evenly over at least so many
+ * @param cutFieldId a column of the order. The rows all agree in those before it
+ * @param cuts ascending ranks of that column. No file has rows both below one and from it on
+ */
+public record Sorting(int leastFiles, int cutFieldId, List<byte[]> cuts) {
+    /** The feature level from which files are sorted. */
+    public static final int LEVEL = 7;
+
+    /** Less than the bounds of a file keep of a text, so that their rounding does not show. */
+    public static final int MAX_RANK_BYTES = 48;
+
+    /** The columns by which a table's history is sorted. If there are none, it is not. */
+    public static List<Column> order(TableDefinition table) {
+        return table.keyColumn().filter(key -> canOrder(key.type())).stream().toList();
+    }
+
+    /** Whether files have bounds on such a column, by which reads skip them. */
+    public static boolean canOrder(ColumnType type) {
+        return switch (type.kind()) {
+            case INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ, TEXT -> true;
+            case BOOLEAN, REAL, DOUBLE, DECIMAL, BLOB, UUID -> false;
+        };
+    }
+
+    /** Into files of the target size. */
+    public static Sorting whole(TableDefinition table) {
+        return new Sorting(1, order(table).getFirst().fieldId(), List.of());
+    }
+
+    /** @param bound as in {@link ColumnBounds} */
+    public static byte[] rankOf(ColumnType type, byte[] bound) {
+        return type.hasVariableLength()
+                ? Arrays.copyOf(bound, Math.min(bound.length, MAX_RANK_BYTES))
+                : ByteBuffer.allocate(Long.BYTES)
+                        .putLong(ColumnBounds.number(bound, 0) ^ Long.MIN_VALUE)
+                        .array();
+    }
+
+    /** The whole number that has this rank. */
+    public static long numberOf(byte[] rank) {
+        return ByteBuffer.wrap(rank).getLong() ^ Long.MIN_VALUE;
+    }
+}
