@@ -1,5 +1,6 @@
 package io.tidewater.lake;
 
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.format.FileEntry;
@@ -29,7 +30,8 @@ final class FilesTable implements SystemTable {
             new Field("size_bytes", "BIGINT"),
             new Field("writer", "TEXT"),
             new Field("added_version", "BIGINT"),
-            new Field("outdated", "BOOLEAN"));
+            new Field("outdated", "BOOLEAN"),
+            new Field("sorted", "BOOLEAN"));
 
     private final Cluster cluster;
     private final LakeCatalog catalog;
@@ -79,6 +81,7 @@ final class FilesTable implements SystemTable {
                 file.sizeBytes(),
                 file.writer(),
                 entry.addedVersion(),
-                OutdatedFiles.isOutdated(table, entry));
+                OutdatedFiles.isOutdated(table, entry),
+ObjectKeys.isSorted(file));
     }
 }

@@ -307,7 +307,7 @@ class OutsideReadersTest {
     private static List<Object> outdated(LakeCluster cluster) {
         SystemTable files = cluster.node(0).lake().systemTables().getFirst();
         try (var rows = files.rows(Access.ALL, LakeCluster.deadline())) {
-            return rows.map(List::getLast).toList();
+            return rows.map(row -> row.get(row.size() - 2)).toList();
         }
     }
 }
