@@ -1,9 +1,9 @@
 package io.tidewater.lake;
 
-import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.upkeep.OutdatedFiles;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
@@ -82,6 +82,6 @@ final class FilesTable implements SystemTable {
                 file.writer(),
                 entry.addedVersion(),
                 OutdatedFiles.isOutdated(table, entry),
-ObjectKeys.isSorted(file));
+                ObjectKeys.isSorted(file));
     }
 }

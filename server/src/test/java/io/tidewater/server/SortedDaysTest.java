@@ -1,10 +1,5 @@
 package io.tidewater.server;
 
-import io.tidewater.spi.node.Settings;
-import io.tidewater.spi.node.Metrics;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
-import java.util.Set;
 import static io.tidewater.server.InProcessCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.Deadline;
 import io.tidewater.objects.s3.StoreClient;
 import io.tidewater.server.InProcessCluster.Answer;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.node.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -21,7 +18,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -114,7 +114,9 @@ class SortedDaysTest {
             cluster.createTable(
                     0,
                     name + " (id BIGINT, ts TIMESTAMP, feeder INTEGER, meter "
-                            + (hasPrimaryKey ? "TEXT, PRIMARY KEY (meter, ts)) WITH (version = 'id', " : "BIGINT) WITH (")
+                            + (hasPrimaryKey
+                                    ? "TEXT, PRIMARY KEY (meter, ts)) WITH (version = 'id', "
+                                    : "BIGINT) WITH (")
                             + "partitions = 4, key = 'meter', time = 'ts'" + options + ")");
         }
 
@@ -154,7 +156,8 @@ class SortedDaysTest {
         }
 
         void save() {
-            String cut = sql(Map.of("sql", "FROM " + name + " LIMIT 0")).get("cut").asText();
+            String cut =
+                    sql(Map.of("sql", "FROM " + name + " LIMIT 0")).get("cut").asText();
             saved.add(new Saved(cut, List.copyOf(live.values()), lastId));
         }
 
@@ -164,12 +167,16 @@ class SortedDaysTest {
                 int meter = random.nextInt(METERS);
                 int feeder = random.nextInt(FEEDERS);
                 Map<String, Predicate<Reading>> conditions = Map.of(
-                        "true", _ -> true,
-                        "meter = " + meter(meter), row -> row.meter() == meter,
+                        "true",
+                        _ -> true,
+                        "meter = " + meter(meter),
+                        row -> row.meter() == meter,
                         "meter IN (%s, %s)".formatted(meter(0), meter(meter)),
-                                row -> row.meter() == 0 || row.meter() == meter,
-                        "feeder = " + feeder, row -> row.feeder() == feeder,
-                        "ts < '2025-01-01 00:10'", row -> row.minute() < 10);
+                        row -> row.meter() == 0 || row.meter() == meter,
+                        "feeder = " + feeder,
+                        row -> row.feeder() == feeder,
+                        "ts < '2025-01-01 00:10'",
+                        row -> row.minute() < 10);
                 conditions.forEach((condition, holds) -> assertThat(totals("1", condition, "at", at.cut(), false))
                         .as("%s where %s, with seed %s", name, condition, SEED)
                         .isEqualTo(totals(at.rows().stream().filter(holds))));
@@ -183,14 +190,15 @@ class SortedDaysTest {
         }
 
         void awaitSorted() {
-            eventually(() -> count("system.files WHERE NOT sorted AND row_count > 500 AND table_name = '" + name + "'") == 0
-                    && total("lake_compaction_debt_bytes") == 0);
+            eventually(() ->
+                    count("system.files WHERE NOT sorted AND row_count > 500 AND table_name = '" + name + "'") == 0
+                            && total("lake_compaction_debt_bytes") == 0);
         }
 
         void checkFromOutside(Path scratch) throws IOException, SQLException {
             await(saved.getLast().cut(), "published");
-            Settings store = new Settings(
-                    Map.of("store.url", cluster.storeUrl(), "store.access_key", "access", "store.secret_key", "secret"));
+            Settings store = new Settings(Map.of(
+                    "store.url", cluster.storeUrl(), "store.access_key", "access", "store.secret_key", "secret"));
             try (StoreClient client = new StoreClient(store, new Metrics())) {
                 int prefix = client.store().locationOf("").length();
                 OutsideTable outside = OutsideTable.load(
@@ -202,7 +210,8 @@ class SortedDaysTest {
                         node,
                         name);
                 assertThat(outside.values("id", scratch))
-                        .isEqualTo(live.values().stream().map(Reading::id).sorted().toList());
+                        .isEqualTo(
+                                live.values().stream().map(Reading::id).sorted().toList());
             }
         }
 
@@ -211,7 +220,11 @@ class SortedDaysTest {
             int meter = METERS / 2;
             String files = "SELECT path FROM system.files WHERE sorted AND table_name = '" + name + "'";
             List<String> before = column(sql(Map.of("sql", files)));
-            await(sql(Map.of("sql", "ERASE FROM " + name + " WHERE meter = " + meter(meter))).get("token").asText(), "erased");
+            await(
+                    sql(Map.of("sql", "ERASE FROM " + name + " WHERE meter = " + meter(meter)))
+                            .get("token")
+                            .asText(),
+                    "erased");
             live.values().removeIf(row -> row.meter() == meter);
             List<String> after = column(sql(Map.of("sql", files)));
             assertThat(before).hasSizeGreaterThan(20 * DAYS);
@@ -227,7 +240,8 @@ class SortedDaysTest {
 
         private List<Long> totals(String sign, String condition, String option, String cut, boolean changes) {
             String select = "SELECT sum(?), sum(? * id), sum(? * (id + _position) % 1009 ) FROM ".replace("?", sign);
-            JsonNode row = sql(Map.of("sql", select + name + " WHERE " + condition, option, List.of(cut), "changes", changes))
+            JsonNode row = sql(Map.of(
+                            "sql", select + name + " WHERE " + condition, option, List.of(cut), "changes", changes))
                     .at("/rows/0");
             return IntStream.range(0, 3).mapToObj(at -> row.get(at).asLong()).toList();
         }
@@ -237,7 +251,9 @@ class SortedDaysTest {
             return List.of(
                     (long) rows.size(),
                     rows.stream().mapToLong(Reading::id).sum(),
-                    rows.stream().mapToLong(row -> (row.id() + row.position()) % 1009).sum());
+                    rows.stream()
+                            .mapToLong(row -> (row.id() + row.position()) % 1009)
+                            .sum());
         }
     }
 
@@ -246,11 +262,15 @@ class SortedDaysTest {
     }
 
     private long total(String metric) {
-        return IntStream.range(0, 3).mapToLong(each -> cluster.metric(each, metric)).sum();
+        return IntStream.range(0, 3)
+                .mapToLong(each -> cluster.metric(each, metric))
+                .sum();
     }
 
     private long count(String from) {
-        return sql(Map.of("sql", "SELECT count(*) FROM " + from)).at("/rows/0/0").asLong();
+        return sql(Map.of("sql", "SELECT count(*) FROM " + from))
+                .at("/rows/0/0")
+                .asLong();
     }
 
     private static List<String> column(JsonNode answer) {
@@ -264,7 +284,8 @@ class SortedDaysTest {
     /** A node that has stopped may cost time, and no answer. */
     private static JsonNode patiently(Supplier<Answer> request) {
         AtomicReference<Answer> last = new AtomicReference<>();
-        eventually(() -> !Set.of(429, 503, 504).contains(last.updateAndGet(_ -> request.get()).status()));
+        eventually(() -> !Set.of(429, 503, 504)
+                .contains(last.updateAndGet(_ -> request.get()).status()));
         return last.get().ok();
     }
 }

@@ -32,6 +32,11 @@ public record ColumnFilter(
         return new ColumnFilter(fieldId, null, null, List.of(), true);
     }
 
+    /** Whether it lets only some listed values pass, or just one. */
+    public boolean namesValues() {
+        return !anyOf.isEmpty() || (lower != null && lower.equals(upper));
+    }
+
     /** Whether it is known that no row passes both. */
     public boolean excludes(ColumnFilter other) {
         return fieldId == other.fieldId && (rulesOut(other) || other.rulesOut(this));

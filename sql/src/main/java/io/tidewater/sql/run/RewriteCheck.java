@@ -13,10 +13,14 @@ import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Looks for the rows of an ERASE in files that are said to have none any more. */
 public record RewriteCheck(Engine engine, QueryReaders readers) {
-    /** It blocks, and does not trust the filters by which the rewrite skipped files. */
+    /**
+     * It blocks. Of the filters by which the rewrite skipped files it trusts only those that name keys, since without them the ERASE of one
+     * key would read the whole table. The statement found its rows through those too.
+     */
     public long countRowsLeft(TableDefinition table, Erasure erasure, Deadline deadline) {
         PositionRanges footprint = erasure.footprint().rows();
         if (footprint.isEmpty()) {
@@ -33,8 +37,11 @@ public record RewriteCheck(Engine engine, QueryReaders readers) {
                         .max()
                         .orElseThrow(),
                 List.of());
+        ErasureCondition stored = readers.catalog().conditionOf(erasure, deadline);
+        Stream<ColumnFilter> keys = stored.filters().stream()
+                .filter(filter -> filter.fieldId() == table.keyFieldId() && filter.namesValues());
         ErasureCondition condition =
-                readers.catalog().conditionOf(erasure, deadline).withFilters(List.of(within));
+                stored.withFilters(Stream.concat(keys, Stream.of(within)).toList());
         Cut cut = ConditionConverter.cutAt(
                 table, condition.boundary(), table.schema().version());
         return new ConditionMatches(
