@@ -114,7 +114,8 @@ final class LoadCommand extends Subcommand {
 
     @Option(
             names = "--again",
-            description = "Adds a file whole where the load would stop because the table has only some of its rows.")
+            description =
+                    "Adds a file whole where the load would stop because the table has rows of it, or has lost some.")
     private boolean again;
 
     @Option(names = "--allow-missing", description = "Goes on although the table lacks rows that were written.")

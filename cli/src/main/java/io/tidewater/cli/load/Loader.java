@@ -52,8 +52,12 @@ public final class Loader {
     private static final int FILES_AT_ONCE = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     private static final long MAX_KEPT_BYTES = 1L << 30;
 
-    /** A file with its producer's ID, and the one that it would have without its folders. */
-    private record Identity(FileVersion version, String plainId, String id) {
+    /**
+     * A file with its producer's ID, and the one that it would have without its folders.
+     *
+     * @param contentMarker a producer without batches, which every load of a file with this content and these folders opens
+     */
+    private record Identity(FileVersion version, String plainId, String id, String contentMarker) {
         /** A producer without batches, which every load of a file with this name and these folders opens. */
         String nameMarker() {
             Path file = version.path();
@@ -199,7 +203,9 @@ public final class Loader {
         List<String> folders = FolderRecords.foldersOf(file);
         CompletableFuture<String> plainId = inBackground(() -> producerId(file, List.of()));
         CompletableFuture<String> id = folders.isEmpty() ? plainId : inBackground(() -> producerId(file, folders));
-        Supplier<Identity> identity = () -> new Identity(version, plainId.join(), id.join());
+        CompletableFuture<String> marker =
+                inBackground(() -> "load-content-" + digestOfContent(file, digestOfFolders(folders)));
+        Supplier<Identity> identity = () -> new Identity(version, plainId.join(), id.join(), marker.join());
         try {
             ValidatedFile checked = checker.check(version, later);
             return new Passed(identity.get(), checked);
@@ -216,6 +222,7 @@ public final class Loader {
         // A second holder of a producer's ID would fence the first.
         Identity file = prepared.identity();
         finishThrough(other -> other.identity().plainId().equals(file.plainId())
+                || other.identity().contentMarker().equals(file.contentMarker())
                 || other.identity().nameMarker().equals(file.nameMarker()));
         sending.add(
                 switch (prepared) {
@@ -244,9 +251,14 @@ public final class Loader {
             } else if (removed.isPresent()) {
                 notes.add(guard.requireAllowed(checked.path(), removed.get()));
             } else if (producer.nextSequence() == 0) {
-                guard.requireNoRepeat(checked, passed.identity().nameMarker(), table);
+                guard.requireNoRepeat(
+                        checked,
+                        passed.identity().nameMarker(),
+                        passed.identity().contentMarker(),
+                        table);
             }
             table.producer(passed.identity().nameMarker()).close();
+            table.producer(passed.identity().contentMarker()).close();
         } catch (IOException | RuntimeException e) {
             sender.abandon();
             producer.close();
@@ -392,16 +404,24 @@ public final class Loader {
         }
     }
 
-    private static MessageDigest digestOfName(Path file, List<String> folders) {
+    private static MessageDigest digestOfFolders(List<String> folders) {
         MessageDigest digest = DigestUtils.getSha256Digest();
         folders.forEach(folder -> DigestUtils.updateDigest(digest, folder + "/"));
-        return DigestUtils.updateDigest(digest, file.getFileName().toString().replaceFirst("(?i)\\.gz$", "") + "/");
+        return digest;
+    }
+
+    private static MessageDigest digestOfName(Path file, List<String> folders) {
+        return DigestUtils.updateDigest(
+                digestOfFolders(folders), file.getFileName().toString().replaceFirst("(?i)\\.gz$", "") + "/");
     }
 
     static String producerId(Path file, List<String> folders) throws IOException {
-        MessageDigest digest = digestOfName(file, folders);
+        return "load-1-" + digestOfContent(file, digestOfName(file, folders));
+    }
+
+    private static String digestOfContent(Path file, MessageDigest begun) throws IOException {
         try (InputStream content = RecordReader.bytesOf(file)) {
-            return "load-1-" + HexFormat.of().formatHex(DigestUtils.digest(digest, content), 0, 16);
+            return HexFormat.of().formatHex(DigestUtils.digest(begun, content), 0, 16);
         }
     }
 }

@@ -54,14 +54,13 @@ public final class RepeatGuard {
         return loadsAgain;
     }
 
-    /** For a file of which nothing is written. Its marker's generation tells whether a load has met its name before. */
-    void requireNoRepeat(ValidatedFile file, String marker, Table table) throws IOException {
-        if (Deadline.awaitWithoutLimit(table.status(marker, StatusRequest.LATEST_SEQUENCE))
-                        .generation()
-                == 0) {
-            newNames.add(marker);
+    /** For a file of which nothing is written. The markers tell whether a load has met its name or its content before. */
+    void requireNoRepeat(ValidatedFile file, String nameMarker, String contentMarker, Table table) throws IOException {
+        if (!wasOpened(nameMarker, table)) {
+            newNames.add(nameMarker);
         }
-        if (loadsAgain || newNames.contains(marker) || isKeyed(table)) {
+        boolean isCopy = wasOpened(contentMarker, table);
+        if (loadsAgain || (newNames.contains(nameMarker) && !isCopy) || isKeyed(table)) {
             return;
         }
         String found;
@@ -75,8 +74,17 @@ public final class RepeatGuard {
             found = "this one's rows cannot be looked up (%s)".formatted(e.getMessage());
         }
         throw new IOException(
-                "%s: another file of this name was loaded before, and %s. Nothing was added. Put the new rows in a file of their own, or delete the earlier ones, or pass --again to add the whole file"
-                        .formatted(file.path(), found));
+                isCopy
+                        ? "%s: this file was loaded before under another name, and %s. Nothing of it was added. Leave it out, or pass --again to add it once more"
+                                .formatted(file.path(), found)
+                        : "%s: another file of this name was loaded before, and %s. Nothing was added. Put the new rows in a file of their own, or delete the earlier ones, or pass --again to add the whole file"
+                                .formatted(file.path(), found));
+    }
+
+    private static boolean wasOpened(String marker, Table table) {
+        return Deadline.awaitWithoutLimit(table.status(marker, StatusRequest.LATEST_SEQUENCE))
+                        .generation()
+                > 0;
     }
 
     /** Says what the table lacks of the file's first rows, which earlier runs wrote. */

@@ -304,6 +304,23 @@ class WholeFilesTest {
     }
 
     @Test
+    void aLoadedFileIsRecognisedUnderAnotherName() throws IOException {
+        cluster.sql("CREATE TABLE copies (id BIGINT)");
+        String first = write("march.csv", "id\n1\n2\n");
+        String copy = write("march (1).csv", "id\n1\n2\n");
+
+        assertThat(cluster.command("load", "copies", first, copy).err())
+                .contains("march (1).csv", "under another name", "2 of this one's rows already", "--again");
+        assertThat(cluster.command("load", "copies", copy).err()).contains("under another name");
+        assertThat(rowsOf("FROM copies ORDER BY 1")).isEqualTo("[[1],[2]]");
+
+        cluster.sql("DELETE FROM copies WHERE id < 3");
+        assertThat(cluster.command("load", "copies", copy).out()).contains("loaded 2 rows");
+        cluster.command("load", "copies", write("march (2).csv", "id\n1\n2\n"), "--again");
+        assertThat(rowsOf("FROM copies ORDER BY 1")).isEqualTo("[[1],[1],[2],[2]]");
+    }
+
+    @Test
     void aGrownFileIsRecognisedAfterItsTableWasAltered() throws IOException {
         cluster.sql("CREATE TABLE altered (id BIGINT, kw REAL)");
         String file = write("altered.csv", "id,kw,b\n1,0.1,x\n");
@@ -580,10 +597,10 @@ class WholeFilesTest {
 
     @Test
     void aTableIsMadeFromMoreFilesThanTheHeapHolds() throws Exception {
-        Path part = Path.of(parquet("part.parquet", "SELECT 1 AS id, repeat('x', 1000) AS pad FROM range(1100)"));
         List<String> parts = new ArrayList<>();
         for (int number = 0; number < 80; number++) {
-            parts.add(Files.copy(part, files.resolve(number + ".parquet")).toString());
+            parts.add(parquet(
+                    number + ".parquet", "SELECT " + number + " AS id, repeat('x', 1000) AS pad FROM range(1100)"));
         }
 
         createOnSmallHeap("parts", "--skip=pad", parts);
