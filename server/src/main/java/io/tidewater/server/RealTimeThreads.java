@@ -19,6 +19,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -34,7 +36,8 @@ import org.slf4j.LoggerFactory;
  * threads have it than there are cores. See {@code journal/priority-inversion.md}.
  *
  * <p>On a small machine they and the compiler also get larger shares of ordinary time. A cold node that is saturated would
- * otherwise compile so little that it stays cold. See {@code journal/small-machines.md}.
+ * otherwise compile so little that it stays cold. See {@code journal/small-machines.md}. The {@link LightThreads} among them get
+ * the largest share, since every read in the cluster waits for each leader's.
  */
 public final class RealTimeThreads {
     private static final Logger LOG = LoggerFactory.getLogger(RealTimeThreads.class);
@@ -64,6 +67,7 @@ public final class RealTimeThreads {
 
     private static final int COMPILER_NICENESS = -10;
     private static final int PROMPT_NICENESS = -5;
+    private static final int LIGHT_NICENESS = -19;
     private static final int PRIO_PROCESS = 0;
     private static final int SCHED_OTHER = 0;
     private static final int SCHED_RR = 2;
@@ -71,8 +75,37 @@ public final class RealTimeThreads {
     private static final int CALLING_THREAD = 0;
     private static final int WRITE_PRIORITY = 1;
 
-    private record Watched(Path thread, int rank, ThreadPriorityPolicy policy) {}
+    private record Times(long ranNanos, long queuedNanos, long atNanos) {
+        static Times of(Path thread) throws IOException {
+            String[] nanos = Files.readString(thread.resolve("schedstat")).split(" ", -1);
+            return new Times(Long.parseLong(nanos[0]), Long.parseLong(nanos[1]), System.nanoTime());
+        }
 
+        Sample sample() {
+            return new Sample(ranNanos + queuedNanos, atNanos);
+        }
+
+        double coresSince(Times earlier) {
+            return (double) (ranNanos - earlier.ranNanos) / (atNanos - earlier.atNanos);
+        }
+    }
+
+    private static final class Watched {
+        final Path thread;
+        final int rank;
+        final ThreadPriorityPolicy policy;
+        Times last;
+        boolean isLight;
+
+        Watched(Path thread, int rank, Semaphore places) throws IOException {
+            this.thread = thread;
+            this.rank = rank;
+            last = Times.of(thread);
+            policy = new ThreadPriorityPolicy(last.sample(), places);
+        }
+    }
+
+    private final int cores;
     private final Semaphore places;
     private final Map<Path, Watched> watched = new HashMap<>();
     private final MethodHandle setScheduler = Linker.nativeLinker()
@@ -86,6 +119,7 @@ public final class RealTimeThreads {
                     FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
 
     private RealTimeThreads(int cores) {
+        this.cores = cores;
         places = ThreadPriorityPolicy.placesFor(cores);
     }
 
@@ -114,10 +148,22 @@ public final class RealTimeThreads {
             long cpuNanos = system.getProcessCpuTime();
             LockSupport.parkNanos(REVIEW_NANOS);
             if (searching || system.getProcessCpuTime() - cpuNanos > QUIET_NANOS) {
-                watched.values().stream()
-                        .sorted(Comparator.comparingInt(Watched::rank).reversed())
-                        .toList()
-                        .forEach(each -> review(each.thread(), each.policy()));
+                reviewAll();
+            }
+        }
+    }
+
+    private void reviewAll() {
+        Map<Watched, Double> usedCores = new HashMap<>();
+        watched.values().stream()
+                .sorted(Comparator.comparingInt(each -> -each.rank))
+                .toList()
+                .forEach(each -> review(each).ifPresent(used -> usedCores.put(each, used)));
+        Set<Watched> light = LightThreads.of(usedCores, cores);
+        for (Watched each : usedCores.keySet()) {
+            if (each.isLight != light.contains(each)) {
+                each.isLight = !each.isLight;
+                favour(idOf(each.thread), each.isLight ? LIGHT_NICENESS : PROMPT_NICENESS);
             }
         }
     }
@@ -135,28 +181,33 @@ public final class RealTimeThreads {
             String name = watched.containsKey(thread) ? "" : Files.readString(thread.resolve("comm"));
             if (PROMPT.matcher(name).matches()) {
                 int rank = PREFERRED.indexOf(name.replaceFirst("[-\\d\\s]*$", ""));
-                watched.put(thread, new Watched(thread, rank, new ThreadPriorityPolicy(sample(thread), places)));
-                favour(idOf(thread), PROMPT_NICENESS);
+                watched.put(thread, new Watched(thread, rank, places));
+                favourAlone(idOf(thread), PROMPT_NICENESS);
             } else if (COMPILER.matcher(name).matches()
                     || WAITED_FOR.matcher(name).matches()) {
-                favour(idOf(thread), COMPILER_NICENESS);
+                favourAlone(idOf(thread), COMPILER_NICENESS);
             }
         } catch (IOException _) {
             // The thread has ended since it was listed.
         }
     }
 
-    private void review(Path thread, ThreadPriorityPolicy standing) {
+    /** Gives the cores that the thread has used since its last review, unless it has ended. */
+    private OptionalDouble review(Watched each) {
         try {
-            int threadId = idOf(thread);
-            switch (standing.review(sample(thread))) {
+            int threadId = idOf(each.thread);
+            Times earlier = each.last;
+            each.last = Times.of(each.thread);
+            switch (each.policy.review(each.last.sample())) {
                 case PROMOTE -> setPriority(threadId, WRITE_PRIORITY);
                 case DEMOTE -> setPriority(threadId, 0);
                 case KEEP -> {}
             }
+            return OptionalDouble.of(each.last.coresSince(earlier));
         } catch (IOException ended) {
-            standing.threadEnded();
-            watched.remove(thread);
+            each.policy.threadEnded();
+            watched.remove(each.thread);
+            return OptionalDouble.empty();
         }
     }
 
@@ -164,20 +215,26 @@ public final class RealTimeThreads {
         return Integer.parseInt(thread.getFileName().toString());
     }
 
+    /** The threads that this one starts will not inherit its niceness. */
+    private void favourAlone(int threadId, int niceness) {
+        if (isCrowded() && setPriority(threadId, 0)) {
+            favour(threadId, niceness);
+        }
+    }
+
+    private static boolean isCrowded() {
+        return Runtime.getRuntime().availableProcessors() <= MAX_CROWDED_CORES;
+    }
+
     /** A process without the right goes on as it is. */
     private void favour(int threadId, int niceness) {
-        if (Runtime.getRuntime().availableProcessors() <= MAX_CROWDED_CORES && setPriority(threadId, 0)) {
+        if (isCrowded()) {
             try {
                 int _ = (int) setNiceness.invokeExact(PRIO_PROCESS, threadId, niceness);
             } catch (Throwable e) {
                 throw new IllegalStateException("Cannot call setpriority", e);
             }
         }
-    }
-
-    private static Sample sample(Path thread) throws IOException {
-        String[] nanos = Files.readString(thread.resolve("schedstat")).split(" ", -1);
-        return new Sample(Long.parseLong(nanos[0]) + Long.parseLong(nanos[1]), System.nanoTime());
     }
 
     /** Priority 0 is the ordinary policy. Threads that this one starts do not inherit its priority. */
