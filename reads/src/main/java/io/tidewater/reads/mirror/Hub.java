@@ -61,8 +61,6 @@ final class Hub {
     /** After this a leader's followers are asked too. It follows each tick's median leader, since among many one is always slow. */
     private final HedgeDelay hedgeDelay = new HedgeDelay();
 
-    private final io.tidewater.spi.node.Latency leaderTime, followerTime, heldTime;
-    private final LongAdder unproved, leaderUnproved;
     private final LongAdder pulls;
     private final LongAdder followerAsks;
     private final LongAdder misses;
@@ -83,18 +81,12 @@ final class Hub {
         positions = sources.node().memory().newBudget(halfBytes, MAX_HELD_BYTES);
         entries = sources.node().memory().newSpare(halfBytes, MAX_HELD_BYTES).newLoan();
         Metrics metrics = sources.node().metrics();
-        leaderTime = metrics.latency("x_leader_seconds", "x");
-        followerTime = metrics.latency("x_follower_seconds", "x");
-        heldTime = metrics.latency("x_held_seconds", "x");
-        unproved = metrics.counter("x_follower_unproved_total", "x");
-        leaderUnproved = metrics.counter("x_leader_unproved_total", "x");
-        var served = metrics.latency("x_served_seconds", "x");
         pulls = metrics.counter("mirror_pulls_total", "Calls for new rows that this node made to replicas");
         followerAsks =
                 metrics.counter("mirror_follower_asks_total", "Questions put to a follower since its leader was late");
         misses = metrics.counter(
                 "mirror_hub_misses_total", "Parts of pulls for one mirror that a hub's buffer could not serve");
-        peers.serve(PullProtocol.PULL, (parts, _) -> { long t = System.nanoTime(); var f = own.pull(parts); if (parts.leader().equals(sources.node().nodeId())) { f.thenRun(() -> served.recordSince(t)); } return f; });
+        peers.serve(PullProtocol.PULL, (parts, _) -> own.pull(parts));
         peers.serve(PullProtocol.ASK, this::ask);
     }
 
@@ -130,7 +122,6 @@ final class Hub {
         CompletableFuture<Answer> reply = new CompletableFuture<>();
         feed.add(new HeldQuestion(question, asker, partitionCount, now, result -> {
             claim.close();
-            if (question.needsProof()) { heldTime.recordSince(now); }
             if (result.problem() == null) {
                 reply.complete(result.answer());
             } else {
@@ -209,7 +200,6 @@ final class Hub {
             }
         }
         pulls.increment();
-        long began = System.nanoTime();
         followerAsks.add(source.isLeader() ? 0 : 1);
         Parts parts = new Parts(source.leader(), all);
         boolean isSelf = source.node().equals(sources.node().nodeId());
@@ -223,8 +213,6 @@ final class Hub {
                                 onHeard.run();
                             }
                             onAnswer.run();
-                            (source.isLeader() ? leaderTime : followerTime).recordSince(began);
-                            if (failure != null || results.getFirst().answer() == null || results.getFirst().answer().proved().cardinality() < all.getFirst().span().after().length) { (source.isLeader() ? leaderUnproved : unproved).increment(); }
                             hear(
                                     requests,
                                     failure == null

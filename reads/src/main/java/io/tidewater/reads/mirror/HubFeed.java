@@ -218,8 +218,7 @@ final class HubFeed {
     private void judgeFollower(Request request, long nowNanos) {
         boolean hasFailed = resting.contains(request.source());
         if (hasFailed || nowNanos - request.madeNanos() >= SLOW_FOLLOWER_NANOS) {
- long rest = Trial.way() == 1 ? 100_000_000L : FOLLOWERS_REST_NANOS;
-            sparedUntilNanos.put(request.source().leader(), nowNanos + rest);
+            sparedUntilNanos.put(request.source().leader(), nowNanos + FOLLOWERS_REST_NANOS);
         }
         for (Item item : request.items()) {
             // The late leader would otherwise have to read for each of these alone.
@@ -230,7 +229,7 @@ final class HubFeed {
     }
 
     private boolean sparesFollowersOf(String leader, long nowNanos) {
-        return Trial.way() == 3 || areManyLate || sparedUntilNanos.getOrDefault(leader, nowNanos) - nowNanos > 0;
+        return areManyLate || sparedUntilNanos.getOrDefault(leader, nowNanos) - nowNanos > 0;
     }
 
     private void take(Request request, Item item, Answer answer, long nowNanos) {
@@ -329,7 +328,7 @@ final class HubFeed {
                         || !isBusy
                         || resting.contains(leader)
                         || silentNanos(leader, nowNanos) >= FROZEN_NANOS);
-        boolean mayGoApart = !source.isLeader() && !isBusy && Trial.way() != 2;
+        boolean mayGoApart = !source.isLeader() && !isBusy;
         long placesApart = mayGoApart
                 ? MAX_APART - held.stream().filter(one -> !one.apart.isEmpty()).count()
                 : 0;
