@@ -44,6 +44,9 @@ Each row has 11 or 12 intervals, with all three priorities. **On these machines,
 A leader needs 0.5 ms for a pull, and its answer is back after 4.7 on average. But 7% of answers take over 10 ms, 1.7% over 20 and 0.2% over 50, nearly all of it outside the node, in the hosts and tunnels. A follower needs 39 ms.
 So with a patience of 10 ms, nearly every round over 60 leaders asks some follower, whose answer comes later than the leader's would have, and the hubs' extra work slows the other calls.
 
+A fixed 80 ms would make every read wait that long for a paused leader, also in a quiet cluster. So `LeaderPatience` adds up to 30 ms to the patience, as much as keeps all but one call in 200 within it. A leader whose last call was late gets no extra, and does not raise it for the others.
+In the simulation, with a tenth of the calls up to 25 ms late, questions to followers fell from 349 to under 121 in 5 s, and the scenes with a frozen or slow leader keep their limits. This rule was not among those that ran above.
+
 ## Idle nodes
 
 A profile of three nodes without a role was mostly their merges, and otherwise flat. With `-XX:-ZProactive` on half of the nodes, collections of the old generation fell from 0.5% of a core to almost nothing. That would be about one core on 300 nodes, and was not taken, since idle heaps then fill up.

@@ -79,6 +79,7 @@ final class HubFeed {
 
     private final PullBuffer buffer;
     private final LedSets leaders = new LedSets();
+    private final LeaderPatience patience = new LeaderPatience();
     private final List<HeldQuestion> held = new ArrayList<>();
 
     /** A source has one request at a time, beside a few that overlap, which bounds what waits for a frozen node. */
@@ -154,6 +155,7 @@ final class HubFeed {
 
     /** The requests to send now. Followers are asked too once their leader has failed, or is later than this. */
     List<Request> due(List<Assignment> current, long nowNanos, long lateNanos) {
+        patience.setLeast(lateNanos);
         BitSet asked = new BitSet();
         BitSet open = new BitSet();
         for (HeldQuestion one : held) {
@@ -172,7 +174,7 @@ final class HubFeed {
                 request(own, led.partitions(), nowNanos, requests);
                 if (resting.contains(own)) {
                     askFollowers(led, current, nowNanos, lateNanos, requests);
-                } else if (waitedNanos(led, nowNanos) >= lateNanos) {
+                } else if (waitedNanos(led, nowNanos) >= patience.nanosFor(led.leader())) {
                     late.add(led);
                 }
             }
@@ -210,7 +212,9 @@ final class HubFeed {
                 resting.add(request.source());
             }
         }
-        if (!request.source().isLeader()) {
+        if (request.source().isLeader()) {
+            patience.note(request.source().leader(), nowNanos - request.madeNanos());
+        } else {
             judgeFollower(request, nowNanos);
         }
     }

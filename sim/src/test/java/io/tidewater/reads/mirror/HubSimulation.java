@@ -60,6 +60,11 @@ final class HubSimulation {
 
     int provedRounds;
     int pulls;
+    int followerAsks;
+
+    /** The share of calls to leaders that are up to 25 ms late. */
+    double jitteryShare;
+
     int ownParts;
     long longestRoundMillis;
 
@@ -177,6 +182,9 @@ final class HubSimulation {
 
     private int delayMillis(HubFeed.Source source) {
         if (source.isLeader()) {
+            if (jitteryShare > 0 && random.nextDouble() < jitteryShare) {
+                return random.nextInt(25);
+            }
             return source.node().equals("a") ? slowLeaderMillis : 0;
         }
         return vouchMillis;
@@ -236,6 +244,7 @@ final class HubSimulation {
             feed.reply(now, happens(50));
             for (HubFeed.Request request : feed.due(known, now, LATE)) {
                 pulls++;
+                followerAsks += request.source().isLeader() ? 0 : 1;
                 ownParts += (int) request.items().stream()
                         .filter(item -> item.only() != null)
                         .count();

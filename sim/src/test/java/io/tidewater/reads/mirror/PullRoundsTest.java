@@ -50,6 +50,22 @@ class PullRoundsTest {
     }
 
     @Test
+    void followersAreSeldomAskedWhereLeadersAreOftenALittleLate() {
+        HubSimulation simulation = new HubSimulation(1, 6, false);
+        simulation.vouchMillis = 30;
+        simulation.jitteryShare = 0.1;
+        int pulls = simulation.run(5_000).pulls;
+        int followerAsks = simulation.followerAsks;
+
+        simulation.run(5_000);
+
+        assertThat(simulation.followerAsks - followerAsks).isLessThan((simulation.pulls - pulls) / 25);
+        simulation.slowLeaderMillis = 2_000;
+        simulation.jitteryShare = 0;
+        assertThat(simulation.run(1_000).longestRoundMillis).isLessThan(90);
+    }
+
+    @Test
     void aMirrorThatReachesNoHubPullsForItself() {
         HubSimulation simulation = new HubSimulation(1, 1, false);
         simulation.frozen.addAll(HubSimulation.HUBS);
