@@ -384,6 +384,23 @@ class TableMaintenanceTest {
     }
 
     @Test
+    void garbageGoesAlthoughNoCommitterLastsAsLongAsTheSnapshots() {
+        start(Tables.readings(3), "catalog.snapshot_retention", "2s");
+        writeFiles(2);
+        Set<String> early = new HashSet<>(cluster.store.keys(ObjectKeys.table(Tables.ID)));
+        early.removeIf(key -> !key.endsWith(".metadata.json") && !ObjectKeys.isDataFile(key));
+        AtomicInteger terms = new AtomicInteger();
+        await("the first files and their metadata are gone", () -> {
+            cluster.setCommitter(terms.incrementAndGet() % 3);
+            cluster.publish();
+            writeFiles(1);
+            awaitSweeps();
+            return cluster.store.keys(ObjectKeys.table(Tables.ID)).stream().noneMatch(early::contains);
+        });
+        cluster.assertAllDurable();
+    }
+
+    @Test
     void aNewCommitterDeletesWhatTheOldOneLeft() {
         start(Tables.readings(3), "gc.grace", "300ms");
         writeFiles(12);

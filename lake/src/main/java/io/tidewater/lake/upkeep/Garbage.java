@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  */
 public final class Garbage {
     /** Beyond this, objects are left for a sweep to find again. */
-    private static final int MAX_OBJECTS = 500_000;
+    static final int MAX_OBJECTS = 500_000;
 
     /** The versions from {@code first} to {@code last}, inclusive. */
     public record Versions(long first, long last) {

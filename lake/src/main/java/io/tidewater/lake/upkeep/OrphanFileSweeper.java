@@ -107,16 +107,20 @@ final class OrphanFileSweeper implements AutoCloseable {
     private Set<String> sweep(KnownVersion version, Set<String> ofDefinition) {
         Root root = version.root();
         Set<String> unnamed = new HashSet<>();
+        Set<String> condemned = new HashSet<>();
         forEachUnnamed(duty, version, ofDefinition::add, key -> {
             if (garbage.contains(key)) {
                 return;
             }
             if (Garbage.isCondemned(key, root)) {
-                garbage.addFound(key, root);
+                if (condemned.size() < Garbage.MAX_OBJECTS) {
+                    condemned.add(key);
+                }
             } else if (unnamed.size() < MAX_SUSPECTS) {
                 unnamed.add(key);
             }
         });
+        KeptSnapshots.addFound(duty, version, condemned, garbage);
         return unnamed;
     }
 
