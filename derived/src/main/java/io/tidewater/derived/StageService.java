@@ -6,6 +6,7 @@ import io.tidewater.core.wire.Empty;
 import io.tidewater.derived.build.Derivation;
 import io.tidewater.derived.build.Handoff;
 import io.tidewater.derived.build.PieceMaintenance;
+import io.tidewater.derived.build.SliceFolder;
 import io.tidewater.derived.build.SliceMaker;
 import io.tidewater.derived.build.SurvivalChecker;
 import io.tidewater.derived.node.StageDependencies;
@@ -137,6 +138,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
                 Handoff.ASK,
                 (inquiry, _) -> CompletableFuture.completedFuture(new Handoff.Answer(
                         require(inquiry.stage()).state().giveHandoff(inquiry.epochs(), inquiry.asker()))));
+        peers.serve(SliceFolder.FOLD, (job, _) -> require(job.stage()).fold(job));
         peers.serve(SliceMaker.MAKE, (job, _) -> require(job.stage()).make(job));
         peers.serve(SurvivalChecker.ASK, (question, _) -> SurvivalChecker.answer(question, parts));
         new PieceServer(parts, this::require, shared.saved(), workers).serve();
@@ -279,13 +281,13 @@ public final class StageService implements DerivedStages, AutoCloseable {
                     .flatMap(table -> table.stages.values().stream())
                     .toList();
         }
-        files.update(
+        boolean isComplete = files.update(
                 stages.stream().map(Derivation::id).toList(),
                 stages.stream()
                         .filter(stage -> stage.state().isLoaded())
                         .collect(Collectors.toMap(
                                 Derivation::id, stage -> stage.state().manifest())));
-        return Task.SLEEP;
+        return isComplete ? Task.SLEEP : COPY_MILLIS;
     }
 
     /** One node sweeps: after a drop, and when it takes the duty over, since its predecessor may not have finished. */

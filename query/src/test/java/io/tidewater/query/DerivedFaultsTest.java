@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -63,7 +64,8 @@ class DerivedFaultsTest {
         random = new Random(seed);
         long retentionMillis = seed % 2 == 0 ? Duration.ofDays(20).toMillis() : 0;
         var definition = Readings.table(1, retentionMillis, VIEWS, List.of(Readings.INDEX));
-        try (StageCluster started = new StageCluster(directory, definition, new ForgetfulStore())) {
+        try (StageCluster started =
+                new StageCluster(directory, definition, new ForgetfulStore(), Map.of("view.fold_interval", "3s"))) {
             cluster = started;
             table = cluster.table;
             for (int step = 0; step < STEPS; step++) {

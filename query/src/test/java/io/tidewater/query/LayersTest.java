@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.derived.search.IndexKind;
 import io.tidewater.derived.store.Layer;
+import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.view.ViewKind;
 import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.TableDefinition;
@@ -13,8 +15,10 @@ import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -46,8 +50,15 @@ class LayersTest {
     }
 
     private void start(long retentionMillis) {
+        start(retentionMillis, "1h");
+    }
+
+    private void start(long retentionMillis, String foldInterval) {
         cluster = new StageCluster(
-                directory, Readings.table(1, retentionMillis, List.of(), List.of()), new MemoryObjectStore());
+                directory,
+                Readings.table(1, retentionMillis, List.of(), List.of()),
+                new MemoryObjectStore(),
+                Map.of("view.fold_interval", foldInterval));
         table = cluster.table;
     }
 
@@ -63,6 +74,21 @@ class LayersTest {
         table.seal();
         table.seal();
         return batches * BATCH_ROWS;
+    }
+
+    /** The same number of rows in each of some days that are over a month apart, from every partition. Nearly each is a group of its own. */
+    private int writeMonths(int months, int rowsEach) {
+        int partitions = table.definition().partitionCount();
+        for (int partition = 0; partition < partitions; partition++) {
+            BatchBuilder batch = new BatchBuilder(Readings.COLUMNS);
+            for (int row = 0; row < months * rowsEach; row++) {
+                LocalDateTime time =
+                        Readings.NOW.minusDays(40L * (1 + row % months)).minusMinutes(random.nextInt(600));
+                batch.addRow(time, random.nextInt(1_000), 1L, pick(Readings.SEARCHES));
+            }
+            table.write(partition, batch.buildForWrite());
+        }
+        return partitions * months * rowsEach;
     }
 
     private void write() {
@@ -108,7 +134,9 @@ class LayersTest {
     @Test
     void aLostPieceCostsOnlyItsDays() {
         start(0);
-        int rows = writeHistory(60);
+        int rows = writeMonths(20, 100);
+        table.seal();
+        table.seal();
         table.compact();
         define(List.of(), List.of(Readings.INDEX));
         cluster.awaitCaughtUp(Readings.INDEX.id());
@@ -130,6 +158,34 @@ class LayersTest {
         cluster.awaitSaved(INDEX_STORAGE);
         assertThat(table.backfilledRows.get()).isBetween(1L, rows / 10L);
         checkSearch("NOT absent", table.cut());
+    }
+
+    @Test
+    void allLeadersPiecesAndLateRowsEndUpAsOnePieceForEachDay() {
+        start(0, "300ms");
+        define(List.of(Readings.PER_MINUTE, Readings.TOTAL), List.of(Readings.INDEX));
+        List<Cut> earlier = new ArrayList<>();
+        for (int round = 0; round < 3; round++) {
+            writeMonths(3, 300);
+            earlier.add(table.cut());
+            cluster.awaitSaved(MINUTES_STORAGE, INDEX_STORAGE);
+        }
+
+        for (long storageId : List.of(MINUTES_STORAGE, INDEX_STORAGE)) {
+            StageCluster.await("each layer has one piece for each day", () -> {
+                Manifest manifest = cluster.manifest(storageId);
+                return manifest.pieces().size() < 2
+                        && manifest.allLayers().stream()
+                                .flatMap(layer -> layer.slices().stream())
+                                .allMatch(slice -> slice.pieces().size() == 1
+                                        && slice.days().first() == slice.days().last());
+            });
+        }
+        assertThat(table.backfilledRows).hasValue(0);
+        check(Readings.PER_MINUTE, table.cut());
+        check(Readings.TOTAL, table.cut());
+        assertThat(table.queriedRows).hasValue(0);
+        earlier.forEach(cut -> check(Readings.PER_MINUTE, cut));
     }
 
     @Test
@@ -162,7 +218,7 @@ class LayersTest {
     @MethodSource("seeds")
     void answersAreExactAtOldAndNewCutsWhileLayersAreMadeAndFolded(long seed) {
         random = new Random(seed);
-        start(seed % 2 == 0 ? Duration.ofDays(20).toMillis() : 0);
+        start(seed % 2 == 0 ? Duration.ofDays(20).toMillis() : 0, "400ms");
         writeHistory(30);
         table.compact();
         List<ViewDefinition> views = VIEWS;

@@ -16,6 +16,7 @@ import io.tidewater.sql.plan.ViewCompiler;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,9 +38,16 @@ final class StageCluster implements AutoCloseable {
 
     private final Path directory;
     private final Map<String, Node> nodes = new TreeMap<>();
+    private final Map<String, String> settings = new HashMap<>(SETTINGS);
     private int runs;
 
     StageCluster(Path directory, TableDefinition definition, MemoryObjectStore store) {
+        this(directory, definition, store, Map.of());
+    }
+
+    StageCluster(
+            Path directory, TableDefinition definition, MemoryObjectStore store, Map<String, String> moreSettings) {
+        settings.putAll(moreSettings);
         this.directory = directory;
         this.store = store;
         this.table = new TableModel(definition, NODES);
@@ -57,7 +65,7 @@ final class StageCluster implements AutoCloseable {
     /** With an empty disk. */
     void start(String id) {
         Path home = directory.resolve(id);
-        LoopbackNode loopback = new LoopbackNode(id, home, SETTINGS);
+        LoopbackNode loopback = new LoopbackNode(id, home, settings);
         DuckEngine engine = new DuckEngine(loopback.context());
         ViewCompiler compiler = new ViewCompiler(engine);
         FolderCache cache = new FolderCache(home.resolve("cache-" + ++runs), store);

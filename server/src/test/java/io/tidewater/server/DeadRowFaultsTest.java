@@ -115,6 +115,24 @@ class DeadRowFaultsTest {
     }
 
     @Test
+    void aViewsReadOfOtherTimesDoesNotMeetADeletedRowOnWhichItFails() throws Exception {
+        client.query("CREATE TABLE noted (ts TIMESTAMP, note TEXT) WITH (partitions = 1, time = ts)");
+        client.query(
+                "CREATE MATERIALIZED VIEW by_note AS SELECT date_trunc('minute', ts) AS minute,"
+                        + " CAST(note AS INTEGER) AS number, count(*) AS n FROM noted WHERE CAST(note AS INTEGER) > 0 GROUP BY 1, 2");
+        client.query(
+                "INSERT INTO noted VALUES ('2026-01-01 10:00', '1'), ('2026-01-01 09:00', 'x'), ('2026-01-01 10:00', '2')");
+        client.query("DELETE FROM noted WHERE note = 'x'");
+        String count = "SELECT sum(n)::BIGINT FROM by_note WHERE minute >= '2026-01-01 10:00'";
+
+        assertThat(valueOf(count)).isEqualTo(2L);
+        client.query("INSERT INTO noted VALUES ('2026-01-01 10:05', '3')");
+        client.query("DELETE FROM noted WHERE note = '3'");
+        await("durable", "noted");
+        assertThat(valueOf(count)).isEqualTo(2L);
+    }
+
+    @Test
     void aViewPassesManyDeadRowsInOneGo() throws Exception {
         client.query("CREATE TABLE spoiled (wh INTEGER) WITH (partitions = 1)");
         client.query("INSERT INTO spoiled SELECT [2147483647 - range, 2, 1][range % 3 + 1] FROM range(1500)");

@@ -19,20 +19,16 @@ import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.task.Task;
-import io.tidewater.spi.task.Threads;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -51,12 +47,6 @@ final class Backfill implements Task.Step {
     private static final int SMALLEST_JOB_DIVISOR = 16;
 
     private static final long CATALOG_MILLIS = 20_000;
-    private static final long RETRY_MILLIS = 500;
-    private static final int MAX_DOUBLINGS = 11;
-
-    private record Place(long layerId, Days days) {}
-
-    private record Failure(String message, int count, Deadline retryAt) {}
 
     private final StageId id;
     private final PieceKind kind;
@@ -64,21 +54,16 @@ final class Backfill implements Task.Step {
     private final PieceMaker maker;
     private final Derivation stage;
     private final SliceWorkers workers;
-    private final Threads waiting;
+    private final SliceRuns runs;
 
-    /** The slices under way, with the version in their pieces' keys. */
-    private final Map<Place, Long> begun = new ConcurrentHashMap<>();
-
-    private final Map<Place, Failure> failures = new ConcurrentHashMap<>();
-
-    Backfill(Derivation stage, PieceMaker maker, PieceMaintenance.Shared shared, SliceWorkers workers) {
+    Backfill(Derivation stage, PieceMaker maker, StageDependencies parts, SliceWorkers workers, SliceRuns runs) {
         this.id = stage.id();
         this.kind = stage.kind();
-        this.parts = shared.parts();
+        this.parts = parts;
         this.maker = maker;
         this.stage = stage;
         this.workers = workers;
-        this.waiting = shared.workers().waiting;
+        this.runs = runs;
     }
 
     /** For users: how far the layers that wait have got, or empty if none does. */
@@ -102,36 +87,23 @@ final class Backfill implements Task.Step {
         return day == Days.NO_TIME ? done : done + ", now at " + LocalDate.ofEpochDay(day);
     }
 
-    /** Why a slice could not be made on this node, or empty. */
-    String failure() {
-        return failures.values().stream().map(Failure::message).findAny().orElse("");
-    }
-
-    /** The lowest version in the key of a piece that may yet be entered. */
-    long oldestKeyVersion() {
-        return begun.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
-    }
-
     @Override
     public long run() {
         if (!stage.isCommitter() || !stage.state().isLoaded()) {
-            failures.clear();
+            runs.forgetFailures();
             return Task.SLEEP;
         }
         takeInEdits();
         Manifest manifest = stage.state().manifest();
-        Map<Place, Runnable> work = new HashMap<>();
-        for (Layer layer : manifest.allLayers()) {
-            layer.slices().stream()
-                    .filter(Slice::waits)
-                    .forEach(slice -> work.put(placeOf(layer, slice), () -> begin(layer, slice, manifest.version())));
+        for (Layer layer : manifest.allLayers().reversed()) {
+            for (Slice slice : layer.slices().reversed()) {
+                if (slice.waits() && runs.isFree(layer, slice)) {
+                    runs.run(layer, slice, keyVersion -> begin(layer, slice, keyVersion));
+                    return 0;
+                }
+            }
         }
-        failures.keySet().retainAll(work.keySet());
-        Optional<Place> next = work.keySet().stream()
-                .filter(place -> !begun.containsKey(place) && isDue(place))
-                .max(Comparator.comparingLong(Place::layerId).thenComparingInt(place -> place.days.last()));
-        next.map(work::get).ifPresent(Runnable::run);
-        return next.isPresent() ? 0 : failures.isEmpty() ? Task.SLEEP : RETRY_MILLIS;
+        return runs.retryMillis(manifest);
     }
 
     /** The rows of edits lie in a partition that nobody leads. While one layer of them is being made, the next gathers. */
@@ -149,42 +121,18 @@ final class Backfill implements Task.Step {
         }
     }
 
-    private boolean isDue(Place place) {
-        Failure failure = failures.get(place);
-        return failure == null || failure.retryAt.hasPassed();
-    }
-
     /** It returns once all of the slice's jobs have begun, so the nodes go on to the next slice as they finish. */
-    private void begin(Layer layer, Slice slice, long keyVersion) {
+    private CompletableFuture<Edit> begin(Layer layer, Slice slice, long keyVersion) {
         TableVersion version = pin(layer.ranges());
-        Place place = placeOf(layer, slice);
-        CompletableFuture<Edit> edit;
-        begun.put(place, keyVersion);
         try {
-            edit = slice.state() == Slice.State.UNPLANNED
+            CompletableFuture<Edit> edit = slice.state() == Slice.State.UNPLANNED
                     ? CompletableFuture.completedFuture(plan(layer, slice, version))
                     : make(layer, slice, version, keyVersion);
+            return edit.whenComplete((_, _) -> version.close());
         } catch (RuntimeException | Error e) {
-            edit = CompletableFuture.failedFuture(e);
+            version.close();
+            throw e;
         }
-        edit.whenComplete((_, _) -> version.close())
-                .thenAcceptAsync(stage::commit, waiting)
-                .whenComplete((_, failure) -> end(place, failure));
-    }
-
-    private void end(Place place, @Nullable Throwable failure) {
-        if (failure != null) {
-            TidewaterException cause = TidewaterException.from(failure);
-            Failure last = failures.get(place);
-            int count = last == null ? 1 : last.count + 1;
-            // Running out of memory ends the engine's process, and with it other statements.
-            int doublings = cause.code().isTransient() ? Math.min(count, 3) : Math.min(count + 4, MAX_DOUBLINGS);
-            String message =
-                    String.valueOf(cause.getMessage()).lines().findFirst().orElse("");
-            failures.put(place, new Failure(message, count, Deadline.afterMillis(RETRY_MILLIS << doublings)));
-        }
-        begun.remove(place);
-        stage.layersChanged();
     }
 
     private Edit plan(Layer layer, Slice slice, TableVersion version) {
@@ -283,9 +231,5 @@ final class Backfill implements Task.Step {
         }
         version.close();
         throw new TidewaterException(ErrorCode.UNAVAILABLE, "This node has not yet heard of the table's newest files");
-    }
-
-    private static Place placeOf(Layer layer, Slice slice) {
-        return new Place(layer.id(), slice.days());
     }
 }

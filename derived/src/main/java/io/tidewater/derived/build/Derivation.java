@@ -14,6 +14,7 @@ import io.tidewater.derived.store.Layer;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.ManifestStore;
 import io.tidewater.derived.store.PieceCollector;
+import io.tidewater.derived.store.SavedPieces;
 import io.tidewater.derived.store.StageId;
 import io.tidewater.derived.store.StageObjects;
 import io.tidewater.scan.task.FallbackBudget;
@@ -71,7 +72,9 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private final Runnable onSaved;
     private final CatchUp catchUp;
     private final PieceMaintenance maintenance;
-    private final Backfill backfill;
+    private final SliceRuns runs;
+    private final SliceFolder sliceFolder;
+    private final SavedPieces saved;
     private final SliceMaker sliceMaker;
     private final LongAdder catchUps;
     private final LongAdder waits;
@@ -93,6 +96,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private final Task merging;
     private final Task collecting;
     private final Task backfilling;
+    private final Task folding;
     private final Threads slicing;
 
     private volatile boolean isCommitter;
@@ -139,13 +143,18 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         this.maintenance = new PieceMaintenance(id, kind, shared, state, maker, history, this::commit);
         this.slicing = workers.slicing;
         this.sliceMaker = new SliceMaker(kind, maker, shared, () -> isClosed);
-        this.backfill = new Backfill(this, maker, shared, new SliceWorkers(parts, workers));
+        this.sliceFolder = new SliceFolder(
+                this, maker, maintenance, sliceMaker, parts.node().background().pacer());
+        this.saved = shared.saved();
+        this.runs = new SliceRuns(this, workers.waiting);
+        SliceWorkers sliceWorkers = new SliceWorkers(parts, workers);
         PieceCollector collector = new PieceCollector(
                 id,
                 new StageObjects(parts.store()),
                 state::manifest,
                 this::commit,
-                backfill::oldestKeyVersion,
+                manifests::pageKeys,
+                runs::oldestKeyVersion,
                 deleteAfterMillis);
 
         this.name = binding.stageName();
@@ -165,7 +174,12 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         this.marking = task("Marking a step of", workers.marking, this::mark).atMostEvery(stepMillis);
         this.following = task("Updating", workers.following, live);
         this.catchingUp = task("Backfilling", workers.backfilling, this::fillGaps);
-        this.backfilling = task("Making the history of", workers.waiting, backfill);
+        this.backfilling =
+                task("Making the history of", workers.waiting, new Backfill(this, maker, parts, sliceWorkers, runs));
+        this.folding = task(
+                "Folding the history of",
+                workers.waiting,
+                new Folding(this, maker, history, parts, sliceWorkers, runs));
         this.shortening = task("Merging new pieces of", workers.shortening, maintenance::shortenChain)
                 .atMostEvery(upkeepMillis);
         this.saving = task("Saving", workers.waiting, this::save).atMostEvery(upkeepMillis);
@@ -204,8 +218,17 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         return slicing.supply(() -> sliceMaker.make(job));
     }
 
+    public CompletableFuture<SliceFolder.Folded> fold(SliceFolder.Job job) {
+        return slicing.supply(() -> sliceFolder.fold(job));
+    }
+
     void layersChanged() {
-        backfilling.wake();
+        if (isCommitter) {
+            backfilling.wake();
+            folding.wake();
+        } else {
+            runs.forgetFailures();
+        }
     }
 
     public TableDefinition table() {
@@ -363,7 +386,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
                         state.isLoaded() ? "" : ("Loading its saved pieces. " + loading.error()).strip(),
                         following.error(),
                         Backfill.progressOf(manifest),
-                        backfill.failure(),
+                        runs.failure(),
                         backfilling.error(),
                         catchUp.reason(),
                         catchingUp.error(),
@@ -375,7 +398,9 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     }
 
     void learn(Manifest manifest) {
+        Manifest before = state.manifest();
         if (state.learn(manifest)) {
+            manifest.replacedInLayersOf(before).forEach(saved::retire);
             merging.wake();
             layersChanged();
             if (!manifest.awaited().isEmpty()) {
@@ -513,6 +538,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         isClosed = true;
         List.of(
                         backfilling,
+                        folding,
                         loading,
                         refreshing,
                         handoffPolling,

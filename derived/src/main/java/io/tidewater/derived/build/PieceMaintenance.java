@@ -281,20 +281,11 @@ public final class PieceMaintenance {
         List<Piece> pieces = new ArrayList<>();
         try {
             for (Manifest.Entry input : inputs) {
-                try {
-                    pieces.add(saved.open(input, PieceMaker.workDeadline()));
-                } catch (TidewaterException e) {
-                    if (e.code() != ErrorCode.NOT_FOUND) {
-                        throw e;
-                    }
-                    // Whether it was lost or another node replaced it, the manifest that comes back no longer names it.
-                    commit.accept(new Edit.Lose(input.key()));
+                Piece piece = openOrLose(input);
+                if (piece == null) {
                     return;
                 }
-                if (isOfAnotherHistory(pieces.getLast())) {
-                    commit.accept(new Edit.Lose(input.key()));
-                    return;
-                }
+                pieces.add(piece);
             }
             try (Piece merged = mergeOn(workers.merging, pieces, floorMicros)) {
                 replace(inputs, upload(merged), merged.floorMicros());
@@ -302,6 +293,28 @@ public final class PieceMaintenance {
         } finally {
             pieces.forEach(Piece::close);
         }
+    }
+
+    /** Null if it cannot be used. Whether it was lost or another node replaced it, the manifest then no longer names it. */
+    @Nullable
+    Piece openOrLose(Manifest.Entry entry) {
+        Piece piece = null;
+        try {
+            piece = saved.open(entry, PieceMaker.workDeadline());
+            if (!isOfAnotherHistory(piece)) {
+                return piece.retain();
+            }
+        } catch (TidewaterException e) {
+            if (e.code() != ErrorCode.NOT_FOUND) {
+                throw e;
+            }
+        } finally {
+            if (piece != null) {
+                piece.close();
+            }
+        }
+        commit.accept(new Edit.Lose(entry.key()));
+        return null;
     }
 
     /** Whether it was made after a DROP COLUMN that the table lacks, as an old copy does, and not one that is on its way here. */

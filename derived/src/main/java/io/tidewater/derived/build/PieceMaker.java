@@ -12,6 +12,7 @@ import io.tidewater.derived.piece.PieceExpiry;
 import io.tidewater.derived.piece.PieceKind;
 import io.tidewater.derived.piece.PieceWriter;
 import io.tidewater.derived.piece.SlabAllocator;
+import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.table.TableDefinition;
@@ -28,7 +29,7 @@ public final class PieceMaker {
     private static final int MAX_GROWTH = 4;
 
     /** Every read carries them. A merge that would have more is left uncomputed as a whole. */
-    private static final int MAX_UNCOMPUTED_RANGES = 1_024;
+    static final int MAX_UNCOMPUTED_RANGES = 1_024;
 
     private final long tableId;
     private final PieceKind kind;
@@ -101,12 +102,31 @@ public final class PieceMaker {
 
     /** @param floorMicros rows below it may be left out; {@link Floors#NO_TIME} keeps all */
     Piece merge(List<Piece> pieces, long floorMicros, boolean isForStore) throws IOException {
+        PositionRanges ranges = pieces.stream().map(Piece::ranges).reduce(PositionRanges.EMPTY, PositionRanges::plus);
+        return merge(pieces, ranges, floorMicros, isForStore);
+    }
+
+    /** A piece for the store, of some of the rows of others. */
+    Piece part(List<Piece> pieces, BatchStream rows, PositionRanges ranges, TableDefinition table) throws IOException {
+        pieces.forEach(piece -> PieceKind.requireKnownField(piece.lastFieldId(), table));
+        try (PieceWriter out = writer(table, true)) {
+            kind.copy(rows, table, out, workDeadline());
+            pieces.forEach(piece -> piece.checkAgainAfter(0));
+            long floorMicros =
+                    pieces.stream().mapToLong(Piece::floorMicros).max().orElseThrow();
+            Piece piece = out.finish(ranges, floorMicros, table.schema().lastFieldId());
+            mergedBytes.add(piece.sizeBytes());
+            return piece;
+        }
+    }
+
+    /** @param ranges for the new piece's footer. Those of a slice's pieces overlap */
+    Piece merge(List<Piece> pieces, PositionRanges ranges, long floorMicros, boolean isForStore) throws IOException {
         TableDefinition table = table();
-        PositionRanges ranges = PositionRanges.EMPTY;
         PositionRanges uncomputed = PositionRanges.EMPTY;
         long highestFloor = floorMicros;
         for (Piece piece : pieces) {
-            ranges = ranges.plus(piece.ranges());
+
             uncomputed = uncomputed.plus(piece.uncomputed());
             highestFloor = Math.max(highestFloor, piece.floorMicros());
             PieceKind.requireKnownField(piece.lastFieldId(), table);

@@ -130,10 +130,14 @@ public final class SliceMaker {
     }
 
     private Manifest.Entry upload(Piece piece, Job job) throws IOException {
+        return upload(piece, job.stage.newPieceKey(job.keyVersion));
+    }
+
+    Manifest.Entry upload(Piece piece, String key) throws IOException {
         if (isClosed.getAsBoolean()) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "The view or index has been dropped or replaced");
         }
-        return saved.upload(piece, job.stage.newPieceKey(job.keyVersion));
+        return saved.upload(piece, key);
     }
 
     private BatchStream read(Job job, TableDefinition table, PositionRanges ranges, List<Column> wanted) {

@@ -22,7 +22,12 @@ public final class StageSettings {
             "64GiB",
             "How much of the file cache the saved pieces of views and search indexes may hold open between queries. It is at most half of the cache.");
 
-    public static final List<Setting<?>> ALL = List.of(STEP, SAVE_INTERVAL, DELETE_AFTER, OPEN_BYTES);
+    public static final Setting<Long> FOLD_INTERVAL = Setting.millis(
+            "view.fold_interval",
+            "1h",
+            "How often the pieces that all nodes have saved of a view or search index are folded into pieces by day.");
+
+    public static final List<Setting<?>> ALL = List.of(STEP, SAVE_INTERVAL, FOLD_INTERVAL, DELETE_AFTER, OPEN_BYTES);
 
     private StageSettings() {}
 }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -138,6 +139,17 @@ public final class Piece implements AutoCloseable {
 
     BlockBounds blockBounds() {
         return blockBounds;
+    }
+
+    /** The numbers of the blocks that a {@link PieceScan} with this filter may read. */
+    public BitSet blocksFor(RangeFilter filter) {
+        BitSet numbers = new BitSet();
+        for (int block = blockBounds.next(0, filter);
+                block < blocks().size();
+                block = blockBounds.next(block + 1, filter)) {
+            numbers.set(block);
+        }
+        return numbers;
     }
 
     public long sizeBytes() {

@@ -11,6 +11,8 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,6 +92,17 @@ public final class PieceFile implements Piece.Body {
         } catch (IOException | RuntimeException e) {
             free.run();
             throw e instanceof IOException failure ? new UncheckedIOException(failure) : TidewaterException.from(e);
+        }
+    }
+
+    /** How many of a file's last bytes {@link #map} reads, going by its trailer, which is not checked here. */
+    public static long footerBytes(Path file) {
+        try (FileChannel channel = FileChannel.open(file)) {
+            ByteBuffer length = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+            channel.read(length, Math.max(0, channel.size() - TRAILER_BYTES));
+            return Integer.toUnsignedLong(length.getInt(0)) + TRAILER_BYTES;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -5,6 +5,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
+import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.node.MemoryPool;
@@ -70,6 +71,16 @@ public interface PieceKind {
     /** The column of a piece by which its rows expire, if there is one. */
     @Nullable
     Column timeColumn(TableDefinition table);
+
+    /** The column of a piece whose day is that of the table's rows behind each value, if there is one. */
+    default @Nullable Column dayColumn(TableDefinition table) {
+        return timeColumn(table);
+    }
+
+    /** Writes a piece of some rows that were taken from pieces, in their order. For a view, they are of one piece. */
+    default void copy(BatchStream rows, TableDefinition table, PieceWriter out, Deadline deadline) throws IOException {
+        build(new Input.Stream(rows), table, out, deadline);
+    }
 
     void build(Input rows, TableDefinition table, PieceWriter out, Deadline deadline) throws IOException;
 

@@ -193,7 +193,7 @@ public final class PieceWriter implements AutoCloseable {
         return PieceFile.map(new CheckedFile(file, out.position, out.checksums.toArray()), footer, () -> delete(file));
     }
 
-    private void endBlock() {
+    public void endBlock() {
         if (block.rowCount() > 0) {
             writeBlock(block.build());
         }

@@ -28,7 +28,7 @@ record LayerCover(List<Manifest.Entry> pieces, List<Unmade> unmade) {
                 cover.add(layer, layer.ranges(), filter);
             } else {
                 PositionRanges ranges = layer.ranges().intersect(within);
-                if (divisible && !ranges.isEmpty()) {
+                if ((divisible || layer.gathered()) && !ranges.isEmpty()) {
                     cover.add(layer, ranges, filter);
                 } else if (!ranges.isEmpty()) {
                     cover.addAsRows(layer, ranges, filter);

@@ -40,6 +40,9 @@ final class PieceCursor implements AutoCloseable {
     /** A coordinator that has missed more of this node's saves than these plans again. */
     private static final int MAX_MISSED_SAVES = 3;
 
+    /** Once a read has had to fetch, so many of its next pieces are fetched side by side. */
+    private static final int PREFETCHED_PIECES = 24;
+
     private final Derivation stage;
     private final StageDependencies parts;
     private final SavedPieces saved;
@@ -62,6 +65,7 @@ final class PieceCursor implements AutoCloseable {
     private final Deque<TailCover.Part> unsaved = new ArrayDeque<>();
     private int hotLastFieldId;
     private int savedDone;
+    private int prefetchedUntil;
     private PositionRanges uncovered = PositionRanges.EMPTY;
     private @Nullable Piece openSaved;
     private @Nullable PieceScan scan;
@@ -187,9 +191,20 @@ final class PieceCursor implements AutoCloseable {
         return false;
     }
 
+    private void prefetch() {
+        int end = divisible ? 0 : Math.min(share.saved().size(), savedDone + 1 + PREFETCHED_PIECES);
+        for (prefetchedUntil = Math.max(prefetchedUntil, savedDone + 1); prefetchedUntil < end; prefetchedUntil++) {
+            saved.prefetch(share.saved().get(prefetchedUntil), copier.rangeFilter, deadline);
+        }
+    }
+
     private Piece open(Manifest.Entry entry) {
         try {
-            return saved.open(entry, deadline, beforeWaiting);
+            // A search needs all sections, and cannot tell its blocks before it has read those.
+            return saved.open(entry, divisible ? null : copier.rangeFilter, deadline, () -> {
+                prefetch();
+                beforeWaiting.run();
+            });
         } catch (TidewaterException e) {
             if (e.code() == ErrorCode.OVERLOADED) {
                 // Its cache has no room. A coordinator would take that code for a busy node, and ask no other.
@@ -276,6 +291,9 @@ final class PieceCursor implements AutoCloseable {
         if (!finder.mayWant(entry.bounds())) {
             savedDone++;
             return;
+        }
+        if (prefetchedUntil > 0) {
+            prefetch();
         }
         Piece piece = open(entry);
         openSaved = piece;

@@ -60,6 +60,11 @@ public record Days(int first, int last) {
         return first <= day && day <= last;
     }
 
+    /** Whether all their times lie before this one. */
+    public boolean endsBefore(long micros) {
+        return last < Math.min(LATEST, Math.floorDiv(micros, DAY_MICROS));
+    }
+
     public boolean encloses(Days other) {
         return first <= other.first && other.last <= last;
     }

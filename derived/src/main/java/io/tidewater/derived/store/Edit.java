@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Edit.Admit.class, name = "Admit"),
     @JsonSubTypes.Type(value = Edit.Lose.class, name = "Lose"),
     @JsonSubTypes.Type(value = Edit.Skip.class, name = "Skip"),
-    @JsonSubTypes.Type(value = Edit.Reslice.class, name = "Reslice")
+    @JsonSubTypes.Type(value = Edit.Reslice.class, name = "Reslice"),
+    @JsonSubTypes.Type(value = Edit.Gather.class, name = "Gather"),
+    @JsonSubTypes.Type(value = Edit.Join.class, name = "Join")
 })
 public sealed interface Edit {
     record Append(PositionRanges ranges, Manifest.Entry piece, long floorMicros) implements Edit {}
@@ -29,6 +31,12 @@ public sealed interface Edit {
 
     @Since(7)
     record Skip(PositionRanges ranges, long nowMillis) implements Edit {}
+
+    @Since(7)
+    record Gather(long nowMillis) implements Edit {}
+
+    @Since(7)
+    record Join(long olderLayerId, long newerLayerId) implements Edit {}
 
     /**
      * @param state of all the slices in those days before
@@ -75,7 +83,7 @@ public sealed interface Edit {
                         .filter(key -> !before.contains(key))
                         .toList();
             }
-            case Admit _, Lose _, Skip _ -> List.of();
+            case Admit _, Lose _, Skip _, Gather _, Join _ -> List.of();
         };
     }
 
@@ -85,6 +93,8 @@ public sealed interface Edit {
             case Replace replace -> manifest.replace(replace.inputs, replace.merged, replace.floorMicros);
             case Admit admit -> manifest.admitFrom(admit.fromVersion);
             case Lose lose -> manifest.lose(lose.key);
+            case Gather gather -> manifest.gather(gather.nowMillis);
+            case Join join -> manifest.join(join.olderLayerId, join.newerLayerId);
             case Skip skip -> manifest.skip(skip.ranges, skip.nowMillis);
             case Reslice reslice -> manifest.reslice(reslice);
         };

@@ -22,7 +22,17 @@ public record Layer(long id, PositionRanges ranges, long sinceMillis, long until
 
     /** Whether pieces stand for all its rows. */
     public boolean made() {
-        return slices.stream().allMatch(slice -> slice.state() == Slice.State.MADE);
+        return slices.stream().allMatch(Slice::hasPieces);
+    }
+
+    /** Whether it may be joined with another. */
+    public boolean settled() {
+        return slices.stream().noneMatch(slice -> slice.waits() || slice.state() == Slice.State.GATHERED);
+    }
+
+    /** Whether each of its pieces has the rows of its own ranges, so that a cut inside the layer can use some. */
+    public boolean gathered() {
+        return slices.size() == 1 && slices.getFirst().state() == Slice.State.GATHERED;
     }
 
     public Stream<Manifest.Entry> pieces() {
@@ -38,7 +48,7 @@ public record Layer(long id, PositionRanges ranges, long sinceMillis, long until
         List<Days> runs = new ArrayList<>();
         boolean isInRun = false;
         for (Slice slice : slices) {
-            boolean isUnmade = slice.state() != Slice.State.MADE;
+            boolean isUnmade = !slice.hasPieces();
             if (isUnmade) {
                 runs.add(isInRun ? runs.removeLast().span(slice.days()) : slice.days());
             }

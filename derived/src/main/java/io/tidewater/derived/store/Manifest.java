@@ -15,6 +15,8 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -40,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * @param schemaVersion likewise, the table's at that time
  * @param layers oldest first, or null if there has never been one. They cover some of the rows up to the boundary, and
  *     {@code pieces} the rest. They alone cover the partition of a table's edits, which has no place in the boundary
+ * @param pages only in the store, where they take the place of large layers
  */
 public record Manifest(
         int format,
@@ -50,7 +53,8 @@ public record Manifest(
         List<Entry> pieces,
         long historyId,
         int schemaVersion,
-        @Since(7) @Nullable List<Layer> layers) {
+        @Since(7) @Nullable List<Layer> layers,
+        @Since(7) @Nullable List<LayerPages.Page> pages) {
 
     private static final int FORMAT = 1;
 
@@ -64,7 +68,7 @@ public record Manifest(
 
     public static Manifest empty(int partitionCount) {
         return new Manifest(
-                FORMAT, 0, new long[partitionCount], Floors.NO_TIME, 0, List.of(), Token.NO_HISTORY, 0, null);
+                FORMAT, 0, new long[partitionCount], Floors.NO_TIME, 0, List.of(), Token.NO_HISTORY, 0, null, null);
     }
 
     /** Empty if it is damaged. */
@@ -111,6 +115,24 @@ public record Manifest(
         return allPieces().map(Entry::key).collect(Collectors.toSet());
     }
 
+    /** The pieces that an earlier manifest's layers have, and this one's have not. */
+    public List<Entry> replacedInLayersOf(Manifest earlier) {
+        if (earlier.allLayers().equals(allLayers())) {
+            return List.of();
+        }
+        Set<Slice> same = Collections.newSetFromMap(new IdentityHashMap<>());
+        allLayers().forEach(layer -> same.addAll(layer.slices()));
+        List<Slice> gone = earlier.allLayers().stream()
+                .flatMap(layer -> layer.slices().stream())
+                .filter(slice -> !same.remove(slice))
+                .toList();
+        Set<String> kept = same.stream().flatMap(slice -> slice.keys().stream()).collect(Collectors.toSet());
+        return gone.stream()
+                .flatMap(slice -> slice.pieces().stream())
+                .filter(piece -> !kept.contains(piece.key))
+                .toList();
+    }
+
     /** The ranges of all layers together. */
     public PositionRanges layered() {
         return allLayers().stream().map(Layer::ranges).reduce(PositionRanges.EMPTY, PositionRanges::plus);
@@ -129,8 +151,14 @@ public record Manifest(
         if (partition < boundary.length) {
             return boundary[partition];
         }
-        PositionRanges own = layered().onlyPartitions(other -> other == partition);
-        return own.isEmpty() ? Position.NONE : own.through(own.size() - 1);
+        long end = Position.NONE;
+        for (Layer layer : allLayers()) {
+            int last = layer.ranges().size() - 1;
+            end = layer.ranges().partition(last) == partition
+                    ? Math.max(end, layer.ranges().through(last))
+                    : end;
+        }
+        return end;
     }
 
     /** The boundary, with one more position if a layer has rows of edits. */
@@ -178,15 +206,73 @@ public record Manifest(
         return this;
     }
 
+    /** Makes a layer of all pieces that are in none. */
+    Manifest gather(long nowMillis) {
+        PositionRanges ranges = PositionRanges.upTo(boundary).minus(layered());
+        return ranges.isEmpty()
+                ? this
+                : next(boundary, floorMicros, oldestAdmitted, List.of())
+                        .plus(ranges, new Slice(Days.ALL, Slice.State.GATHERED, 0, pieces), nowMillis);
+    }
+
+    /** Makes one layer of two neighbours, with the same pieces. */
+    Manifest join(long olderId, long newerId) {
+        List<Layer> changed = new ArrayList<>(allLayers());
+        for (int at = 0; at + 1 < changed.size(); at++) {
+            Layer older = changed.get(at);
+            Layer newer = changed.get(at + 1);
+            if (older.id() == olderId && newer.id() == newerId && older.settled() && newer.settled()) {
+                List<Slice> slices = Slice.disjoint(Stream.concat(older.slices().stream(), newer.slices().stream())
+                        .toList());
+                changed.remove(at);
+                changed.set(
+                        at,
+                        new Layer(
+                                version + 1,
+                                older.ranges().plus(newer.ranges()),
+                                older.sinceMillis(),
+                                newer.untilMillis(),
+                                slices));
+                return next(boundary, floorMicros, oldestAdmitted, pieces).with(changed);
+            }
+        }
+        return this;
+    }
+
     private Manifest plusUnplanned(PositionRanges ranges, long nowMillis) {
+        return plus(ranges, Slice.unplanned(Days.ALL), nowMillis);
+    }
+
+    private Manifest plus(PositionRanges ranges, Slice only, long nowMillis) {
         List<Layer> more = new ArrayList<>(allLayers());
         long sinceMillis = more.isEmpty() ? 0 : more.getLast().untilMillis();
-        more.add(new Layer(
-                version, ranges, sinceMillis, Math.max(sinceMillis, nowMillis), List.of(Slice.unplanned(Days.ALL))));
+        more.add(new Layer(version, ranges, sinceMillis, Math.max(sinceMillis, nowMillis), List.of(only)));
         return with(more);
     }
 
-    private Manifest with(List<Layer> others) {
+    /** As the store has it, if these pages hold its layers. */
+    Manifest withPages(List<LayerPages.Page> others) {
+        return others.isEmpty()
+                ? this
+                : new Manifest(
+                        format,
+                        version,
+                        boundary,
+                        floorMicros,
+                        oldestAdmitted,
+                        pieces,
+                        historyId,
+                        schemaVersion,
+                        null,
+                        others);
+    }
+
+    /** The same at the next version. */
+    Manifest raised() {
+        return next(boundary, floorMicros, oldestAdmitted, pieces);
+    }
+
+    Manifest with(List<Layer> others) {
         return new Manifest(
                 format,
                 version,
@@ -196,7 +282,8 @@ public record Manifest(
                 pieces,
                 historyId,
                 schemaVersion,
-                List.copyOf(others));
+                List.copyOf(others),
+                null);
     }
 
     /** Moves the boundary over ranges that must start at it. This one check refuses both overlaps and gaps. */
@@ -276,12 +363,22 @@ public record Manifest(
                 List.of(),
                 historyId,
                 schemaVersion,
+                null,
                 null);
     }
 
     Manifest writtenIn(long newHistoryId, int newSchemaVersion) {
         return new Manifest(
-                format, version, boundary, floorMicros, oldestAdmitted, pieces, newHistoryId, newSchemaVersion, layers);
+                format,
+                version,
+                boundary,
+                floorMicros,
+                oldestAdmitted,
+                pieces,
+                newHistoryId,
+                newSchemaVersion,
+                layers,
+                null);
     }
 
     /** Whether its positions, if they are durable in this history, are those of the rows and columns that it was made from. */
@@ -304,6 +401,7 @@ public record Manifest(
                 List.copyOf(newPieces),
                 historyId,
                 schemaVersion,
-                layers);
+                layers,
+                null);
     }
 }

@@ -24,6 +24,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +61,12 @@ public final class ManifestStore implements AutoCloseable {
     private static final long MAX_READ_MILLIS = 120_000;
     private static final int MAX_WAITING_EDITS = 4_096;
 
-    private record Stored(Manifest manifest, @Nullable String etag) {}
+    /** @param isWhole false if the manifest lacks slices that the store's copy names */
+    private record Stored(Manifest manifest, @Nullable String etag, List<LayerPages.Known> pages, boolean isWhole) {
+        Stored(Manifest manifest, @Nullable String etag) {
+            this(manifest, etag, List.of(), true);
+        }
+    }
 
     private record Waiting(Commit commit, CompletableFuture<ManifestLog.News> outcome) {}
 
@@ -71,6 +78,7 @@ public final class ManifestStore implements AutoCloseable {
     private final Peers peers;
     private final String self;
     private final ManifestFiles files;
+    private final LayerPages pages;
     private final ManifestLog log = new ManifestLog();
     private final Consumer<Manifest> committed;
     private final BlockingQueue<Waiting> waiting = new ArrayBlockingQueue<>(MAX_WAITING_EDITS);
@@ -97,6 +105,7 @@ public final class ManifestStore implements AutoCloseable {
         this.peers = parts.node().peers();
         this.committed = committed;
         this.files = new ManifestFiles(parts.node().directory(), cluster);
+        this.pages = new LayerPages(id, store);
         this.self = parts.node().nodeId();
         this.committing = parts.node()
                 .background()
@@ -231,9 +240,9 @@ public final class ManifestStore implements AutoCloseable {
             }
             ManifestLog.News news = new ManifestLog.News(base, base.version(), applied);
             if (!applied.isEmpty() || base.version() != current.manifest.version()) {
-                Optional<String> etag = put(edited, current.etag, step());
-                if (etag.isPresent()) {
-                    written = new Stored(edited, etag.get());
+                Optional<Stored> stored = put(edited, current, step());
+                if (stored.isPresent()) {
+                    written = stored.get();
                     if (isLost) {
                         LOG.warn("The store has lost {}, so its pieces are made again", id.manifestKey());
                     }
@@ -276,14 +285,19 @@ public final class ManifestStore implements AutoCloseable {
         while (true) {
             Stored found = fetch(deadline);
             long version = found.manifest.version();
-            if (version == 0 || isTrue(found.manifest, deadline)) {
+            boolean isTrue = version == 0 || isTrue(found.manifest, deadline);
+            if (isTrue && found.isWhole) {
                 return found;
             }
-            Manifest kept = truePartOf(found.manifest, deadline);
-            Optional<String> etag = put(kept, found.etag, deadline);
-            if (etag.isPresent()) {
-                LOG.warn("{} has rows that its table lacks, so their pieces are made again", id.manifestKey());
-                return new Stored(kept, etag.get());
+            Optional<Stored> kept =
+                    put(isTrue ? found.manifest.raised() : truePartOf(found.manifest, deadline), found, deadline);
+            if (kept.isPresent()) {
+                LOG.warn(
+                        isTrue
+                                ? "A page of {} is lost, so its days are made again"
+                                : "{} has rows that its table lacks, so their pieces are made again",
+                        id.manifestKey());
+                return kept.get();
             }
         }
     }
@@ -313,11 +327,15 @@ public final class ManifestStore implements AutoCloseable {
         return empty;
     }
 
-    private Optional<String> put(Manifest manifest, @Nullable String etag, Deadline deadline) {
+    private Optional<Stored> put(Manifest manifest, Stored before, Deadline deadline) {
         ClusterState state = cluster.state();
         int schemaVersion = state.table(id.tableId()).definition().schema().version();
-        byte[] bytes = manifest.writtenIn(state.history().id(), schemaVersion).toBytes();
-        return store.putIf(id.manifestKey(), bytes, etag, deadline);
+        List<LayerPages.Known> known = pages.write(manifest, before.pages, deadline);
+        byte[] bytes = manifest.writtenIn(state.history().id(), schemaVersion)
+                .withPages(known.stream().map(LayerPages.Known::page).toList())
+                .toBytes();
+        return store.putIf(id.manifestKey(), bytes, before.etag, deadline)
+                .map(etag -> new Stored(manifest, etag, known, true));
     }
 
     private static Manifest emptyAfter(Manifest manifest, long knownVersion) {
@@ -326,6 +344,26 @@ public final class ManifestStore implements AutoCloseable {
 
     /** A damaged manifest counts as lost. */
     private Stored fetch(Deadline deadline) {
+        Stored root = fetchRoot(deadline);
+        List<LayerPages.Page> named = root.manifest.pages();
+        if (named == null) {
+            return root;
+        }
+        return pages.read(named, deadline)
+                .map(loaded ->
+                        new Stored(root.manifest.with(loaded.layers()), root.etag, loaded.pages(), loaded.isWhole()))
+                .orElseGet(() -> new Stored(root.manifest.anew(root.manifest.version()), root.etag, List.of(), false));
+    }
+
+    /** The keys of the pages that the store's manifest names now. */
+    public Set<String> pageKeys() {
+        return Stream.ofNullable(fetchRoot(step()).manifest.pages())
+                .flatMap(List::stream)
+                .map(LayerPages.Page::key)
+                .collect(Collectors.toSet());
+    }
+
+    private Stored fetchRoot(Deadline deadline) {
         return store.get(id.manifestKey(), deadline)
                 .map(object -> new Stored(
                         Manifest.parse(object.bytes()).orElseGet(() -> Manifest.empty(partitionCount)), object.etag()))

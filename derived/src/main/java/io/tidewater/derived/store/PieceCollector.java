@@ -2,6 +2,7 @@ package io.tidewater.derived.store;
 
 import io.tidewater.spi.objects.FailedDeletes;
 import io.tidewater.spi.task.Task;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -18,20 +19,26 @@ public final class PieceCollector implements Task.Step {
     private final StageObjects listing;
     private final Supplier<Manifest> manifest;
     private final Function<Edit, Manifest> commit;
+    private final Supplier<Set<String>> pages;
     private final LongSupplier oldestInUse;
     private final long waitMillis;
 
     /** What the manifest did not name at the last run. */
     private List<String> suspects = List.of();
 
-    /** @param oldestInUse the version from which on keys may belong to work that is still under way */
+    /**
+     * @param pages reads from the store which pages the manifest names
+     * @param oldestInUse the version from which on keys may belong to work that is still under way
+     */
     public PieceCollector(
             StageId id,
             StageObjects listing,
             Supplier<Manifest> manifest,
             Function<Edit, Manifest> commit,
+            Supplier<Set<String>> pages,
             LongSupplier oldestInUse,
             long waitMillis) {
+        this.pages = pages;
         this.oldestInUse = oldestInUse;
         this.id = id;
         this.listing = listing;
@@ -59,8 +66,11 @@ public final class PieceCollector implements Task.Step {
         return suspects.isEmpty() ? Task.SLEEP : waitMillis;
     }
 
-    private static List<String> unnamed(List<String> keys, Manifest manifest) {
-        Set<String> named = manifest.keys();
+    private List<String> unnamed(List<String> keys, Manifest known) {
+        Set<String> named = new HashSet<>(known.keys());
+        if (keys.stream().anyMatch(key -> key.endsWith(StageId.PAGE_SUFFIX))) {
+            named.addAll(pages.get());
+        }
         return keys.stream()
                 .filter(key -> StageId.birthVersion(key) >= 0 && !named.contains(key))
                 .toList();

@@ -7,7 +7,7 @@ import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.node.StageSettings;
 import io.tidewater.derived.node.StageThreads;
 import io.tidewater.derived.piece.Piece;
-import io.tidewater.derived.piece.PieceFile;
+import io.tidewater.derived.piece.RangeFilter;
 import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,14 @@ public final class SavedPieces implements AutoCloseable {
     private static final int MAX_OPEN = 1_024;
     private static final long UPLOAD_MILLIS = 120_000;
 
-    private record Open(Piece piece, long usedNanos) {}
+    private static final int MAX_PREFETCHES = 64;
+    private static final long MAX_PREFETCH_BYTES = 4 << 20;
+
+    private record Open(PieceCopy copy, long usedNanos) {
+        Piece piece() {
+            return copy.piece;
+        }
+    }
 
     private final String nodeId;
     private final ObjectStore store;
@@ -47,6 +55,7 @@ public final class SavedPieces implements AutoCloseable {
     private final Map<String, Open> open = new LinkedHashMap<>();
 
     private final Set<String> damagedInStore = ConcurrentHashMap.newKeySet();
+    private final Semaphore prefetches = new Semaphore(MAX_PREFETCHES);
     private long openBytes;
 
     public SavedPieces(StageDependencies parts, StageThreads workers) {
@@ -86,12 +95,42 @@ public final class SavedPieces implements AutoCloseable {
 
     /** The caller closes the piece. It fails with NOT_FOUND if the object is gone, or a fresh copy of it proved damaged. */
     public Piece open(Manifest.Entry entry, Deadline deadline) {
-        return open(entry, deadline, () -> {});
+        return open(entry, null, deadline, () -> {});
     }
 
-    /** @param beforeWaiting runs if the piece is being fetched, and may throw. The fetch then goes on */
-    public Piece open(Manifest.Entry entry, Deadline deadline, Runnable beforeWaiting) {
-        Piece known = use(entry.key(), null);
+    /**
+     * @param filter if given, the caller reads only the blocks that it may match, and no sections
+     * @param beforeWaiting runs if the piece is being fetched, and may throw. The fetch then goes on
+     */
+    public Piece open(Manifest.Entry entry, @Nullable RangeFilter filter, Deadline deadline, Runnable beforeWaiting) {
+        FileCache source = cache.beforeWaiting(beforeWaiting);
+        PieceCopy copy = copyOf(entry, filter == null, source, deadline);
+        try (Piece piece = copy.piece) {
+            copy.fetch(filter, source, deadline);
+            return piece.retain();
+        }
+    }
+
+    /** Begins to fetch what a read is about to want of a piece, if that is little. A failure is left for the read to meet. */
+    public void prefetch(Manifest.Entry entry, RangeFilter filter, Deadline deadline) {
+        if (prefetches.tryAcquire()) {
+            workers.waiting
+                    .supply(() -> {
+                        PieceCopy copy = copyOf(entry, false, cache, deadline);
+                        try (Piece _ = copy.piece) {
+                            if (copy.bytesFor(filter) <= MAX_PREFETCH_BYTES) {
+                                copy.fetch(filter, cache, deadline);
+                            }
+                            return entry;
+                        }
+                    })
+                    .whenComplete((_, _) -> prefetches.release());
+        }
+    }
+
+    /** The caller closes its piece. */
+    private PieceCopy copyOf(Manifest.Entry entry, boolean wantsAll, FileCache source, Deadline deadline) {
+        PieceCopy known = use(entry.key(), null);
         if (known != null) {
             return known;
         }
@@ -99,20 +138,19 @@ public final class SavedPieces implements AutoCloseable {
             throw new TidewaterException(
                     ErrorCode.NOT_FOUND, "The store's copy of %s is damaged".formatted(entry.key()));
         }
-        FileCache.Lease lease = cache.beforeWaiting(beforeWaiting).open(entry.key(), entry.sizeBytes(), deadline);
-        Piece piece = PieceFile.map(lease.path(), null, lease::close, wereWhole -> {
-            if (!wereWhole && lease.fetchedBytes() > 0) {
+        PieceCopy copy = new PieceCopy(entry, wantsAll, source, deadline, isInStore -> {
+            if (isInStore) {
                 damagedInStore.add(entry.key());
             }
             forget(entry);
         });
-        Piece raced = use(entry.key(), piece);
+        PieceCopy raced = use(entry.key(), copy);
         trim(IDLE_MILLIS);
         closingIdle.wakeAfter(IDLE_MILLIS);
         if (raced == null) {
-            return piece;
+            return copy;
         }
-        piece.close();
+        copy.piece.close();
         return raced;
     }
 
@@ -134,24 +172,25 @@ public final class SavedPieces implements AutoCloseable {
         Open known;
         synchronized (this) {
             known = open.remove(entry.key());
-            openBytes -= known == null ? 0 : known.piece.sizeBytes();
+            openBytes -= known == null ? 0 : known.piece().sizeBytes();
         }
         if (known != null) {
-            known.piece.close();
+            known.piece().close();
         }
         cache.forget(entry.key(), entry.sizeBytes());
     }
 
     /** Returns the piece that was open under this key, retained, or else keeps the one offered and returns null. */
-    private synchronized @Nullable Piece use(String key, @Nullable Piece offered) {
+    private synchronized @Nullable PieceCopy use(String key, @Nullable PieceCopy offered) {
         Open known = open.remove(key);
         if (known != null) {
-            open.put(key, new Open(known.piece, System.nanoTime()));
-            return known.piece.retain();
+            open.put(key, new Open(known.copy, System.nanoTime()));
+            known.piece().retain();
+            return known.copy;
         }
         if (offered != null) {
-            open.put(key, new Open(offered.retain(), System.nanoTime()));
-            openBytes += offered.sizeBytes();
+            open.put(key, new Open(offered, System.nanoTime()));
+            openBytes += offered.piece.retain().sizeBytes();
         }
         return null;
     }
@@ -168,8 +207,8 @@ public final class SavedPieces implements AutoCloseable {
                     break;
                 }
                 oldest.remove();
-                openBytes -= next.piece.sizeBytes();
-                closing.add(next.piece);
+                openBytes -= next.piece().sizeBytes();
+                closing.add(next.piece());
             }
             anyLeft = !open.isEmpty();
         }

@@ -10,9 +10,10 @@ import java.util.regex.Pattern;
 /** Names one set of pieces, and their objects in the store. */
 public record StageId(long tableId, long storageId) {
     static final String ROOT = "derived/";
+    static final String PAGE_SUFFIX = ".page";
 
     private static final Pattern FOLDER = Pattern.compile(ROOT + "(\\p{XDigit}{1,16})/(\\p{XDigit}{1,16})/.*");
-    private static final Pattern PIECE = Pattern.compile(".*/v(\\d{1,18})-\\p{XDigit}+\\.piece");
+    private static final Pattern PIECE = Pattern.compile(".*/v(\\d{1,18})-\\p{XDigit}+\\.(?:piece|page)");
 
     static Optional<StageId> ofKey(String key) {
         Matcher folder = FOLDER.matcher(key);
@@ -22,7 +23,7 @@ public record StageId(long tableId, long storageId) {
                 : Optional.empty();
     }
 
-    /** The manifest version in a piece's key, or -1 if the key is not a piece's. */
+    /** The manifest version in a piece's key, or -1 if the key is neither a piece's nor a page's. */
     static long birthVersion(String key) {
         Matcher piece = PIECE.matcher(key);
         return piece.matches() ? Long.parseLong(piece.group(1)) : -1;
@@ -38,11 +39,20 @@ public record StageId(long tableId, long storageId) {
 
     /** @param manifestVersion the newest that the writer knows; see {@link Manifest#oldestAdmitted} */
     public String newPieceKey(long manifestVersion) {
+        return newKey(manifestVersion, ".piece");
+    }
+
+    String newPageKey(long manifestVersion) {
+        return newKey(manifestVersion, PAGE_SUFFIX);
+    }
+
+    private String newKey(long manifestVersion, String suffix) {
         return String.format(
                 Locale.ROOT,
-                "%sv%s-%016x.piece",
+                "%sv%s-%016x%s",
                 prefix(),
                 manifestVersion,
-                ThreadLocalRandom.current().nextLong());
+                ThreadLocalRandom.current().nextLong(),
+                suffix);
     }
 }

@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -154,6 +155,19 @@ public final class ViewKind implements PieceKind {
     }
 
     @Override
+    public @Nullable Column dayColumn(TableDefinition newest) {
+        ViewLayout.TimeKey key = layout().timeKey();
+        return key != null && TimeUnit.DAYS.toMicros(1) % key.step() == 0 ? key.column() : null;
+    }
+
+    @Override
+    public void copy(BatchStream rows, TableDefinition newest, PieceWriter out, Deadline deadline) {
+        for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {
+            out.addInOrder(batch);
+        }
+    }
+
+    @Override
     public void build(Input rows, TableDefinition newest, PieceWriter out, Deadline deadline) throws IOException {
         SortedRollup rollup = buildRollup();
         if (rollup != null && rows instanceof Input.Stream(BatchStream history)) {
@@ -222,6 +236,9 @@ public final class ViewKind implements PieceKind {
         long lowest = expiry.fieldId() == key.fieldId() ? expiry.lowestKept() : Long.MIN_VALUE;
         for (KeySlices.Slice slice : slices.plan(lowest, SLICE_ROWS)) {
             mergeRows(slices.rowsOf(slice), out, deadline);
+            // A block with the end of one window and the start of the next has bounds that every read of either would
+            // meet.
+            out.endBlock();
         }
     }
 

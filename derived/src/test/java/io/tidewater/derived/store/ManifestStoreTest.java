@@ -25,6 +25,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,7 +44,15 @@ class ManifestStoreTest {
 
     private volatile Deadline putBy;
 
+    private final AtomicLong uploadedBytes = new AtomicLong();
+
     private final MemoryObjectStore store = new MemoryObjectStore() {
+        @Override
+        public synchronized void put(String key, byte[] bytes, Deadline deadline) {
+            uploadedBytes.addAndGet(bytes.length);
+            super.put(key, bytes, deadline);
+        }
+
         @Override
         public byte[] getRange(String key, long offset, int length, Deadline deadline) {
             looked = Deadline.afterMillis(0);
@@ -50,6 +61,7 @@ class ManifestStoreTest {
 
         @Override
         public synchronized Optional<String> putIf(String key, byte[] bytes, String etag, Deadline deadline) {
+            uploadedBytes.addAndGet(bytes.length);
             putBy = deadline;
             return super.putIf(key, bytes, etag, deadline);
         }
@@ -66,6 +78,47 @@ class ManifestStoreTest {
             commit(manifests, new Edit.Append(PositionRanges.of(0, 0, 10), saved, Floors.NO_TIME));
 
             assertThat(Duration.ofNanos(putBy.nanos() - looked.nanos())).isGreaterThanOrEqualTo(Duration.ofSeconds(20));
+        }
+    }
+
+    @Test
+    void aSaveUploadsNoneOfSevenYearsOfDaysAndALostPageCostsOnlyItsOwn() {
+        List<Slice> days = IntStream.range(0, 7 * 365)
+                .mapToObj(day -> Slice.made(
+                        new Days(day, day),
+                        0,
+                        Stream.generate(ManifestStoreTest::entry).limit(20).toList()))
+                .toList();
+        Manifest years = Manifest.empty(1).anew(1).skip(PositionRanges.of(0, 0, 8), 0);
+        years = years.with(List.of(years.allLayers().getFirst().with(days)));
+        store.put(STAGE.manifestKey(), years.toBytes(), deadline());
+        assertThat(uploadedBytes.get()).isGreaterThan(2 << 20);
+        try (LoopbackNode node = new LoopbackNode("n1", directory, Map.of());
+                StageThreads workers = new StageThreads(node.context());
+                ManifestStore manifests = open(node, workers, 10);
+                ManifestStore successor = open(node, workers, 10)) {
+            for (int position = 8; position < 10; position++) {
+                Manifest.Entry saved = entry();
+                store.put(saved.key(), new byte[1], deadline());
+                uploadedBytes.set(0);
+                commit(manifests, new Edit.Append(PositionRanges.of(0, position, position + 1), saved, Floors.NO_TIME));
+            }
+            assertThat(uploadedBytes.get()).isLessThan(10_000);
+
+            Manifest root = Manifest.parse(store.get(STAGE.manifestKey(), deadline())
+                            .orElseThrow()
+                            .bytes())
+                    .orElseThrow();
+            assertThat(manifests.pageKeys()).hasSameSizeAs(root.pages());
+            store.put(root.pages().get(2).key(), new byte[5], deadline());
+            commit(successor, new Edit.Lose("another"));
+            Manifest read = successor
+                    .answer(new ManifestStore.Question(STAGE, ManifestLog.UNKNOWN))
+                    .whole();
+
+            assertThat(read.version()).isGreaterThan(root.version());
+            assertThat(read.allLayers().getFirst().unmadeDays()).containsExactly(new Days(32, 63));
+            assertThat(read.keys()).hasSize(2 + 20 * (days.size() - 32));
         }
     }
 

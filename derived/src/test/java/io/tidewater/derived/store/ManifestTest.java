@@ -9,6 +9,7 @@ import io.tidewater.core.wire.Records;
 import io.tidewater.derived.piece.RowBounds;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ManifestTest {
@@ -83,7 +84,13 @@ class ManifestTest {
         Manifest known = manifest;
         StageObjects listing = new StageObjects(store);
         PieceCollector collector = new PieceCollector(
-                STAGE, listing, () -> known, edit -> stored[0] = edit.applyTo(stored[0]), () -> Long.MAX_VALUE, 1);
+                STAGE,
+                listing,
+                () -> known,
+                edit -> stored[0] = edit.applyTo(stored[0]),
+                Set::of,
+                () -> Long.MAX_VALUE,
+                1);
 
         collector.run();
         stored[0] = stored[0].append(PositionRanges.of(0, 20, 30), justInTime, Floors.NO_TIME);

@@ -6,22 +6,34 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.schema.Column;
 import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.node.StageThreads;
 import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceExpiry;
+import io.tidewater.derived.piece.PieceFinder;
+import io.tidewater.derived.piece.PieceScan;
+import io.tidewater.derived.piece.PieceSelection;
 import io.tidewater.derived.piece.PieceWriter;
 import io.tidewater.derived.piece.RowBounds;
+import io.tidewater.derived.piece.RowCopier;
 import io.tidewater.peers.testing.LoopbackNode;
+import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -82,12 +94,63 @@ class SavedPiecesTest {
         }
     }
 
+    @Test
+    void aReadFetchesOnlyTheFooterAndTheBlocksThatItWants() throws IOException {
+        Path whole = directory.resolve("piece");
+        List<Column> columns = List.of(Column.POSITION);
+        try (PieceWriter writer = new PieceWriter(columns, () -> directory.resolve("scratch"), null)) {
+            BatchBuilder rows = new BatchBuilder(columns);
+            LongStream.range(0, 1_000_000).forEach(rows::addRow);
+            writer.addInOrder(rows.build());
+            try (Piece piece = writer.finish(PositionRanges.of(0, 0, 1), Floors.NO_TIME, 0)) {
+                piece.copyTo(whole);
+            }
+        }
+        byte[] bytes = Files.readAllBytes(whole);
+        Path sparse = Files.write(directory.resolve("sparse"), new byte[bytes.length]);
+        AtomicLong fetchedBytes = new AtomicLong();
+        CountingCache cache = new CountingCache(sparse, Long.MAX_VALUE) {
+            @Override
+            public Lease open(String key, long sizeBytes, List<FileCache.Piece> pieces, Deadline deadline) {
+                try (FileChannel file = FileChannel.open(sparse, StandardOpenOption.WRITE)) {
+                    for (FileCache.Piece part : pieces) {
+                        fetchedBytes.addAndGet(file.write(
+                                ByteBuffer.wrap(bytes, (int) part.offset(), (int) part.length()), part.offset()));
+                    }
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+                return open(key, sizeBytes, deadline);
+            }
+        };
+        ColumnFilter one = new ColumnFilter(Column.POSITION.fieldId(), 500_000L, 500_000L, List.of());
+        RowCopier copier = new RowCopier(new PieceSelection(columns, List.of(one), List.of(), PieceExpiry.NONE, null));
+        try (LoopbackNode node = new LoopbackNode("n1", directory, Map.of());
+                StageThreads workers = new StageThreads(node.context());
+                SavedPieces saved = new SavedPieces(
+                        new StageDependencies(
+                                node.context(), null, null, null, null, new MemoryObjectStore(), cache, null, null),
+                        workers)) {
+            Manifest.Entry entry = entry("key", bytes.length);
+            try (Piece piece = saved.open(entry, copier.rangeFilter, Deadline.afterMillis(60_000), () -> {})) {
+                BatchBuilder found = new BatchBuilder(columns);
+                new PieceScan(piece, 0, null, copier, PieceFinder.ALL).addNextBlockTo(found);
+                assertThat(found.build().column(0).longAt(0)).isEqualTo(500_000);
+            }
+            assertThat(fetchedBytes.get()).isLessThan(bytes.length / 50);
+
+            try (Piece piece = saved.open(entry, Deadline.afterMillis(60_000))) {
+                assertThat(piece.read(1).column(0).longAt(0)).isEqualTo(2_048);
+            }
+        }
+    }
+
     private static Manifest.Entry entry(String key, long sizeBytes) {
         return new Manifest.Entry(key, sizeBytes, "n1", RowBounds.UNKNOWN);
     }
 
     /** Every key is the same file. */
-    private static final class CountingCache implements FileCache, FileCache.Lease {
+    private static class CountingCache implements FileCache, FileCache.Lease {
         private final Path file;
         private final long capacityBytes;
         private Runnable letGo = () -> {};
