@@ -3,6 +3,7 @@
 import json
 import stat
 import subprocess
+from functools import partial
 from pathlib import Path
 
 import psycopg
@@ -253,3 +254,93 @@ def test_secrets_stay_in_files_that_only_the_owner_reads(secure, table):
     assert not [text[:80] for text in shown for secret in secrets if secret.encode() in text]
     for name in (".", "cluster.json", "conf/plan.json", "conf/n1.properties", "conf/node.key", "conf/admin.key"):
         assert not (secure.directory / name).stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO), name
+
+
+@pytest.fixture
+def dashboard(secure, table):
+    """A key on three views of a table whose other names and values all have the word secret."""
+    script = [
+        f"CREATE TABLE secret_{table} (id BIGINT, name TEXT, secret_note TEXT)",
+        f"INSERT INTO secret_{table} VALUES (1, '1', 'secret'), (1, '1', 'secret'), (2, 'secret', 'secret')",
+        f"CREATE VIEW secret_{table}_inner AS FROM secret_{table}",
+        f"CREATE VIEW {table}_plain AS SELECT DISTINCT name FROM secret_{table}_inner WHERE id % 2 = 1",
+        f"CREATE MATERIALIZED VIEW {table}_large AS SELECT name FROM secret_{table} GROUP BY 1 HAVING count(*) > 1",
+        f"CREATE MATERIALIZED VIEW {table}_some AS SELECT name FROM secret_{table} WHERE id % 2 = 1 GROUP BY 1",
+        f"CREATE VIEW {table}_failing AS SELECT secret_note::INT AS n FROM secret_{table}",
+    ]
+    secure.run("sql", ";".join(script))
+    return secure.new_key("dashboard", "--read", ",".join(f"{table}_{view}" for view in (*SEALED, "failing")))
+
+
+SEALED = ("plain", "large", "some")
+
+
+def test_a_right_on_a_view_gives_its_rows_and_nothing_else(secure, table, dashboard):
+    with secure.client((secure.directory / "conf/admin.key").read_text().strip()) as admin:
+        cut = admin.query(f"FROM secret_{table}").cut
+    with secure.client(dashboard) as client:
+        for view in (f"{table}_{name}" for name in SEALED):
+            for where in "true", "name = '1'", "name = 1", "name::INT = 1", "name = '1' OR error(name) IS NULL":
+                for sql in f"FROM {view} WHERE {where}", f"FROM {view} GROUP BY ALL HAVING {where} ORDER BY 1":
+                    assert client.query(f"SELECT name {sql}").to_dicts() == [{"name": "1"}], sql
+            assert client.query(f"FROM {view}").cut == client.query("SELECT 1").cut
+            assert client.query(f"DESCRIBE {view}").to_dicts()[0]["column_name"] == "name"
+            for sql in f"EXPLAIN FROM {view}", f"SHOW CREATE VIEW {view}", f"FROM {view}, secret_{table}":
+                assert code_of(partial(client.query, sql)) == "FORBIDDEN", sql
+            for option in "at", "since":
+                assert code_of(partial(client.query, f"FROM {view}", **{option: cut})) == "FORBIDDEN"
+        assert code_of(lambda: client.query(f"FROM secret_{table}_inner")) == "FORBIDDEN"
+        assert code_of(lambda: client.wait(cut, "durable")) == "FORBIDDEN"
+        for sql in f"FROM {table}_failing", f"SELECT note FROM {table}_plain", f"SELECT _position FROM {table}_plain":
+            with pytest.raises(TidewaterError) as failure:
+                client.query(sql)
+            assert "secret" not in str(failure.value)
+        assert len(client.query("FROM system.tables").to_dicts()) == 4
+        system = ("tables", "columns", "queries", "partitions", "watermarks", "files", "failures")
+        for sql in "SHOW TABLES", "SHOW CREATE ALL", *(f"FROM system.{name}" for name in system):
+            assert "secret" not in str(client.query(sql).to_dicts()), sql
+
+        secure.run("sql", f"CREATE OR REPLACE VIEW {table}_plain AS FROM secret_{table}")
+        assert code_of(lambda: client.query(f"FROM {table}_plain")) == "FORBIDDEN"
+    assert f"{table}_large" in secure.run("key list")
+
+
+def test_a_right_on_a_view_works_in_a_transaction_on_the_postgres_port(secure, table, dashboard):
+    address = secure.record["nodes"][0]["postgres"]
+    with psycopg.connect(f"postgresql://tidewater:{dashboard}@{address}/tidewater?sslmode=require") as port:
+        for view in SEALED:
+            assert port.execute(f"SELECT * FROM {table}_{view} WHERE name::int = %s", [1]).fetchall() == [("1",)]
+            secure.run("sql", f"INSERT INTO secret_{table} VALUES (3, '3', 'secret'), (3, '3', 'secret')")
+            assert port.execute(f"SELECT count(*) FROM {table}_{view}").fetchall() == [(1,)]
+        assert port.execute("SHOW tidewater.cut").fetchall() == [("",)]
+        listed = port.execute(
+            "SELECT * FROM information_schema.columns JOIN information_schema.tables USING (table_name)"
+        )
+        assert len(rows := listed.fetchall()) == 4
+        assert "secret" not in str(rows)
+        port.commit()
+        port.execute("SET tidewater.at = 'durable'")
+        with pytest.raises(psycopg.Error) as failure:
+            port.execute(f"SELECT * FROM {table}_plain")
+        assert "secret" not in str(failure.value)
+
+
+def test_the_definitions_make_everything_again(secure, table):
+    script = [
+        f"CREATE TABLE {table}_z (id BIGINT PRIMARY KEY, v BIGINT, doc JSONB, \"A note\" TEXT) WITH (version = 'v')",
+        f'CREATE SEARCH INDEX {table}_i ON {table}_z ("A note")',
+        f"CREATE MATERIALIZED VIEW {table}_m AS SELECT v, count(*) AS n FROM {table}_z GROUP BY 1",
+        f"ALTER TABLE {table}_z RENAME COLUMN v TO w",
+        f"CREATE VIEW {table}_b AS SELECT n / 2 AS half FROM {table}_m\n/* dialect: postgres */",
+        f"CREATE VIEW {table}_a AS SELECT ';' AS s FROM {table}_b, {table} -- the end\n",
+    ]
+    secure.run("sql", ";".join(script))
+    key = secure.new_key("copier", "--read", f"{table},{table}_z")
+    printed = secure.run("definitions", "--key", key)
+    everything = secure.run("definitions")
+    secure.run("sql", f"DROP VIEW {table}_a; DROP VIEW {table}_b; DROP TABLE {table}_z CASCADE; DROP TABLE {table}")
+
+    secure.run("sql", printed)
+
+    assert printed.count("CREATE ") == 6
+    assert secure.run("definitions") == everything

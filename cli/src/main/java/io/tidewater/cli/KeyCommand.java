@@ -38,7 +38,11 @@ final class KeyCommand {
         @Parameters(paramLabel = "PRINCIPAL", description = "Whose key it is. A principal's keys share its producers.")
         private String principal;
 
-        @Option(names = "--read", paramLabel = "TABLES", split = ",", description = "It may query these.")
+        @Option(
+                names = "--read",
+                paramLabel = "TABLES",
+                split = ",",
+                description = "It may query these tables, or these views alone.")
         private List<String> read = new ArrayList<>();
 
         @Option(names = "--write", paramLabel = "TABLES", split = ",", description = "It may add rows to these.")

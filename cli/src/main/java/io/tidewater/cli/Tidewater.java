@@ -51,6 +51,7 @@ public final class Tidewater {
             SqlCommand.class,
             LoadCommand.class,
             FollowCommand.class,
+            DefinitionsCommand.class,
             WatermarksCommand.class,
             WaitCommand.class,
             TokenCommand.class,

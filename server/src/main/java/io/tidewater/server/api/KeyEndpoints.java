@@ -8,24 +8,29 @@ import io.tidewater.server.auth.ApiKey;
 import io.tidewater.server.auth.Authenticator;
 import io.tidewater.server.auth.Grants;
 import io.tidewater.server.auth.KeyRing;
+import io.tidewater.server.auth.ViewIds;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.http.Json;
 import io.tidewater.server.http.RequestArguments;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.QueryQuota;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /** Creates, lists, confirms and revokes API keys. Each of those needs the admin right on all tables. */
 public final class KeyEndpoints {
+    private static final int VIEW_RIGHTS_LEVEL = 7;
     private static final String ALL_TABLES = "*";
     private static final String RATE = "queries_per_second";
     private static final String CONCURRENCY = "concurrent_queries";
@@ -108,6 +113,17 @@ public final class KeyEndpoints {
             if (!name.isTextual()) {
                 throw RequestArguments.invalid("'%s' must be an array of table names".formatted(right));
             }
+            Optional<Long> view = services.cluster()
+                    .state()
+                    .findTableOfView(name.textValue())
+                    .map(table -> ViewIds.of(table.definition()).get(name.textValue()));
+            if (view.isPresent()) {
+                if (!right.equals("read") || services.cluster().featureLevel() < VIEW_RIGHTS_LEVEL) {
+                    throw RequestArguments.invalid("The only right on a view is read, and it needs feature level 7");
+                }
+                ids.add(view.get());
+                continue;
+            }
             ids.add(
                     name.textValue().equals(ALL_TABLES)
                             ? Grants.ALL_TABLES
@@ -120,7 +136,7 @@ public final class KeyEndpoints {
         return ids;
     }
 
-    /** Tables have their present names, and dropped ones are left out. */
+    /** Tables and views have their present names, and dropped ones are left out. */
     private ObjectNode describe(ApiKey key) {
         ObjectNode body = Json.object()
                 .put("id", key.id())
@@ -134,8 +150,11 @@ public final class KeyEndpoints {
                 names.add(ALL_TABLES);
             }
             state.liveTables()
-                    .filter(table -> granted.contains(table.definition().id()))
-                    .map(table -> table.definition().name())
+                    .map(TablePlacement::definition)
+                    .flatMap(table -> Stream.concat(
+                            Stream.of(Map.entry(table.name(), table.id())), ViewIds.of(table).entrySet().stream()))
+                    .filter(named -> granted.contains(named.getValue()))
+                    .map(Map.Entry::getKey)
                     .sorted()
                     .forEach(names::add);
         }

@@ -7,7 +7,7 @@ import java.util.Set;
 /**
  * The tables on which a key has each right. They go by ID, so a right follows its table through a rename and never
  * passes to a later table of the same name. Admin includes the others. Delete and erase include read, since their
- * counts tell of the rows, and write does not.
+ * counts tell of the rows, and write does not. {@code read} can also have the IDs of views.
  */
 public record Grants(Set<Long> read, Set<Long> write, Set<Long> delete, Set<Long> erase, Set<Long> admin) {
     /** No table has this ID. */

@@ -52,6 +52,11 @@ final class KeyAccess implements Access {
         return key.grants().allow(right, tableId) && !isRevoked();
     }
 
+    @Override
+    public boolean allowsView(long viewId) {
+        return key.grants().read().contains(viewId) && !isRevoked();
+    }
+
     boolean isRevoked() {
         return ring.find(key.id()) == null;
     }

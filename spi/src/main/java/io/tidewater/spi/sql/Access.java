@@ -26,6 +26,16 @@ public interface Access {
         return allows(right, table.name());
     }
 
+    /** Whether it may read the view with this ID, whatever its rights on the tables behind it. */
+    default boolean allowsView(long viewId) {
+        return false;
+    }
+
+    /** Whether a request's {@code at} is a cut that the node chose, as for a PostgreSQL block, and not the caller. */
+    default boolean readsAtGivenCut() {
+        return false;
+    }
+
     default void require(Right right, String table) {
         if (!allows(right, table)) {
             throw refusal(right, table.isEmpty() ? "the cluster" : table);

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -35,12 +35,13 @@ public final class ParsedSelect {
 
     private final Map<String, List<String>> references = new LinkedHashMap<>();
     private final Set<Integer> shapingParameters = new TreeSet<>();
+    private final Set<String> sealedReferences = new HashSet<>();
     private final Query written;
     private final SqlDialect dialect;
     /** By the identity of their blocks. */
     private final IdentityHashMap<Query, SqlDialect> viewDialects = new IdentityHashMap<>();
 
-    private final Function<List<String>, Optional<ParsedSelect>> views;
+    private final Views views;
     private final List<Query> writtenViews = new ArrayList<>();
     private final Map<String, Query> plainViews = new LinkedHashMap<>();
     private final List<Query.Cte> hoistedViews = new ArrayList<>();
@@ -55,6 +56,15 @@ public final class ParsedSelect {
     private final List<String> postgresTypes;
     private final Map<Integer, String> parameterTypes = new HashMap<>();
     private int cteCount;
+    private boolean isWithinSealed;
+
+    /** What a name in FROM stands for, if it is a view that becomes part of the statement. */
+    public interface Views {
+        Optional<View> find(List<String> path, boolean isWithinSealed);
+    }
+
+    /** @param isSealed whether the reader needs no right on what it names */
+    public record View(ParsedSelect select, boolean isSealed) {}
 
     /** A statement that is run once. */
     public ParsedSelect(Query written, SqlDialect dialect) {
@@ -62,14 +72,10 @@ public final class ParsedSelect {
     }
 
     ParsedSelect(Query written, SqlDialect dialect, boolean remembered) {
-        this(written, dialect, remembered, _ -> Optional.empty());
+        this(written, dialect, remembered, (_, _) -> Optional.empty());
     }
 
-    private ParsedSelect(
-            Query written,
-            SqlDialect dialect,
-            boolean remembered,
-            Function<List<String>, Optional<ParsedSelect>> views) {
+    private ParsedSelect(Query written, SqlDialect dialect, boolean remembered, Views views) {
         this.written = written;
         this.dialect = dialect;
         this.views = views;
@@ -94,6 +100,7 @@ public final class ParsedSelect {
     private ParsedSelect(ParsedSelect original, Query changed, boolean remembered, List<String> postgresTypes) {
         this.postgresTypes = postgresTypes;
         references.putAll(original.references);
+        sealedReferences.addAll(original.sealedReferences);
         shapingParameters.addAll(original.shapingParameters);
         written = original.written;
         dialect = SqlDialect.DUCKDB;
@@ -109,9 +116,9 @@ public final class ParsedSelect {
     }
 
     /** The statement with a subquery or a CTE for each name that {@code plainViews} knows. */
-    public ParsedSelect expand(Function<List<String>, Optional<ParsedSelect>> plainViews) {
+    public ParsedSelect expand(Views plainViews) {
         return references.values().stream()
-                        .anyMatch(path -> plainViews.apply(path).isPresent())
+                        .anyMatch(path -> plainViews.find(path, false).isPresent())
                 ? new ParsedSelect(written, dialect, false, plainViews)
                 : this;
     }
@@ -119,6 +126,11 @@ public final class ParsedSelect {
     /** By generated name, the names in FROM that are not CTEs. Those of a WITH come first, then FROM from the left. */
     public Map<String, List<String>> references() {
         return Collections.unmodifiableMap(references);
+    }
+
+    /** The generated names of those that lie within a sealed view. */
+    public Set<String> sealedReferences() {
+        return Collections.unmodifiableSet(sealedReferences);
     }
 
     /** The highest parameter's number. */
@@ -314,12 +326,19 @@ public final class ParsedSelect {
         Relation.Alias alias = table.alias().orNamed(table.name());
         String generated = table.path().size() == 1 ? ctes.get(Identifiers.fold(table.name())) : null;
         if (generated == null) {
-            ParsedSelect view = views.apply(table.path()).orElse(null);
+            View view = views.find(table.path(), isWithinSealed).orElse(null);
             if (view != null) {
-                return expandView(view, table.name(), alias, isClosed);
+                boolean wasWithinSealed = isWithinSealed;
+                isWithinSealed |= view.isSealed();
+                Relation rows = expandView(view.select(), table.name(), alias, isClosed);
+                isWithinSealed = wasWithinSealed;
+                return rows;
             }
             generated = "source_" + (references.size() + 1);
             references.put(generated, table.path());
+            if (isWithinSealed) {
+                sealedReferences.add(generated);
+            }
         }
         return new Relation.Table(List.of(generated), alias);
     }

@@ -72,7 +72,11 @@ final class CatalogTables {
                         .map(column -> new Described(column.name(), column.sqlType(), column.nullable()))
                         .toList();
             case VIEW ->
-                describe(views.compile(entry.table(), entry.view(), deadline).columns());
+                describe(
+                        names.isSealed(entry, access)
+                                ? columnsOfQuery(entry, SqlDialect.DUCKDB, access, deadline)
+                                : views.compile(entry.table(), entry.view(), deadline)
+                                        .columns());
             case PLAIN_VIEW -> describe(columnsOfQuery(entry, SqlDialect.DUCKDB, access, deadline));
             case INDEX -> List.of();
         };
@@ -167,6 +171,10 @@ final class CatalogTables {
     }
 
     private List<@Nullable Object> tableRow(Entry entry, Access access) {
+        if (names.isSealed(entry, access)) {
+            return Arrays.asList(
+                    entry.name(), kindOf(entry), null, null, null, null, null, null, null, null, null, null);
+        }
         TableDefinition table = entry.table();
         return Arrays.asList(
                 entry.name(),

@@ -257,7 +257,8 @@ public final class Coordinator implements SqlService, AutoCloseable {
                 case ParsedCommand.Delete delete ->
                     new Description(
                             describe(request, delete.start(), access, deadline).parameters(), List.of());
-                case ParsedCommand.ShowCreate _ -> new Description(List.of(), STATEMENT_COLUMNS);
+                case ParsedCommand.ShowCreate _, ParsedCommand.ShowCreateAll _ ->
+                    new Description(List.of(), STATEMENT_COLUMNS);
                 case ParsedCommand.ShowTables _ -> new Description(List.of(), TABLE_COLUMNS);
                 case ParsedCommand.DescribeTable _, ParsedCommand.DescribeSelect _ ->
                     new Description(List.of(), DESCRIPTION_COLUMNS);
@@ -360,11 +361,15 @@ public final class Coordinator implements SqlService, AutoCloseable {
         return switch (command) {
             case ParsedCommand.Select(int start) -> {
                 query.beginStep(QueryWait.Cause.PLANNING);
+                query.allowSealing();
                 Selects.Planned select = selects.planShared(start, query);
                 BatchStream rows = select.start();
                 yield new StatementResult(
                         "SELECT",
-                        head(select.plan().columns(), select.snapshot()),
+                        // A cut counts the rows of its tables.
+                        query.isSealed()
+                                ? head(select.plan().columns())
+                                : head(select.plan().columns(), select.snapshot()),
                         rows,
                         query,
                         () -> new FileRowSpool(engine));
@@ -400,6 +405,12 @@ public final class Coordinator implements SqlService, AutoCloseable {
                         query);
             case ParsedCommand.ShowCreate show ->
                 listing("SHOW", head(STATEMENT_COLUMNS), Stream.of(List.of(showCreate.statement(show, query))), query);
+            case ParsedCommand.ShowCreateAll _ ->
+                listing(
+                        "SHOW",
+                        head(STATEMENT_COLUMNS),
+                        showCreate.all(query).stream().map(List::of),
+                        query);
             case ParsedCommand.DescribeTable(List<String> path) -> description(describeTable(path, query), query);
             case ParsedCommand.DescribeSelect(int start) ->
                 description(
@@ -430,8 +441,10 @@ public final class Coordinator implements SqlService, AutoCloseable {
         if (SystemTables.isNamedBy(path)) {
             return CatalogTables.describe(systemTables.source(path.getLast()).columns());
         }
-        NameResolver.Entry entry =
-                names.require(CommandParser.tableName(path), query.access(), Access.Right.READ, query.deadline());
+        String name = CommandParser.tableName(path);
+        NameResolver.Entry entry = names.findKnown(name)
+                .filter(view -> names.isSealed(view, query.access()))
+                .orElseGet(() -> names.require(name, query.access(), Access.Right.READ, query.deadline()));
         return catalogTables.describe(entry, query.access(), query.deadline());
     }
 

@@ -48,12 +48,17 @@ final class NameResolver {
         /** Fails unless the caller has the right on the table, and may take the name for this entry. */
         Entry usedBy(Access access, Access.Right right) {
             access.require(right, table, name);
-            switch (kind) {
-                case VIEW -> access.requireMeaning(name, view().id());
-                case PLAIN_VIEW -> access.requireMeaning(name, plainView().id());
-                default -> access.requireMeaning(name, table.id());
-            }
+            access.requireMeaning(name, id());
             return this;
+        }
+
+        /** An index goes by its table's. */
+        long id() {
+            return switch (kind) {
+                case VIEW -> view().id();
+                case PLAIN_VIEW -> plainView().id();
+                case TABLE, INDEX -> table.id();
+            };
         }
 
         Entry require(ObjectKind wanted) {
@@ -88,6 +93,14 @@ final class NameResolver {
                     "The view %s needs the read right on all that it names".formatted(entry.name()));
         }
         return entry;
+    }
+
+    /** Whether the caller may read this view only by a right on the view itself. See {@link SealedViews}. */
+    boolean isSealed(Entry entry, Access access) {
+        return (entry.kind() == ObjectKind.VIEW || entry.kind() == ObjectKind.PLAIN_VIEW)
+                && access.allowsView(entry.id())
+                && !(access.allows(Access.Right.READ, entry.table())
+                        && (entry.kind() == ObjectKind.VIEW || mayReadSources(entry, access)));
     }
 
     /** A plain view's text can tell about every table that it reads. One that is gone goes by its name. */
@@ -131,8 +144,8 @@ final class NameResolver {
         return registered(cluster.state())
                 .liveTables()
                 .map(TablePlacement::definition)
-                .filter(table -> access.allows(Access.Right.READ, table))
                 .flatMap(NameResolver::entries)
+                .filter(entry -> access.allows(Access.Right.READ, entry.table()) || isSealed(entry, access))
                 .sorted(Comparator.comparing(Entry::name, String.CASE_INSENSITIVE_ORDER))
                 .toList();
     }

@@ -70,6 +70,9 @@ final class RunningQuery {
     private volatile long unreadSinceMicros = -1;
 
     private volatile @Nullable TidewaterException failure;
+    private volatile boolean mayBeSealed;
+    private volatile boolean isSealed;
+    private volatile boolean readsRows;
 
     RunningQuery(String id, QueryRequest request, Access access, Instant startedAt) {
         this(id, request, access, startedAt, System.nanoTime());
@@ -326,7 +329,30 @@ final class RunningQuery {
     /** Why it was ended, which explains any failure that followed from that. */
     TidewaterException reasonOr(TidewaterException other) {
         TidewaterException reason = failure;
-        return reason == null ? other : reason;
+        TidewaterException cause = reason == null ? other : reason;
+        boolean isOwnMistake = cause.code() == ErrorCode.INVALID_SQL && !readsRows;
+        return isSealed && !isOwnMistake ? SealedViews.concealed(cause) : cause;
+    }
+
+    /** Notes that it reads one of the {@link SealedViews}, which only a SELECT may. */
+    void seal() {
+        if (!mayBeSealed) {
+            throw SealedViews.refusal("EXPLAIN, or a statement that writes");
+        }
+        isSealed = true;
+    }
+
+    void allowSealing() {
+        mayBeSealed = true;
+    }
+
+    boolean isSealed() {
+        return isSealed;
+    }
+
+    /** From here on, an error can quote a row. */
+    void noteRowsRead() {
+        readsRows = true;
     }
 
     /** Only the first call counts. */

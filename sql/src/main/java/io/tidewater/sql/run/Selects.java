@@ -29,6 +29,7 @@ import io.tidewater.sql.direct.BoundSteps;
 import io.tidewater.sql.direct.DirectStream;
 import io.tidewater.sql.plan.Arguments;
 import io.tidewater.sql.plan.DeletePlan;
+import io.tidewater.sql.plan.HarmlessReads;
 import io.tidewater.sql.plan.Literals;
 import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.plan.PlainSelect;
@@ -133,7 +134,11 @@ final class Selects {
                 Set<Long> withDeleted) {
             this.query = query;
             Deadline deadline = query.deadline();
-            ParsedSelect parsed = expandViews(written, query.access(), deadline);
+            ParsedSelect parsed = expandViews(written, params, query.access(), deadline);
+            if (!parsed.sealedReferences().isEmpty()) {
+                query.seal();
+                SealedViews.requirePresent(query.request(), query.access());
+            }
             arguments = new Arguments(params, parsed.parameterCount(), query.startedAt());
             Map<String, Entry> entries = lookUp(parsed, query.access(), deadline);
             List<TableDefinition> tables =
@@ -269,6 +274,7 @@ final class Selects {
 
         /** Waits for the query's turn and starts it. */
         BatchStream start() {
+            query.noteRowsRead();
             Plan chosen = plan;
             query.noteLookup(() -> BatchedReads.isLookup(chosen));
             Supplier<BatchStream> first = () -> {
@@ -467,7 +473,7 @@ final class Selects {
             @Nullable QueryRequest request,
             Access access,
             Deadline deadline) {
-        ParsedSelect statement = expandViews(written, access, deadline);
+        ParsedSelect statement = expandViews(written, List.of(), access, deadline);
         Map<String, Entry> entries = lookUp(statement, access, deadline);
         return planner.describe(
                 statement, signed(sources(statement, entries, schemaVersion, deadline), request), deadline);
@@ -475,7 +481,7 @@ final class Selects {
 
     Optional<List<MetType>> findTypes(
             Typed source, QueryRequest request, List<Untyped> untyped, Access access, Deadline deadline) {
-        ParsedSelect statement = expandViews(source.statement(), access, deadline);
+        ParsedSelect statement = expandViews(source.statement(), List.of(), access, deadline);
         Map<String, Source> sources = sources(
                 statement,
                 lookUp(statement, access, deadline),
@@ -504,24 +510,59 @@ final class Selects {
                         .schemaVersion());
     }
 
-    /** The caller's own rights count for all that a view reads. */
-    private ParsedSelect expandViews(ParsedSelect statement, Access access, Deadline deadline) {
+    /** The caller's own rights count for all that a view reads, unless it is sealed. */
+    private ParsedSelect expandViews(
+            ParsedSelect statement, List<@Nullable Object> params, Access access, Deadline deadline) {
         // A view that is replaced meanwhile must have one text throughout the statement.
         Map<String, Optional<Entry>> found = new HashMap<>();
-        return statement.expand(path -> SystemTables.isNamedBy(path)
-                ? Optional.empty()
-                : found.computeIfAbsent(Identifiers.fold(CommandParser.tableName(path)), names::findKnown)
-                        .filter(entry -> entry.kind() == ObjectKind.PLAIN_VIEW)
-                        .map(entry -> names.admit(entry, access, Access.Right.READ))
-                        .map(entry -> planner.parseView(entry.plainView().sql(), deadline)));
+        Map<String, ParsedSelect.View> sealed = new HashMap<>();
+        return statement.expand((path, isWithinSealed) -> {
+            Entry entry = SystemTables.isNamedBy(path)
+                    ? null
+                    : found.computeIfAbsent(Identifiers.fold(CommandParser.tableName(path)), names::findKnown)
+                            .orElse(null);
+            if (entry != null && !isWithinSealed && names.isSealed(entry, access)) {
+                access.requireMeaning(entry.name(), entry.id());
+                return Optional.of(sealed.computeIfAbsent(entry.name(), _ -> seal(entry, statement, params, deadline)));
+            }
+            return Optional.ofNullable(entry)
+                    .filter(view -> view.kind() == ObjectKind.PLAIN_VIEW)
+                    .map(view -> isWithinSealed ? view : names.admit(view, access, Access.Right.READ))
+                    .map(view -> new ParsedSelect.View(
+                            planner.parseView(view.plainView().sql(), deadline), false));
+        });
+    }
+
+    private ParsedSelect.View seal(Entry view, ParsedSelect reader, List<@Nullable Object> params, Deadline deadline) {
+        List<ResultColumn> columns;
+        try {
+            // Once it is known to be sound, whatever does not bind is the reader's own.
+            columns = describe(parse(SealedViews.select(view, false), 0, deadline), Access.ALL, deadline)
+                    .columns();
+        } catch (TidewaterException e) {
+            throw SealedViews.concealed(e);
+        }
+        boolean isHarmless = reader.references().values().stream()
+                        .allMatch(path -> !SystemTables.isNamedBy(path)
+                                && Identifiers.same(CommandParser.tableName(path), view.name()))
+                && new HarmlessReads(columns, params).include(reader);
+        String select = SealedViews.select(view, !isHarmless && SealedViews.mayHideRows(view, names));
+        return new ParsedSelect.View(planner.parseView(select, deadline), true);
     }
 
     private Map<String, Entry> lookUp(ParsedSelect statement, Access access, Deadline deadline) {
         Map<String, Entry> entries = new LinkedHashMap<>();
         statement.references().forEach((reference, path) -> {
             if (!SystemTables.isNamedBy(path)) {
-                entries.put(
-                        reference, names.require(CommandParser.tableName(path), access, Access.Right.READ, deadline));
+                String name = CommandParser.tableName(path);
+                if (!statement.sealedReferences().contains(reference)) {
+                    entries.put(reference, names.require(name, access, Access.Right.READ, deadline));
+                } else {
+                    entries.put(
+                            reference,
+                            names.findKnown(name)
+                                    .orElseThrow(() -> SealedViews.concealed(names.notFound(name, access))));
+                }
             }
         });
         return entries;

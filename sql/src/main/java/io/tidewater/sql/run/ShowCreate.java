@@ -26,6 +26,7 @@ import io.tidewater.sql.tree.SqlErrors;
 import io.tidewater.sql.tree.SqlPrinter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -50,6 +51,34 @@ final class ShowCreate {
         if (show.kind() != ObjectKind.PLAIN_VIEW || entry.kind() != ObjectKind.VIEW) {
             entry.require(show.kind());
         }
+        return statement(entry, query);
+    }
+
+    /** Of all that the caller may read the definition of, each after those that it names. */
+    List<String> all(RunningQuery query) {
+        Access access = query.access();
+        Map<String, Entry> waiting = new LinkedHashMap<>();
+        names.all(access).stream()
+                .filter(entry -> access.allows(Access.Right.READ, entry.table())
+                        && (entry.kind() != ObjectKind.PLAIN_VIEW || names.mayReadSources(entry, access)))
+                .forEach(entry -> waiting.put(Identifiers.fold(entry.name()), entry));
+        List<String> statements = new ArrayList<>();
+        List.copyOf(waiting.keySet()).forEach(name -> addAfterSources(name, waiting, statements, query));
+        return statements;
+    }
+
+    private void addAfterSources(String name, Map<String, Entry> waiting, List<String> statements, RunningQuery query) {
+        Entry entry = waiting.remove(Identifiers.fold(name));
+        if (entry != null) {
+            List<String> sources = entry.kind() == ObjectKind.PLAIN_VIEW
+                    ? entry.plainView().sources()
+                    : List.of(entry.table().name());
+            sources.forEach(source -> addAfterSources(source, waiting, statements, query));
+            statements.add(statement(entry, query));
+        }
+    }
+
+    private String statement(Entry entry, RunningQuery query) {
         TableDefinition table = entry.table();
         return switch (entry.kind()) {
             case TABLE -> CreateStatements.table(table);

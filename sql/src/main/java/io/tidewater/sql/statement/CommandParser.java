@@ -89,6 +89,9 @@ public final class CommandParser {
                 yield ended(keyword.equals("UNDROP") ? new ParsedCommand.Undrop(name) : new ParsedCommand.Purge(name));
             }
             case "SHOW" -> {
+                if (tokens.accept("CREATE ALL")) {
+                    yield ended(new ParsedCommand.ShowCreateAll());
+                }
                 if (tokens.accept("CREATE")) {
                     yield ended(new ParsedCommand.ShowCreate(objectKind(), tableName(path())));
                 }

@@ -19,6 +19,8 @@ public sealed interface ParsedCommand {
 
     record ShowCreate(ObjectKind kind, String name) implements ParsedCommand {}
 
+    record ShowCreateAll() implements ParsedCommand {}
+
     record DescribeTable(List<String> path) implements ParsedCommand {}
 
     record DescribeSelect(int start) implements ParsedCommand {}

@@ -278,7 +278,8 @@ final class Backend {
     private List<Token> durableCut(String sql, Deadline deadline) {
         TransactionBlock block = session.block();
         Map<Long, Cut> cuts = block == null ? new HashMap<>() : block.durableCuts;
-        List<TableDefinition> named = tables.in(sql);
+        List<TableDefinition> named =
+                tables.in(sql).stream().filter(tables::isOpen).toList();
         List<Token> after = session.variables().after();
         for (TableDefinition table : named) {
             if (!cuts.containsKey(table.id())) {
@@ -413,7 +414,7 @@ final class Backend {
         List<Token> at = cutThatIsSet(text, deadline);
         boolean atBlocksCut = block != null && at.isEmpty();
         if (block != null && atBlocksCut) {
-            at = List.of(cutFor(block, tables.in(text), deadline));
+            at = tables.concealing(text, named -> List.of(cutFor(block, named, deadline)));
         } else if (block != null) {
             block.requireReadable(tables.in(text), session.variables());
         } else if (at.isEmpty()) {
@@ -423,7 +424,7 @@ final class Backend {
             List<Token> cut = at;
             return block == null
                     ? work.apply(cut, session.access())
-                    : block.pinnedNames.guard(session.access(), access -> work.apply(cut, access));
+                    : block.pinnedNames.guard(session.access(), atBlocksCut, access -> work.apply(cut, access));
         } catch (TidewaterException e) {
             throw atBlocksCut
                             && e.code() == ErrorCode.INVALID_TOKEN

@@ -25,6 +25,11 @@ class ConnectionAccess implements Access {
     }
 
     @Override
+    public boolean allowsView(long viewId) {
+        return access.allowsView(viewId);
+    }
+
+    @Override
     public void requireValid() {
         access.requireValid();
     }

@@ -1,5 +1,7 @@
 package io.tidewater.server.postgres.session;
 
+import io.tidewater.core.TidewaterException;
+import io.tidewater.server.auth.ViewIds;
 import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Lexer;
 import io.tidewater.server.service.Services;
@@ -11,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Finds the tables that a statement may read, by the words of its text. */
@@ -25,7 +28,11 @@ record NamedTables(Services services, PostgresSession session) {
 
     /** In lower case, at least the names that the statement reads: all that stand after its first FROM, and those behind plain views. */
     private Set<String> namesIn(String sql) {
-        Set<String> names = new HashSet<>(namesWrittenIn(sql));
+        return withSources(namesWrittenIn(sql));
+    }
+
+    private Set<String> withSources(Set<String> first) {
+        Set<String> names = new HashSet<>(first);
         List<PlainView> views = services.cluster()
                 .state()
                 .liveTables()
@@ -52,22 +59,51 @@ record NamedTables(Services services, PostgresSession session) {
     }
 
     private List<TableDefinition> tablesWith(Set<String> names) {
-        return readable().stream()
-                .filter(table -> names.contains(table.name().toLowerCase(Locale.ROOT))
-                        || table.plainViews().stream()
-                                .anyMatch(view -> names.contains(view.name().toLowerCase(Locale.ROOT)))
-                        || table.views().stream()
-                                .anyMatch(view -> names.contains(view.name().toLowerCase(Locale.ROOT))))
-                .toList();
+        return readable().stream().filter(table -> hasAny(table, names)).toList();
     }
 
+    private static boolean hasAny(TableDefinition table, Set<String> names) {
+        return names.contains(table.name().toLowerCase(Locale.ROOT))
+                || table.plainViews().stream()
+                        .anyMatch(view -> names.contains(view.name().toLowerCase(Locale.ROOT)))
+                || table.views().stream()
+                        .anyMatch(view -> names.contains(view.name().toLowerCase(Locale.ROOT)));
+    }
+
+    /** Works on the statement's tables. If some lie behind a view, a failure does not name them. */
+    <T> T concealing(String sql, Function<List<TableDefinition>, T> work) {
+        List<TableDefinition> named = in(sql);
+        try {
+            return work.apply(named);
+        } catch (TidewaterException e) {
+            throw named.stream().allMatch(this::isOpen)
+                    ? e
+                    : e.problem()
+                            .withCode(e.code(), "The view's rows cannot be reached")
+                            .toException();
+        }
+    }
+
+    boolean isOpen(TableDefinition table) {
+        return session.access().allows(Access.Right.READ, table);
+    }
+
+    /** Also those behind the views on which the caller has a right. */
     List<TableDefinition> readable() {
         Access access = session.access();
-        return services.cluster()
+        List<TableDefinition> all = services.cluster()
                 .state()
                 .liveTables()
                 .map(TablePlacement::definition)
-                .filter(table -> access.allows(Access.Right.READ, table))
+                .toList();
+        Set<String> granted = all.stream()
+                .flatMap(table -> ViewIds.of(table).entrySet().stream())
+                .filter(view -> access.allowsView(view.getValue()))
+                .map(view -> view.getKey().toLowerCase(Locale.ROOT))
+                .collect(Collectors.toSet());
+        Set<String> behind = granted.isEmpty() ? granted : withSources(granted);
+        return all.stream()
+                .filter(table -> access.allows(Access.Right.READ, table) || hasAny(table, behind))
                 .toList();
     }
 }

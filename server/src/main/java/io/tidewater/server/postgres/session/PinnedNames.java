@@ -37,10 +37,10 @@ final class PinnedNames {
     }
 
     /** Runs a statement under an access that judges each name as the statement resolves it, so no DDL can come in between. */
-    <T> T guard(ConnectionAccess access, Function<Access, T> statement) {
+    <T> T guard(ConnectionAccess access, boolean atBlocksCut, Function<Access, T> statement) {
         conflict = null;
         try {
-            return statement.apply(new Guard(access));
+            return statement.apply(new Guard(access, atBlocksCut));
         } catch (TidewaterException e) {
             throw conflict == null ? e : SqlState.SERIALIZATION_FAILURE.error(passed(conflict));
         }
@@ -55,8 +55,16 @@ final class PinnedNames {
     }
 
     private final class Guard extends ConnectionAccess {
-        Guard(ConnectionAccess access) {
+        private final boolean atBlocksCut;
+
+        Guard(ConnectionAccess access, boolean atBlocksCut) {
             super(access, access.connection());
+            this.atBlocksCut = atBlocksCut;
+        }
+
+        @Override
+        public boolean readsAtGivenCut() {
+            return atBlocksCut;
         }
 
         @Override
