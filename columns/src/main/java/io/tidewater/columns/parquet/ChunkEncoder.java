@@ -14,7 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.Objects;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DictionaryPageHeader;
@@ -66,13 +66,17 @@ final class ChunkEncoder implements AutoCloseable {
         }
     }
 
-    private record Rows(Column column, ColumnValues values, int[] order, int[] breaks) {
+    private record Rows(Column column, ColumnRows source, int[] breaks) {
         int pageCount() {
             return breaks.length - 1;
         }
 
+        ColumnValues values() {
+            return source.values();
+        }
+
         boolean hasValue() {
-            return IntStream.range(breaks[0], breaks[pageCount()]).anyMatch(index -> !values.nulls[order[index]]);
+            return source.hasValue(breaks[0], breaks[pageCount()]);
         }
     }
 
@@ -108,7 +112,17 @@ final class ChunkEncoder implements AutoCloseable {
      */
     @Nullable
     Chunk encode(Column column, ColumnValues values, int[] order, int[] breaks, long maxBytes) throws IOException {
-        Rows rows = new Rows(column, values, order, breaks);
+        return encode(new Rows(column, new ColumnRows.Ordered(values, order), breaks), maxBytes);
+    }
+
+    /** The same for rows whose size the caller has bounded. */
+    Chunk encode(Column column, ColumnRows source, int[] breaks) throws IOException {
+        return Objects.requireNonNull(encode(new Rows(column, source, breaks), Long.MAX_VALUE));
+    }
+
+    private @Nullable Chunk encode(Rows rows, long maxBytes) throws IOException {
+        ColumnValues values = rows.values();
+        int[] breaks = rows.breaks();
         List<Numbered> numbered = numberValues(rows);
         Encoding encoding = !numbered.isEmpty()
                 ? Encoding.RLE_DICTIONARY
@@ -155,7 +169,7 @@ final class ChunkEncoder implements AutoCloseable {
     private List<Numbered> numberValues(Rows rows) {
         int fieldId = rows.column().fieldId();
         ColumnType type = rows.values().type;
-        if (ColumnValues.isWhole(type)
+        if ((ColumnValues.isWhole(type) && !rows.source().isOnGrid())
                 || type.equals(ColumnType.BOOLEAN)
                 || plainChunksLeft.merge(fieldId, -1, Integer::sum) >= 0) {
             return List.of();
@@ -172,12 +186,13 @@ final class ChunkEncoder implements AutoCloseable {
                 return List.of();
             }
         }
+        rows.source().widen(dictionary.entries, dictionary.size);
         return dictionary.size > 0 && dictionary.size <= dictionary.valueCount / 4 ? pages : List.of();
     }
 
     /** Gathers a page, and writes its definition levels if it needs any. */
     private void gather(Rows rows, int number, Bytes levelsOut) {
-        gathered.gather(rows.values(), rows.order(), rows.breaks()[number], rows.breaks()[number + 1]);
+        rows.source().gather(rows.breaks()[number], rows.breaks()[number + 1], gathered);
         if (rows.column().nullable()) {
             gathered.writeLevels(levelsOut);
         } else if (gathered.count < gathered.rows) {
@@ -188,6 +203,7 @@ final class ChunkEncoder implements AutoCloseable {
 
     private Content fillPage(Rows rows, int number, Encoding encoding) {
         gather(rows, number, page);
+        rows.source().widen(gathered.words, gathered.count);
         ColumnValues values = rows.values();
         if (encoding == Encoding.DELTA_BINARY_PACKED) {
             packing.writeDeltas(

@@ -11,8 +11,4 @@ import java.util.function.LongToIntFunction;
  */
 record DayPartitioner(int count, LongToIntFunction placeOf, IntToLongFunction dayAt) {
     static final DayPartitioner TOGETHER = new DayPartitioner(1, _ -> 0, _ -> Days.NONE);
-
-    static DayPartitioner apart(long day) {
-        return new DayPartitioner(2, some -> some == day ? 1 : 0, place -> place == 1 ? day : Days.NONE);
-    }
 }

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** The days that get files of their own in one merge. */
+/** The days that get files of their own in one merge or seal. */
 final class Days {
     /** Stands for the day of a row without a time, beyond the range of real ones. */
     static final long NONE = ParquetFiles.OTHER_DAYS - 1L;
@@ -68,7 +68,7 @@ final class Days {
         return last - first < MAX_UNCOUNTED ? listing(LongStream.rangeClosed(first, last)) : null;
     }
 
-    private static Days listing(LongStream ascending) {
+    static Days listing(LongStream ascending) {
         return new Days(LongStream.concat(LongStream.of(NONE, ParquetFiles.OTHER_DAYS), ascending)
                 .toArray());
     }
@@ -119,7 +119,7 @@ final class Days {
         return times.nulls[row] ? NONE : of(times.type, times.words[row]);
     }
 
-    private static long of(ColumnType type, long time) {
+    static long of(ColumnType type, long time) {
         return type.kind() == ColumnType.Kind.DATE ? time : Math.floorDiv(time, MICROS_PER_DAY);
     }
 

@@ -55,6 +55,15 @@ final class Dictionary {
 
     /** The bounds of those values. Comparing strings is dear, so each entry is compared once. */
     ValueRange extentOf(ColumnValues column, int first, int count) {
+        if (count > 0 && ColumnValues.isWhole(column.type)) {
+            long least = Long.MAX_VALUE;
+            long greatest = Long.MIN_VALUE;
+            for (int index = first; index < first + count; index++) {
+                least = Math.min(least, entries[numbers[index]]);
+                greatest = Math.max(greatest, entries[numbers[index]]);
+            }
+            return new ValueRange.Numbers(least, greatest);
+        }
         if (count == 0 || !ColumnValues.isBinary(column.type)) {
             return count == 0 ? ValueRange.Special.EMPTY : ValueRange.Special.UNKNOWN;
         }

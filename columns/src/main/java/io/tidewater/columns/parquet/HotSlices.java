@@ -44,19 +44,31 @@ final class HotSlices {
     private final int timeFieldId;
     private final long maxBytes;
     private final List<Piece> wholes = new ArrayList<>();
-    private final BitSet fields = new BitSet();
+    private final BitSet fields;
     private final FileColumns columns;
     private int timeIndex;
 
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
     private int readAhead;
 
+    HotSlices(TableDefinition table, List<HotBatch> batches, long maxBytes) {
+        this(
+                table,
+                batches,
+                maxBytes,
+                new BitSet(),
+                batches.stream().mapToLong(HotBatch::rowCount).sum());
+    }
+
     /**
      * It looks at each batch once, since a small one costs little but the wait for its header.
      *
      * @param maxBytes the most heap that a slice takes, unless it is one row
+     * @param fields those of the seal's other batches. It adds its own
+     * @param sealRows with those batches
      */
-    HotSlices(TableDefinition table, List<HotBatch> batches, long maxBytes) {
+    HotSlices(TableDefinition table, List<HotBatch> batches, long maxBytes, BitSet fields, long sealRows) {
+        this.fields = fields;
         this.timeFieldId = table.timeFieldId();
         this.maxBytes = maxBytes;
         for (int from = 0; from < batches.size(); from += AHEAD) {
@@ -71,20 +83,11 @@ final class HotSlices {
                 wholes.add(survey(batches.get(at)));
             }
         }
-        this.columns = FileColumns.of(
-                table, fields, wholes.stream().mapToLong(Piece::rowCount).sum());
+        this.columns = FileColumns.of(table, fields, sealRows);
     }
 
     FileColumns columns() {
         return columns;
-    }
-
-    /** Going by the first row of each batch. */
-    long rowsBefore(long micros) {
-        return wholes.stream()
-                .filter(piece -> piece.micros() != NO_TIME && piece.micros() < micros)
-                .mapToLong(Piece::rowCount)
-                .sum();
     }
 
     /** Batches that start after this time share no slice with the others. */

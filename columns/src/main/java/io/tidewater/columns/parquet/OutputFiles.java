@@ -19,6 +19,9 @@ final class OutputFiles implements AutoCloseable {
     /** Whatever its size. */
     static final long ONE_FILE = Long.MAX_VALUE;
 
+    /** A backfill's row groups can be small, and each sync makes the disk flush its cache. */
+    private static final long SYNC_STEP_BYTES = 2 << 20;
+
     private final FileColumns columns;
     private final Supplier<Path> newPath;
     private final long targetBytes;
@@ -27,7 +30,7 @@ final class OutputFiles implements AutoCloseable {
     private final List<Written> written = new ArrayList<>();
     private final List<Path> unclaimed = new ArrayList<>();
 
-    /** @param pacer if given, each row group waits for its turn, and then goes to the disk at once */
+    /** @param pacer if given, each row group waits for its turn, and files go to the disk as they grow */
     OutputFiles(FileColumns columns, Supplier<Path> newPath, long targetBytes, @Nullable BulkPacer pacer) {
         this.columns = columns;
         this.newPath = newPath;
@@ -42,10 +45,12 @@ final class OutputFiles implements AutoCloseable {
             file = new OutputFile(unclaimed.getLast(), columns);
             openByDay.put(group.day(), file);
         }
+        long bytes = chunks.stream().mapToLong(Chunk::length).sum();
         if (pacer != null) {
-            pacer.awaitTurn(chunks.stream().mapToLong(Chunk::length).sum());
+            pacer.awaitTurn(bytes);
         }
-        file.addRowGroup(group.rowCount(), chunks, pacer != null);
+        boolean passesStep = (file.sizeBytes() + bytes) / SYNC_STEP_BYTES > file.sizeBytes() / SYNC_STEP_BYTES;
+        file.addRowGroup(group.rowCount(), chunks, pacer != null && passesStep);
         if (targetBytes != ONE_FILE && (file.sizeBytes() >= targetBytes || !file.hasRoom())) {
             finish(group.day());
         }

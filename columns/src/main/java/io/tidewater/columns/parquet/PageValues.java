@@ -44,6 +44,23 @@ final class PageValues {
         return kept;
     }
 
+    /** Drops the words of the rows that have a bit set in {@code flags}, where the first row's are at {@code from}. */
+    void dropFlagged(long[] flags, int from, int bit) {
+        long[] values = words;
+        int kept = 0;
+        for (int start = 0; start < rows; start += Long.SIZE) {
+            long present = 0;
+            for (int row = start, end = Math.min(rows, start + Long.SIZE); row < end; row++) {
+                long isPresent = ~flags[from + row] >>> bit & 1;
+                present |= isPresent << row;
+                values[kept] = values[row];
+                kept += (int) isPresent;
+            }
+            defined[start >>> 6] = present;
+        }
+        count = kept;
+    }
+
     /** A null's word is 0, which spares most rows a second random read. */
     private int nextNull(boolean[] nulls, int[] order, int from, int start) {
         long[] values = words;

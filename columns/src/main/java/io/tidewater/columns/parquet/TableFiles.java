@@ -8,6 +8,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.lake.Sorting;
+import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.TableDefinition;
@@ -35,7 +36,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableFiles implements ParquetFiles {
     private static final long RECENT_MILLIS = 600_000;
-    private static final long MIN_BACKFILL_ROWS = 2 * MIN_ROWS_PER_DAY;
+
+    /** A smaller seal makes one file, which is soon merged. */
+    private static final long LARGE_SEAL_ROWS = 4 * MIN_ROWS_PER_DAY;
+
+    private static final long LARGE_SEAL_BYTES = 16 << 20;
     private static final long MAX_SLICE_BYTES = 192 << 20;
 
     /** An open file keeps about a quarter of this for each chunk that it has written. */
@@ -83,17 +88,34 @@ public final class TableFiles implements ParquetFiles {
 
     @Override
     public Written seal(TableDefinition table, HotRows rows) {
-        return seal(new HotSlices(table, rows.batches(), sealSliceBytes()), DayPartitioner.TOGETHER, null)
-                .getFirst();
+        HotSlices hot = new HotSlices(table, rows.batches(), sealSliceBytes());
+        Plan plan = new Plan(hot.columns(), Floors.NONE, DayPartitioner.TOGETHER, sliceBytes);
+        try (OutputFiles file = new OutputFiles(hot.columns(), newPath, OutputFiles.ONE_FILE, null)) {
+            write(plan, hot.cut(recentMicros()), file, pool::forSeal, sealSpaces, null);
+            return file.finish().getFirst();
+        } catch (IOException e) {
+            throw cannotSeal(table, e);
+        }
     }
 
     @Override
-    public List<Written> sealTodayApart(TableDefinition table, HotRows rows) {
-        long today = TimeUnit.MILLISECONDS.toDays(System.currentTimeMillis());
-        HotSlices hot = new HotSlices(table, rows.batches(), sealSliceBytes());
-        return hot.rowsBefore(TimeUnit.DAYS.toMicros(today - 1)) < MIN_BACKFILL_ROWS
-                ? seal(hot, DayPartitioner.TOGETHER, null)
-                : seal(hot, DayPartitioner.apart(today), pacer);
+    public List<Written> sealByDay(TableDefinition table, HotRows rows, boolean isPaced) {
+        if (rows.batches().stream().mapToLong(HotBatch::rowCount).sum() < LARGE_SEAL_ROWS
+                && rows.batches().stream()
+                                .mapToLong(hot -> hot.batch().sizeBytes())
+                                .sum()
+                        < LARGE_SEAL_BYTES) {
+            return List.of(seal(table, rows));
+        }
+        DaySeal seal = new DaySeal(table, rows.batches(), pool, sealSliceBytes(), recentMicros());
+        Plan plan = new Plan(seal.columns(), Floors.NONE, seal.partitioner(), sliceBytes);
+        try (OutputFiles files =
+                new OutputFiles(seal.columns(), newPath, OutputFiles.ONE_FILE, isPaced ? pacer : null)) {
+            seal.writeTo(files, slices -> write(plan, slices, files, pool::forSeal, sealSpaces, null));
+            return files.finish();
+        } catch (IOException e) {
+            throw cannotSeal(table, e);
+        }
     }
 
     /** Two long seals then leave room in the pool for hurried ones, and for views. */
@@ -101,17 +123,13 @@ public final class TableFiles implements ParquetFiles {
         return sliceBytes * 3 / 4;
     }
 
-    private List<Written> seal(HotSlices hot, DayPartitioner partitioner, @Nullable BulkPacer paced) {
-        FileColumns columns = hot.columns();
-        TableDefinition table = columns.table();
-        // A backfill gets row groups of its own, which queries of recent time can then skip.
-        List<Slice> slices = hot.cut(TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() - RECENT_MILLIS));
-        try (OutputFiles file = new OutputFiles(columns, newPath, OutputFiles.ONE_FILE, paced)) {
-            Plan plan = new Plan(columns, Floors.NONE, partitioner, sliceBytes);
-            return write(plan, slices, file, pool::forSeal, sealSpaces, null);
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot seal rows of table %s: %s".formatted(table.name(), e), e);
-        }
+    /** A backfill gets row groups of its own, which queries of recent time can then skip. */
+    private static long recentMicros() {
+        return TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() - RECENT_MILLIS);
+    }
+
+    private static UncheckedIOException cannotSeal(TableDefinition table, IOException cause) {
+        return new UncheckedIOException("Cannot seal rows of table %s: %s".formatted(table.name(), cause), cause);
     }
 
     @Override
@@ -246,8 +264,8 @@ public final class TableFiles implements ParquetFiles {
             BulkPacer paced = slices.stream().mapToLong(Slice::encodedBytes).sum() > MAX_UNSYNCED_BYTES ? pacer : null;
             long fileBytes = Math.min(isLast ? targetBytes : Long.MAX_VALUE, OutputFiles.ONE_FILE - 1);
             try (OutputFiles outputs = new OutputFiles(plan.columns(), newPath, fileBytes, paced)) {
-                List<Written> written =
-                        write(plan.without(erased), slices, outputs, pool::forBackground, mergeSpaces, paced);
+                write(plan.without(erased), slices, outputs, pool::forBackground, mergeSpaces, paced);
+                List<Written> written = outputs.finish();
                 written.forEach(file -> unclaimed.add(file.path()));
                 return written;
             }
@@ -261,7 +279,7 @@ public final class TableFiles implements ParquetFiles {
         }
     }
 
-    private static List<Written> write(
+    private static void write(
             Plan plan,
             List<Slice> slices,
             OutputFiles outputs,
@@ -283,6 +301,5 @@ public final class TableFiles implements ParquetFiles {
                 givingWay.giveWay(System.nanoTime() - startNanos);
             }
         }
-        return outputs.finish();
     }
 }

@@ -18,6 +18,14 @@ public record FileEntry(DataFile file, int day, long sourceVersion, long addedVe
     /** The file is in the partition of rows without a time. */
     public static final int NULL_DAY = UNSPLIT + 1;
 
+    /**
+     * A sealed file of one day stays as it is from this share of the settled size. Only its first merge would cost a fast stream as
+     * much again as its seals do. See journal/sealing-once.md.
+     */
+    private static final int FINAL_DIVISOR = 4;
+
+    private static final long MIN_FINAL_BYTES = 8 << 20;
+
     public String key() {
         return file.key();
     }
@@ -32,8 +40,11 @@ public record FileEntry(DataFile file, int day, long sourceVersion, long addedVe
 
     /** Whether compaction has finished with this file. A merged one that is still spread over too many days stays so. */
     public boolean isSettled(TableDefinition table, long settledBytes) {
-        return file.level() > 0
-                && isLarge(settledBytes)
+        boolean hasEnough = file.level() > 0
+                ? isLarge(settledBytes)
+                : file.sizeBytes() >= Math.max(MIN_FINAL_BYTES, settledBytes / FINAL_DIVISOR)
+                        && (day != UNSPLIT || table.timeColumn().isEmpty());
+        return hasEnough
                 && (day != UNSPLIT
                         || table.timeColumn()
                                 .map(time -> FileBounds.times(file, time).dayCount() > ParquetFiles.MAX_DAYS)

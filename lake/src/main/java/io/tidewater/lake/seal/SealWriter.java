@@ -125,14 +125,13 @@ public final class SealWriter implements AutoCloseable {
     }
 
     /**
-     * Writes the rows to local files, if there are any: to one if it is to be quick. Then it closes them and the
+     * Writes the rows to local files, if there are any: without pacing if it is to be quick. Then it closes them and the
      * permit, whatever the outcome.
      */
     CompletableFuture<List<ParquetFiles.Written>> encode(
             TableDefinition table, HotRows hot, boolean isQuick, @Nullable Permit permit) {
         long rowCount = hot.batches().stream().mapToLong(HotBatch::rowCount).sum();
-        Supplier<List<ParquetFiles.Written>> seal =
-                () -> isQuick ? List.of(parquet.seal(table, hot)) : parquet.sealTodayApart(table, hot);
+        Supplier<List<ParquetFiles.Written>> seal = () -> parquet.sealByDay(table, hot, !isQuick);
         CompletableFuture<List<ParquetFiles.Written>> encoded = rowCount == 0
                 ? CompletableFuture.completedFuture(List.of())
                 : Objects.requireNonNull(permit).lane.encoders().supply(() -> counted(withRoom(seal), rowCount));
@@ -181,11 +180,12 @@ public final class SealWriter implements AutoCloseable {
     /**
      * Blocks until the file is in the store, however long an outage lasts. It fails if the file is no longer wanted, or should be smaller.
      *
+     * @param sealBytes of all the seal's files, which go to the store together
      * @param onStart hears of each attempt's file before it is in the store
      */
-    DataFile store(Owner owner, ParquetFiles.Written written, Consumer<DataFile> onStart) {
+    DataFile store(Owner owner, ParquetFiles.Written written, long sealBytes, Consumer<DataFile> onStart) {
         try {
-            DataFile file = upload(owner, written, onStart);
+            DataFile file = upload(owner, written, sealBytes, onStart);
             files.increment();
             rows.add(file.rowCount());
             bytes.add(file.sizeBytes());
@@ -234,9 +234,9 @@ public final class SealWriter implements AutoCloseable {
         }
     }
 
-    private DataFile upload(Owner owner, ParquetFiles.Written written, Consumer<DataFile> onStart) {
+    private DataFile upload(Owner owner, ParquetFiles.Written written, long sealBytes, Consumer<DataFile> onStart) {
         ObjectStore.Priority priority =
-                written.sizeBytes() <= URGENT_QUICK_BYTES ? ObjectStore.Priority.URGENT : ObjectStore.Priority.BACKLOG;
+                sealBytes <= URGENT_QUICK_BYTES ? ObjectStore.Priority.URGENT : ObjectStore.Priority.BACKLOG;
         Supplier<DataFile> upload = () -> unlessCancelled(
                 owner,
                 () -> uploader.upload(

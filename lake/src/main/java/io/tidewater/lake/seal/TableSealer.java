@@ -469,7 +469,7 @@ public final class TableSealer implements AutoCloseable {
                                     ? file -> post(() -> announce(
                                             queue, sealId, new TableUpdate.Append(spans, state, List.of(file))))
                                     : _ -> {};
-                            return new TableUpdate.Append(spans, state, store(owner, written, onStart));
+                            return new TableUpdate.Append(spans, state, store(owner, written, fileBytes, onStart));
                         },
                         services.threads())
                 .whenComplete((append, failure) -> {
@@ -487,19 +487,20 @@ public final class TableSealer implements AutoCloseable {
     }
 
     private List<FileEntry> store(
-            SealWriter.Owner owner, List<ParquetFiles.Written> written, Consumer<FileEntry> onStart) {
+            SealWriter.Owner owner, List<ParquetFiles.Written> written, long sealBytes, Consumer<FileEntry> onStart) {
         try {
-            return Threads.inParallel(written, file -> store(owner, file, onStart));
+            return Threads.inParallel(written, file -> store(owner, file, sealBytes, onStart));
         } catch (RuntimeException e) {
             written.forEach(Uploader::discard);
             throw e;
         }
     }
 
-    private FileEntry store(SealWriter.Owner owner, ParquetFiles.Written written, Consumer<FileEntry> onStart) {
+    private FileEntry store(
+            SealWriter.Owner owner, ParquetFiles.Written written, long sealBytes, Consumer<FileEntry> onStart) {
         int day = Objects.requireNonNullElse(written.day(), FileEntry.UNSPLIT);
         Consumer<DataFile> starting = file -> onStart.accept(new FileEntry(file, day, 0, 0));
-        return new FileEntry(services.writer().store(owner, written, starting), day, 0, 0);
+        return new FileEntry(services.writer().store(owner, written, sealBytes, starting), day, 0, 0);
     }
 
     private void announce(SealQueue queue, long sealId, TableUpdate.Append append) {

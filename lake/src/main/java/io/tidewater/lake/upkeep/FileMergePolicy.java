@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * way to a settled file. Queries pay for each recent file, so recent groups merge at {@code compaction.fan_in}; old
  * days under a backfill wait until it pauses, or for many more. A group that has gone quiet is tidied up at a small,
  * fixed rate of work. Files are merged sooner once {@linkplain ReadSamples lookups have paid for it}.
- * A fast {@link BackfillMergePolicy} takes a shorter way.
  */
 public final class FileMergePolicy {
     private static final int OLD_DAY_FAN_IN = 100;
@@ -83,7 +82,6 @@ public final class FileMergePolicy {
     /** Longer than the usual time between seals, so a stream that is quiet for this long has paused. */
     private final long pauseMillis;
 
-    private final BackfillMergePolicy backfill;
     private Map<Integer, Activity> activity = Map.of();
     private boolean trickling;
     private final ReadSamples readSamples = new ReadSamples();
@@ -91,7 +89,6 @@ public final class FileMergePolicy {
     public FileMergePolicy(LakeSettings settings) {
         this.settings = settings;
         this.pauseMillis = Math.clamp(2 * settings.sealIntervalMillis(), QUIET_MILLIS, MAX_PAUSE_MILLIS);
-        this.backfill = new BackfillMergePolicy(settings, readSamples, pauseMillis);
     }
 
     long pauseMillis() {
@@ -115,9 +112,8 @@ public final class FileMergePolicy {
      * @param today by the wall clock, which only tells recent days from old ones
      */
     public List<Job> plan(Root root, Collection<FileEntry> files, int nodes, long today, long nowMillis) {
-        BackfillMergePolicy.Share held = backfill.review(root.table(), files, today, nowMillis);
-        Map<Integer, List<FileEntry>> groups = held.others().stream()
-                .collect(Collectors.groupingBy(FileEntry::day, TreeMap::new, Collectors.toList()));
+        Map<Integer, List<FileEntry>> groups =
+                files.stream().collect(Collectors.groupingBy(FileEntry::day, TreeMap::new, Collectors.toList()));
         int newestDay =
                 root.manifests().stream().mapToInt(ManifestRef::lastDay).max().orElse(0);
         // A lookup asks every node at once, so a larger cluster opens more files in the same time.
@@ -138,7 +134,6 @@ public final class FileMergePolicy {
         });
         activity = seen;
         readSamples.retainOnly(files.stream().map(FileEntry::key));
-        held.due().forEach(inputs -> jobs.add(job(root, inputs)));
         jobs.sort(Comparator.comparingLong(job -> job.rows() / job.inputs().size()));
         return jobs;
     }

@@ -51,7 +51,7 @@ class FileMergePolicyTest {
 
     @Test
     void aBackfillInFullSizedSealsIsRewrittenOnlyOnce() {
-        MergeModel model = new MergeModel(16).withTodayApart().run(600, 1.7, 300_000, 2_500_000);
+        MergeModel model = new MergeModel(16).sealingByDay().run(600, 0.2, 300_000, 2_500_000);
         assertThat(model.recentFiles()).isLessThan(25);
         model.run(300, 0, 0, 0);
         assertThat(model.rewrites()).isLessThan(1.25);
@@ -59,22 +59,10 @@ class FileMergePolicyTest {
     }
 
     @Test
-    void aBackfillIsNotHeldOnceItPausesOrIfItHasTooManyDaysOrRowsOfToday() {
-        FileMergePolicy policy = new FileMergePolicy(Tables.settings());
-        assertThat(policy.plan(root, backfillOver(14), 3, 100, 0)).isEmpty();
-        assertThat(policy.plan(root, backfillOver(14), 3, 100, 29_000)).isEmpty();
-        assertThat(policy.plan(root, backfillOver(14), 3, 100, 30_000)).isNotEmpty();
-        assertThat(new FileMergePolicy(Tables.settings()).plan(root, backfillOver(90), 3, 100, 0))
-                .isNotEmpty();
-        assertThat(new FileMergePolicy(Tables.settings()).plan(root, backfillOver(14), 3, 13, 0))
-                .isNotEmpty();
-    }
-
-    private static List<FileEntry> backfillOver(int days) {
-        return IntStream.rangeClosed(1, 40)
-                .mapToObj(version -> new FileEntry(
-                        Tables.file(0, 0, 3_000_000, 0, days * Tables.DAY - 1), FileEntry.UNSPLIT, version, version))
-                .toList();
+    void aFastStreamInFullSizedSealsIsNotRewritten() {
+        MergeModel model = new MergeModel(25).sealingByDay().run(1_800, 0.2, 1_200_000, 0);
+        assertThat(model.rewrites()).isZero();
+        assertThat(model.recentFiles()).isLessThan(65);
     }
 
     @Test

@@ -40,7 +40,7 @@ final class MergeModel {
     private final List<Running> running = new ArrayList<>();
     private final Random random = new Random(1);
     private boolean uneven;
-    private boolean todayApart;
+    private boolean byDay;
     private int nodes = 3;
     private long nowMillis;
     private long version;
@@ -65,9 +65,9 @@ final class MergeModel {
         return this;
     }
 
-    /** As bulk seals of a backfill do. */
-    MergeModel withTodayApart() {
-        todayApart = true;
+    /** As large seals do. */
+    MergeModel sealingByDay() {
+        byDay = true;
         return this;
     }
 
@@ -81,12 +81,13 @@ final class MergeModel {
                 for (int day = TODAY - 14; day < TODAY && backfillRowsPerSecond > 0; day++) {
                     days.put(day, (long) (backfillRowsPerSecond * fileSeconds / 14));
                 }
-                long upperMicros = nowMicros();
-                if (todayApart) {
-                    sealedRows += add(Map.of(TODAY, days.remove(TODAY)), TODAY, 0, ++version, upperMicros);
-                    upperMicros = TODAY * Tables.DAY - 1;
+                version++;
+                if (byDay) {
+                    days.forEach((day, rows) -> sealedRows +=
+                            add(Map.of(day, rows), day, 0, version, Math.min(nowMicros(), (day + 1) * Tables.DAY - 1)));
+                } else {
+                    sealedRows += add(days, FileEntry.UNSPLIT, 0, version, nowMicros());
                 }
-                sealedRows += add(days, FileEntry.UNSPLIT, 0, ++version, upperMicros);
             }
             tick();
         }

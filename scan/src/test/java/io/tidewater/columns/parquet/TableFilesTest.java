@@ -190,16 +190,16 @@ class TableFilesTest {
         }
         HotBatch all = new HotBatch(0, 1, builder.build(), 0, 200_000);
 
-        List<Written> written = files.sealTodayApart(table, SampleRows.pinned(List.of(all), PositionRanges.EMPTY));
+        List<Written> written = files.sealByDay(table, SampleRows.pinned(List.of(all), PositionRanges.EMPTY), true);
 
-        assertThat(written).extracting(Written::rowCount).containsExactly(180_000L, 20_000L);
+        assertThat(written).extracting(Written::rowCount).containsExactly(2_000L, 178_000L, 20_000L);
         assertThat(written.getFirst().day()).isNull();
         assertThat(written.getLast().day()).isGreaterThanOrEqualTo((int) today.toEpochDay());
-        assertThat(query("SELECT DISTINCT (c4::DATE - DATE '1970-01-01')::INTEGER FROM f", written.subList(1, 2)))
+        assertThat(query("SELECT DISTINCT (c4::DATE - DATE '1970-01-01')::INTEGER FROM f", written.subList(2, 3)))
                 .containsExactly(Arrays.asList(written.getLast().day()));
         assertThat(query("SELECT count(DISTINCT _position) FROM f WHERE c3 = (_position - 1) % 977", written))
                 .containsExactly(List.of(200_000L));
-        assertThat(files.sealTodayApart(table, SampleRows.pinned(List.of(all.withRows(0, 999)), PositionRanges.EMPTY)))
+        assertThat(files.sealByDay(table, SampleRows.pinned(List.of(all.withRows(0, 999)), PositionRanges.EMPTY), true))
                 .hasSize(1);
     }
 

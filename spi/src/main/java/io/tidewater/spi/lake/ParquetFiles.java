@@ -96,10 +96,11 @@ public interface ParquetFiles {
     Written seal(TableDefinition table, HotRows rows);
 
     /**
-     * The same, but amid a backfill today's rows get a file of their own, so that reads of recent time need not open the other. That one
-     * has no day. A backfill is written at the pace of bulk work.
+     * The same, but if the rows are many, each day that has enough of them gets a file of its own.
+     *
+     * @param isPaced whether such files are written at the pace of bulk work
      */
-    default List<Written> sealTodayApart(TableDefinition table, HotRows rows) {
+    default List<Written> sealByDay(TableDefinition table, HotRows rows, boolean isPaced) {
         return List.of(seal(table, rows));
     }
 
