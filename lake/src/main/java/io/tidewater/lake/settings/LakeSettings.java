@@ -22,12 +22,14 @@ public record LakeSettings(
     private static final long MIN_TARGET_BYTES = 1 << 20;
     private static final long MAX_TRICKLE_BYTES = 256 << 10;
 
-    /** A merge that splits a backfill by day reads at most this many times the target size. */
+    /** A sort reads at most this many times the target size. */
     private static final int MAX_SPLIT_TARGETS = 16;
 
-    /** Larger seals keep more rows in the log, which then outgrows a disk's write cache. See journal/seal-once.md. */
-    private static final Setting<Long> SEAL_MAX_BYTES =
-            Setting.bytes("seal.max_bytes", "64MiB", "A node seals a table's rows once it leads this much of them.");
+    /** It lets a fast stream's files be final. Larger seals would keep more in the log than a disk's write cache holds. */
+    private static final Setting<Long> SEAL_MAX_BYTES = Setting.bytes(
+            "seal.max_bytes",
+            "256MiB",
+            "A node seals a table's rows once it leads this much of them, as the log stores them.");
 
     private static final Setting<Long> SEAL_INTERVAL = Setting.millis(
             "seal.interval",
@@ -57,7 +59,7 @@ public record LakeSettings(
     private static final Setting<Long> TARGET_FILE_BYTES = Setting.bytes(
             "compaction.target_bytes",
             "512MiB",
-            "The most that one merge reads, unless it splits a backfill by day. At most an eighth of the file cache."
+            "The most that one merge reads, unless it sorts. At most an eighth of the file cache."
                     + " A merged file of a quarter of this size is not merged again.");
     private static final Setting<Long> GRACE = Setting.millis(
             "gc.grace", "60s", "How long a replaced file stays when no query or outside reader is known to need it.");
