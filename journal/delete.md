@@ -2,6 +2,7 @@
 
 Rows could only be removed by age. A DELETE must leave earlier cuts as they were, and hold for views and searches at once.
 It is stored as a predicate and a durable boundary, and applied by the readers that [resolve keys](primary-keys.md).
+This entry is about feature levels 5 and 6. From level 7 on, a DELETE is an [edit](edits.md), and a cut has a count after all.
 
 ## How a cut knows its DELETEs
 

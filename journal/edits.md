@@ -1,15 +1,64 @@
-# An edit commits in the catalog, and its producer's log announces it
+# An edit commits in the catalog, and a counter in a log announces it
 
-**Problem.** DELETE, UPDATE, REPLACE WHERE, a large INSERT, CREATE TABLE AS and COPY FROM are to be one mechanism: an *edit*, which removes some rows of a table and adds
-others, at once and durably. Its rows are written as files, so they pass through no log, and one PUT of the table's pointer adds them. Three things were open:
+**Problem.** A table took 200 DELETEs in its life, since [each](delete.md) stayed in its definition, and none could be sent again safely. DELETE, UPDATE, REPLACE WHERE, a large INSERT,
+CREATE TABLE AS and COPY FROM are to be one mechanism: an *edit*, which removes some rows of a table and adds others, at once and durably. Three things were open:
 
-- How does a read learn of an edit? A [DELETE](delete.md) makes a schema version. That is a second commit point, and it takes 11 s while a node is down.
+- How does a read learn of an edit? A schema version is a second commit point, and it takes 11 s while a node is down.
 - How does a status call, which fences in a log, fence a commit in the catalog?
-- When may a failed edit's files be deleted?
+- When may a failed edit's objects be deleted?
 
-Corrections had their worst bugs where they met other features, so this was simulated before anything was built. **No production code exists yet.** The model is the package `sim.edits`.
+Two protocols answer these. The first was only simulated, and is the package `sim.edits`. The second was built, and [the manual](../docs/internals/edits.md) describes it.
 
-## The protocol
+## Why the second was built
+
+Reading the log's code for the first protocol showed what it would cost. It needs three new kinds of record, a reservation in every producer's state, and a number in every answer of a leader.
+Each of those lies in the snapshots, the producer pages, the catalog's state files, the mirrors' pulls and the batches. The second changes one line of the sequencer and no format of the log.
+
+| Question | First protocol | Second protocol |
+|---|---|---|
+| What fences an edit? | A reservation in the log, which a status call closes. The order in the catalog decides | The edit waits in the catalog, and then takes its sequence as a batch without rows. The log decides, by the rules that it already has |
+| An edit whose node dies | Is closed by its leader | Is finished by whoever meets it. Aborting it would raise the generation of a producer that has asked for nothing |
+| Who tells a read? | Each leader, beside its position | The generation of one reserved producer, which is a replicated number that only rises |
+| An edit that is committed but not announced | No read may take it from its own catalog, nor may the Iceberg catalog or `durable` | A read that knows of it announces it first, in the same call. So a restore needs no step either |
+| Garbage | Goes by the reservation's state | Goes as a merge's files do. The turn protects a running statement's |
+| Commits of the catalog, with a producer and without | 1 and 1, if the seals share them | 3 and 1, and one more if the rows that it read were not durable |
+| A fresh read of an edited table | No further call | One more call, after the leaders' round, which concurrent reads share. Followers cannot stand in for that leader |
+
+So the second is slower in two places, and both can be mended without a change of format. The seal of the record could commit the pending edit, and the count could travel in the answer of its partition's leader.
+
+**A wrong first draft** asked for the count beside the leaders' round, to save the trip. A producer that deletes and then writes could then be read with its write and without its DELETE.
+
+**What is left open.** With `stale_ok` and the count's partition down, a read takes the catalog's count. It can so have an edit that was never acknowledged, which a later read lacks if its node has not heard of that version either.
+The Iceberg catalog can likewise show an edit some milliseconds before it is announced. Each edit also leaves a tenure of about 25 bytes in the producers' state, which is paged out as any producer's are.
+
+### Testing the steps
+
+`EditCommitterTest` runs the production code against a model of the logs and a catalog in memory. Requests are lost, lose their answers or arrive late, every statement is sent twice at once, and a third of the runs have a restore.
+
+Seeds 1 to 20,000 break no promise. These bugs were planted by hand:
+
+| Rule that was taken out | Seeds of 3,000 that fail |
+|---|---|
+| A read raises the count to the edits that it knows of | 3,000 |
+| A statement without rows has another checksum | 2,736 |
+| An edit is announced before it is acknowledged | 1,923. At first none, since every reader knew the newest version |
+| No edit passes a pending one | 1,558 |
+| An edit's number must be the next | 1,078 |
+| A status call or retry finishes the pending edit | 748 |
+| After a restore, a pending edit takes no sequence | 5. At first none, since the model made every fence durable |
+
+The test first took 93 s for 600 seeds. It paused an actor by yielding 40 times, between a platform thread and virtual ones, and made a `Background` for each node. With a queue by time, on virtual threads, it takes 0.9 s.
+
+### Keeping the positions
+
+| Option | Verdict |
+|---|---|
+| One object for each edit | A read's cost grows with the edits |
+| One set of all dead rows, written again by each edit | Each DELETE costs as much as all before it, and an earlier cut needs its own copy |
+| Sets by day, with each row's edit number | A read at any cut must filter by the number, so no set can be sent as it is |
+| Runs that fold by eight, and keep their parts | Chosen. After 10,000 edits a fresh cut has at most 32 sets, and any range under 64 sets and 8 pages. Positions are stored once for each level |
+
+## The first protocol
 
 Edits' rows lie in one more partition, which has no log. Its positions are a counter in the catalog: each edit takes one for each row, and one for itself.
 
@@ -32,7 +81,7 @@ however old that is, and the call goes on as for a batch. A leader also closes a
 
 **Restores.** A restored log starts by announcing the catalog's last edit. The loss of all disks loses no edit, and open reservations come back with the producers' state.
 
-## Who tells a read
+### Who tells a read
 
 Three other ways were built into the model, in `8e145037`. Each ran seeds 1 to 1,000, which have edits under way nearly all the time, and a new committer about every 8 s.
 
@@ -60,7 +109,7 @@ These were only reasoned about:
 **The price.** Between steps 5 and 6, an edit that is not yet acknowledged is in the store but in no read. So the Iceberg catalog and the `durable` watermark must stop at the announced edit, and a `stale_ok` read must not take a later one from the catalog.
 A status call for an edit that is in doubt needs the store. Each edit adds two small records to a log.
 
-## What the simulation shows
+### What the simulation shows
 
 A run has four producers and a table that is plain, has a version column, or has a key and one partition. For 20 s, messages and requests to the store are lost, repeated or seconds late. Committers are deposed without hearing of it, one leader's seals stall,
 the store goes down, rows are erased, all disks are lost, and backups are restored, while the old cluster runs on. An INSERT goes as a batch or as an edit on each attempt.
@@ -91,7 +140,7 @@ Seeds 1 to 30,000 committed 346,210 edits, and broke no promise. Each of 18 plan
 
 "The basis is durable" was first missed in 300 seeds, and found in only 26 of 8,000, because all seals were equally quick. Stalling one leader's seals made it five times as common.
 
-## What it leaves out
+### What it leaves out
 
 - The logs are taken as perfect, since their own simulation covers them. ERASEs and floors reach all nodes at once.
 - Views, indexes, mirrors, merges, ALTER, swaps, CREATE TABLE AS, and an ERASE of another table that an edit reads.

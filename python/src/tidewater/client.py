@@ -108,9 +108,16 @@ class Client:
         without_erased: bool = False,
         without_expired: bool = False,
         stale_ok: bool = False,
+        producer: str | None = None,
+        sequence: int | None = None,
+        generation: int = 0,
         timeout: float | None = None,
     ) -> Result:
-        """Runs one statement. A read is retried on any node, and any other only if it has had no effect."""
+        """Runs one statement. A read is retried on any node, and any other only if it has had no effect.
+
+        With `producer` and `sequence` a DELETE takes effect once, so it is always retried. See also `status`.
+        """
+        once = producer is not None or sequence is not None
         options = to_json(
             {
                 "sql": sql,
@@ -124,15 +131,16 @@ class Client:
                 **({"changes": True} if changes else {}),
                 **({"without_erased": True} if without_erased else {}),
                 **({"without_expired": True} if without_expired else {}),
+                **({"producer": producer, "sequence": sequence, "generation": generation} if once else {}),
             }
         )
         body = b'{"params":%b,%b' % (to_parameter(list(params)).encode(), options[1:])
-        only_reads = _READ.match(sql) is not None
+        repeatable = once or _READ.match(sql) is not None
         self._retries.note_read()
         response = retry(
-            lambda seconds_left: self._transport.send("/v1/sql", seconds_left, body, repeatable=only_reads),
+            lambda seconds_left: self._transport.send("/v1/sql", seconds_left, body, repeatable=repeatable),
             timeout or self._timeout,
-            self._retries.allows if only_reads else lambda error: error.outcome == "not_written",
+            self._retries.allows if repeatable else lambda error: error.outcome == "not_written",
         )
         self._retries.note_answer()
         if response.headers["Content-Type"] == "application/json":
@@ -142,6 +150,18 @@ class Client:
         metadata = table.schema.metadata
         behind = _partitions(json.loads(metadata[b"tidewater.behind"]))
         return Result(table.replace_schema_metadata(None), metadata[b"tidewater.cut"].decode(), behind)
+
+    def status(
+        self, table: str, producer: str, sequence: int, *, generation: int = 0, timeout: float | None = None
+    ) -> dict[str, Any]:
+        """Settles a statement that was sent with these. Its `state` is `written`, with a `token`, or `not_written`.
+
+        After `not_written` no earlier attempt takes effect, and the producer goes on with the answer's `generation`.
+        """
+        body = {"producer": producer, "sequence": sequence, "generation": generation}
+        path = f"{_path(table)}/status"
+        answer: dict[str, Any] = self._transport.call(path, timeout or self._timeout, body)
+        return answer
 
     def follow(
         self,

@@ -63,7 +63,9 @@ def may_have_lost(table: Any, pieces: tuple[Piece, ...]) -> bool:
 
 def require_columns(table: Any, pieces: tuple[Piece, ...], rows: Sliceable) -> None:
     """Fails unless each name that the rows have still means the column that it did."""
-    if name := replaced_column(table, names_in(rows), min(origin.last_removal for origin in _origins(pieces))):
+    # `last_removal` is a schema version plus the table's edits, of which there were no more then than now.
+    version = min(origin.last_removal for origin in _origins(pieces)) - table.get("edits", 0)
+    if name := replaced_column(table, names_in(rows), version):
         raise in_doubt(f"the column {name} has been replaced or widened")
 
 

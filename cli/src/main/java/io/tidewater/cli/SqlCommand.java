@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,6 +58,21 @@ final class SqlCommand extends Subcommand {
     private @Nullable String level;
 
     @Option(
+            names = "--producer",
+            paramLabel = "ID",
+            description = "With --sequence, makes one DELETE safe to run again.")
+    private @Nullable String producer;
+
+    @Option(names = "--sequence", paramLabel = "N", description = "The producer's next number in the table, from 0.")
+    private @Nullable Long sequence;
+
+    @Option(
+            names = "--generation",
+            paramLabel = "G",
+            description = "The one that the producer's last status call gave. Default: 0")
+    private @Nullable Integer generation;
+
+    @Option(
             names = "--timeout",
             paramLabel = "TIME",
             defaultValue = "60s",
@@ -79,6 +95,18 @@ final class SqlCommand extends Subcommand {
         }
         if (level != null) {
             options.put("level", level);
+        }
+        if (producer != null || sequence != null || generation != null) {
+            if (producer == null
+                    || sequence == null
+                    || query == null
+                    || Script.split(query).all().size() != 1) {
+                throw new IllegalArgumentException(
+                        "--producer and --sequence go together, and with a QUERY of one statement");
+            }
+            options.put("producer", producer)
+                    .put("sequence", sequence)
+                    .put("generation", Objects.requireNonNullElse(generation, 0));
         }
         Api api = cluster.api(timeoutMillis);
         StatementRunner runner = new StatementRunner(api, options, format, out(), err());

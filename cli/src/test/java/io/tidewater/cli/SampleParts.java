@@ -39,9 +39,7 @@ final class SampleParts {
 
     private static Token token(Samples samples) {
         Cut cut = samples.of(Cut.class);
-        return new Token(List.of(samples.of(Token.Mark.class)), List.of(cut))
-                .inHistory(7)
-                .withDeleteCounts(Map.of(cut.tableId(), 2));
+        return new Token(List.of(samples.of(Token.Mark.class)), List.of(cut.withEdits(2))).inHistory(7);
     }
 
     private static ColumnType columnType(Samples samples) {

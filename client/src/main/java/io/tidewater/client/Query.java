@@ -3,6 +3,7 @@ package io.tidewater.client;
 import io.tidewater.core.Level;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.Utf8;
+import io.tidewater.core.protocol.ProducerSequence;
 import io.tidewater.core.protocol.QueryRequest;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
@@ -44,6 +45,7 @@ public final class Query {
     private boolean staleOk;
     private Level level = Level.REPLICATED;
     private @Nullable Duration timeout;
+    private @Nullable ProducerSequence sequence;
 
     private Query(String sql, List<@Nullable Object> params) {
         this.sql = sql;
@@ -137,6 +139,27 @@ public final class Query {
         return copy;
     }
 
+    /**
+     * Makes a DELETE take effect once, so that the client can send it again until it has an answer. If it fails with an unknown outcome,
+     * {@link Table#status(String, long, int)} settles it. Sequences count from 0 in each table, and no open {@link Producer} may have this ID.
+     *
+     * @param generation 0, or the one that the last status call gave
+     */
+    public Query once(String producerId, long number, int generation) {
+        Query copy = copy();
+        copy.sequence = new ProducerSequence(producerId, number, generation, 0);
+        return copy;
+    }
+
+    /** The same for a producer that no status call has fenced. */
+    public Query once(String producerId, long number) {
+        return once(producerId, number, 0);
+    }
+
+    boolean hasSequence() {
+        return sequence != null;
+    }
+
     /** Replaces the client's timeout. */
     public Query timeout(Duration value) {
         Query copy = copy();
@@ -165,7 +188,8 @@ public final class Query {
                 follow,
                 changes,
                 withoutErased,
-                withoutExpired);
+                withoutExpired,
+                sequence);
     }
 
     @Override
@@ -185,6 +209,7 @@ public final class Query {
         copy.staleOk = staleOk;
         copy.level = level;
         copy.timeout = timeout;
+        copy.sequence = sequence;
         return copy;
     }
 

@@ -65,12 +65,16 @@ public final class TidewaterClient implements AutoCloseable {
         return Blocking.await(queryAsync(query));
     }
 
-    /** A read is retried until its timeout. Any other statement is retried only if it is known to have had no effect. */
+    /** A read, or a statement that takes effect {@linkplain Query#once once}, is retried until its timeout. Any other is retried only if it is known to have had no effect. */
     public CompletableFuture<QueryResult> queryAsync(Query query) {
         Duration timeout = query.timeoutOr(nodes.timeout());
         return query.onlyReads()
                 ? session.anyReader().read(query, timeout)
-                : nodes.call(ClientProtocol.QUERY, query::toRequest, Nodes.Retry.IF_REFUSED, timeout)
+                : nodes.call(
+                                ClientProtocol.QUERY,
+                                query::toRequest,
+                                query.hasSequence() ? Nodes.Retry.ALWAYS : Nodes.Retry.IF_REFUSED,
+                                timeout)
                         .thenApply(first -> nodes.resultOf(first.value(), first.address(), timeout));
     }
 

@@ -17,7 +17,7 @@ import java.util.function.BinaryOperator;
  * Merges any number of acknowledgments and tokens into one token for {@link Query#after} or a wait. Any thread may call.
  *
  * <p>A later position stands in for an earlier one only if both are of one epoch and one history: a failover can lose accepted
- * rows, and a restore any. The highest schema version of each history is kept too, which stands for its DELETEs and ERASEs. So a merged token still gets {@code POSITION_LOST} if one of its parts would.
+ * rows, and a restore any. The highest schema version and count of edits of each history are kept too, which stand for its DELETEs and ERASEs. So a merged token still gets {@code POSITION_LOST} if one of its parts would.
  */
 public final class TokenSet {
     private record Epoch(long tableId, int partition, int number) {}
@@ -41,7 +41,6 @@ public final class TokenSet {
     /** The cuts of each table and history, joined. The marks have their positions too. */
     private final Map<TableHistory, Token> cuts = new LinkedHashMap<>();
 
-    private final Map<Long, Integer> deleteCounts = new HashMap<>();
     private boolean onlyCovers;
 
     public synchronized void add(WriteAck ack) {
@@ -58,7 +57,7 @@ public final class TokenSet {
                             Token.of(List.of(cut)).withLastRows(lastRows),
                             TokenSet::join));
         });
-        token.deleteCounts().forEach((tableId, count) -> deleteCounts.merge(tableId, count, Math::max));
+
         onlyCovers |= token.onlyCovers();
     }
 
@@ -87,8 +86,7 @@ public final class TokenSet {
                         marks,
                         cuts.values().stream().map(cut -> cut.cuts().getFirst()).toList())
                 .withLastRows(lastRows)
-                .inHistories(historyIds)
-                .withDeleteCounts(deleteCounts);
+                .inHistories(historyIds);
         return onlyCovers ? merged.asCovering() : merged;
     }
 

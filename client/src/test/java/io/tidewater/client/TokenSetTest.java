@@ -80,11 +80,11 @@ class TokenSetTest {
     }
 
     @Test
-    void theHighestCountOfDeletesIsKept() {
-        tokens.add(Token.of(1, 0, Position.of(1, 1)).withDeleteCounts(Map.of(1L, 3)));
-        tokens.add(Token.of(1, 0, Position.of(1, 2)).withDeleteCounts(Map.of(1L, 2)));
+    void theHighestCountOfEditsIsKept() {
+        tokens.add(Token.of(List.of(new Cut(1, new long[] {Position.of(1, 1)}, 2, Floors.NONE, 3))));
+        tokens.add(Token.of(List.of(new Cut(1, new long[] {Position.of(1, 2)}, 2, Floors.NONE, 2))));
 
-        assertThat(tokens.token().deleteCounts()).isEqualTo(Map.of(1L, 3));
+        assertThat(tokens.token().cuts()).extracting(Cut::edits).containsExactly(3);
     }
 
     private void add(Level level, int epoch, long index) {

@@ -34,7 +34,8 @@ class WaiversTest extends ClusterFixture {
             null,
             new PrimaryKey(List.of(READINGS.schema().columns().getFirst().fieldId()), TableDefinition.NO_FIELD),
             List.of(),
-            Erasures.NONE.withHolds(List.of(HOLD)));
+            Erasures.NONE.withHolds(List.of(HOLD)),
+            0);
     private static final TableDefinition DUE = KEYED.withFloors(0, true);
     private static final TableDefinition ENFORCED = DUE.withFloors(1, false);
 

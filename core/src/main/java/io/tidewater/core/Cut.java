@@ -1,5 +1,6 @@
 package io.tidewater.core;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -10,8 +11,20 @@ import java.util.stream.IntStream;
  *
  * @param schemaVersion the schema under which the cut is read. No row up to the positions has a later one
  * @param floors the rows that these remove are outside the cut
+ * @param edits how many of the table's edits count. The positions have all rows that those read
  */
-public record Cut(long tableId, long[] positions, int schemaVersion, Floors floors) {
+public record Cut(
+        long tableId,
+        long[] positions,
+        int schemaVersion,
+        Floors floors,
+
+        @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        int edits) {
+    /** A cut before any edit. */
+    public Cut(long tableId, long[] positions, int schemaVersion, Floors floors) {
+        this(tableId, positions, schemaVersion, floors, 0);
+    }
 
     public int partitionCount() {
         return positions.length;
@@ -22,11 +35,19 @@ public record Cut(long tableId, long[] positions, int schemaVersion, Floors floo
     }
 
     public Cut withPositions(long[] others) {
-        return new Cut(tableId, others, schemaVersion, floors);
+        return new Cut(tableId, others, schemaVersion, floors, edits);
     }
 
     public Cut withFloors(Floors others) {
-        return new Cut(tableId, positions, schemaVersion, others);
+        return new Cut(tableId, positions, schemaVersion, others, edits);
+    }
+
+    public Cut withSchemaVersion(int version) {
+        return new Cut(tableId, positions, version, floors, edits);
+    }
+
+    public Cut withEdits(int count) {
+        return count == edits ? this : new Cut(tableId, positions, schemaVersion, floors, count);
     }
 
     /**
@@ -36,7 +57,12 @@ public record Cut(long tableId, long[] positions, int schemaVersion, Floors floo
     public Cut join(Cut other) {
         long[] higher = new long[positions.length];
         Arrays.setAll(higher, partition -> Math.max(positions[partition], other.positions[partition]));
-        return new Cut(tableId, higher, Math.max(schemaVersion, other.schemaVersion), floors.plus(other.floors));
+        return new Cut(
+                tableId,
+                higher,
+                Math.max(schemaVersion, other.schemaVersion),
+                floors.plus(other.floors),
+                Math.max(edits, other.edits));
     }
 
     /** Whether every position is at or past the given one. */
@@ -85,6 +111,7 @@ public record Cut(long tableId, long[] positions, int schemaVersion, Floors floo
         return other instanceof Cut cut
                 && tableId == cut.tableId
                 && schemaVersion == cut.schemaVersion
+                && edits == cut.edits
                 && floors.equals(cut.floors)
                 && Arrays.equals(positions, cut.positions);
     }

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,13 +39,7 @@ public final class Token {
      * @param lastRows one for each of {@link #starts}, or none at all
      * @param histories one for each mark and then for each cut, or none at all
      */
-    record Content(
-            List<Mark> marks,
-            List<Cut> cuts,
-            List<Long> lastRows,
-            boolean onlyCovers,
-            List<Long> histories,
-            Map<Long, Integer> deleteCounts) {}
+    record Content(List<Mark> marks, List<Cut> cuts, List<Long> lastRows, boolean onlyCovers, List<Long> histories) {}
 
     // Each form is made when it is first needed, since thousands of answers may share a token that nobody looks into.
     private volatile @Nullable Content content;
@@ -52,7 +47,7 @@ public final class Token {
     private volatile @Nullable String text;
 
     public Token(List<Mark> marks, List<Cut> cuts) {
-        this(new Content(List.copyOf(marks), List.copyOf(cuts), List.of(), false, List.of(), Map.of()));
+        this(new Content(List.copyOf(marks), List.copyOf(cuts), List.of(), false, List.of()));
     }
 
     private Token(Content content) {
@@ -143,8 +138,7 @@ public final class Token {
     /** @param rows for each of {@link #starts}, its last row or {@link #UNKNOWN} */
     public Token withLastRows(List<Long> rows) {
         Content old = content();
-        return new Token(new Content(
-                old.marks, old.cuts, noneIfAll(UNKNOWN, rows), old.onlyCovers, old.histories, old.deleteCounts));
+        return new Token(new Content(old.marks, old.cuts, noneIfAll(UNKNOWN, rows), old.onlyCovers, old.histories));
     }
 
     /** Whether it names the last row of each of its start records. */
@@ -185,13 +179,8 @@ public final class Token {
     /** @param historyIds one for each mark and then for each cut */
     public Token inHistories(List<Long> historyIds) {
         Content old = content();
-        return new Token(new Content(
-                old.marks,
-                old.cuts,
-                old.lastRows,
-                old.onlyCovers,
-                noneIfAll(NO_HISTORY, historyIds),
-                old.deleteCounts));
+        return new Token(
+                new Content(old.marks, old.cuts, old.lastRows, old.onlyCovers, noneIfAll(NO_HISTORY, historyIds)));
     }
 
     /** The same, with this history for the parts that name none. */
@@ -259,15 +248,16 @@ public final class Token {
         return withPositions(marks, cuts, List.of()).withLastRows(lastRows).inHistory(historyId);
     }
 
-    /** By table ID, how many of the table's DELETE statements count at its cut. A table that is not listed has none. */
-    public Map<Long, Integer> deleteCounts() {
-        return content().deleteCounts;
+    /** For the cut of one table that was made without regard to its edits. */
+    public Token withEdits(int count) {
+        return count == 0 ? this : mapCuts(cut -> cut.withEdits(count));
     }
 
-    public Token withDeleteCounts(Map<Long, Integer> counts) {
+    /** The same with a change to each cut, which must keep its positions. */
+    public Token mapCuts(UnaryOperator<Cut> change) {
         Content old = content();
-        return new Token(
-                new Content(old.marks, old.cuts, old.lastRows, old.onlyCovers, old.histories, Map.copyOf(counts)));
+        return new Token(new Content(
+                old.marks, old.cuts.stream().map(change).toList(), old.lastRows, old.onlyCovers, old.histories));
     }
 
     /** Whether it may lie beyond the batch that it stands for. It then serves to wait and to read after, but names no cut. */
@@ -278,13 +268,12 @@ public final class Token {
     /** The same positions in a token that {@link #onlyCovers}. */
     public Token asCovering() {
         Content old = content();
-        return new Token(new Content(old.marks, old.cuts, old.lastRows, true, old.histories, old.deleteCounts));
+        return new Token(new Content(old.marks, old.cuts, old.lastRows, true, old.histories));
     }
 
     /** It has no last rows. */
     private Token withPositions(List<Mark> marks, List<Cut> cuts, List<Long> histories) {
-        return new Token(
-                new Content(List.copyOf(marks), List.copyOf(cuts), List.of(), onlyCovers(), histories, deleteCounts()));
+        return new Token(new Content(List.copyOf(marks), List.copyOf(cuts), List.of(), onlyCovers(), histories));
     }
 
     private static List<Long> noneIfAll(long absent, List<Long> values) {

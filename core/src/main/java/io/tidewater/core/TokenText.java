@@ -19,10 +19,11 @@ import java.util.TreeMap;
  * varint marks,  each: i64 table, varint partition, position
  * varint cuts,   each: i64 table, varint schema version, i64 retention floor, varint partitions, position...
  * if any cut has floors, or flags follow, for each cut: varint floors, each: i64 time, a position for each partition
- * unless it is 0, u8 flags: 1 if last rows follow, 2 if the token only covers its rows, 4 if histories follow, 8 if DELETEs do
+ * unless it is 0, u8 flags: 1 if last rows follow, 2 if the token only covers its rows, 4 if histories follow, 8 and 16 if edits do
  * for each start record among the marks and cuts: the position of its last row, or its own if not known
  * until all marks and cuts have their history: varint how many of them in a row, i64 history ID
- * varint tables with DELETEs, each: i64 table, varint count
+ * with flag 8, varint tables with edits, each: i64 table, varint the highest count among its cuts
+ * with flag 16, which says that a table's cuts differ in that, for each cut: varint edits
  * u32 CRC32C of all before it
  * </pre>
  *
@@ -34,7 +35,11 @@ final class TokenText {
     private static final int HAS_LAST_ROWS = 1;
     private static final int ONLY_COVERS = 2;
     private static final int HAS_HISTORIES = 4;
-    private static final int HAS_DELETE_COUNTS = 8;
+    private static final int HAS_EDITS = 8;
+
+    /** The Java client of release 0.5.0 passes on only the counts by table. */
+    private static final int HAS_EDITS_BY_CUT = 16;
+
     private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
 
     private TokenText() {}
@@ -42,10 +47,14 @@ final class TokenText {
     static byte[] toBytes(Token token) {
         List<Long> lastRows = token.content().lastRows();
         List<Long> histories = token.content().histories();
+        Map<Long, Integer> edits = editsByTable(token.cuts());
+        boolean editsDiffer = !edits.isEmpty()
+                && token.cuts().stream().anyMatch(cut -> cut.edits() != edits.getOrDefault(cut.tableId(), 0));
         int flags = (lastRows.isEmpty() ? 0 : HAS_LAST_ROWS)
                 | (token.onlyCovers() ? ONLY_COVERS : 0)
                 | (histories.isEmpty() ? 0 : HAS_HISTORIES)
-                | (token.deleteCounts().isEmpty() ? 0 : HAS_DELETE_COUNTS);
+                | (edits.isEmpty() ? 0 : HAS_EDITS)
+                | (editsDiffer ? HAS_EDITS_BY_CUT : 0);
         boolean hasFloors = false;
         int cutBytes = 0;
         for (Cut cut : token.cuts()) {
@@ -57,7 +66,8 @@ final class TokenText {
                 + 32 * token.marks().size()
                 + cutBytes
                 + 10 * lastRows.size()
-                + 13 * (histories.size() + token.deleteCounts().size()));
+                + 13 * histories.size()
+                + (edits.isEmpty() ? 0 : 18 * token.cuts().size()));
         out.put((byte) VERSION);
         putVarint(out, token.marks().size());
         for (Token.Mark mark : token.marks()) {
@@ -89,12 +99,25 @@ final class TokenText {
             putPosition(out, row == Token.UNKNOWN ? starts.get(index).position() : row);
         }
         putHistories(out, histories);
-        if ((flags & HAS_DELETE_COUNTS) != 0) {
-            putVarint(out, token.deleteCounts().size());
-            new TreeMap<>(token.deleteCounts()).forEach((tableId, count) -> putVarint(out.putLong(tableId), count));
+        if (!edits.isEmpty()) {
+            putVarint(out, edits.size());
+            edits.forEach((tableId, count) -> putVarint(out.putLong(tableId), count));
+        }
+        if (editsDiffer) {
+            token.cuts().forEach(cut -> putVarint(out, cut.edits()));
         }
         out.putInt(checksum(out.array(), out.position()));
         return Arrays.copyOf(out.array(), out.position());
+    }
+
+    private static Map<Long, Integer> editsByTable(List<Cut> cuts) {
+        Map<Long, Integer> counts = new TreeMap<>();
+        for (Cut cut : cuts) {
+            if (cut.edits() > 0) {
+                counts.merge(cut.tableId(), cut.edits(), Math::max);
+            }
+        }
+        return counts;
     }
 
     static String spell(byte[] bytes) {
@@ -160,7 +183,13 @@ final class TokenText {
         if ((flags & HAS_HISTORIES) != 0) {
             token = token.inHistories(histories(in, marks.size() + cuts.size()));
         }
-        return (flags & HAS_DELETE_COUNTS) == 0 ? token : token.withDeleteCounts(deleteCounts(in));
+        if ((flags & HAS_EDITS) != 0) {
+            Map<Long, Integer> edits = readEdits(in);
+            token = token.mapCuts(cut -> cut.withEdits(edits.getOrDefault(cut.tableId(), 0)));
+        }
+        return (flags & HAS_EDITS_BY_CUT) == 0
+                ? token
+                : token.mapCuts(cut -> cut.withEdits((int) varint(in, Integer.MAX_VALUE)));
     }
 
     private static void putHistories(ByteBuffer out, List<Long> histories) {
@@ -182,7 +211,7 @@ final class TokenText {
         return histories;
     }
 
-    private static Map<Long, Integer> deleteCounts(ByteBuffer in) {
+    private static Map<Long, Integer> readEdits(ByteBuffer in) {
         Map<Long, Integer> counts = new HashMap<>();
         for (long left = varint(in, in.remaining()); left > 0; left--) {
             counts.put(in.getLong(), (int) varint(in, Integer.MAX_VALUE));

@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -36,16 +35,24 @@ class TokenTest {
 
     /** Release 0.4.0 reads up to the last rows, passes over flags that it does not know, and writes what it has read. */
     @Test
-    void historiesAndDeleteCountsComeAfterAllThatEarlierClientsRead() {
+    void historiesAndEditsComeAfterAllThatEarlierClientsRead() {
         Token old = MIXED.withLastRows(List.of(Position.NONE));
-        Token token = old.inHistories(List.of(5L, 6L)).withDeleteCounts(Map.of(42L, 300));
+        Token token = old.inHistories(List.of(5L, 6L)).mapCuts(cut -> cut.withEdits(300));
         byte[] read = Arrays.copyOf(token.bytes(), old.bytes().length - 4);
         read[read.length - 3] &= 3;
 
         assertThat(old.bytes()).startsWith(read);
         assertThat(Token.parse(token.toString())).isEqualTo(token);
         assertThat(Token.parse(old.toString()).byHistory()).containsOnlyKeys(Token.NO_HISTORY);
-        assertThat(Token.parse(old.toString()).deleteCounts()).isEmpty();
+        assertThat(Token.parse(old.toString()).cuts()).allMatch(cut -> cut.edits() == 0);
+    }
+
+    @Test
+    void cutsOfOneTableKeepTheirOwnCountsOfEdits() {
+        Cut cut = MIXED.cuts().getFirst();
+        Token token = Token.of(List.of(cut.withEdits(7), cut, cut.withEdits(9))).inHistories(List.of(4L, 5L, 6L));
+
+        assertThat(Token.parse(token.toString()).cuts()).extracting(Cut::edits).containsExactly(7, 0, 9);
     }
 
     @Test
@@ -98,7 +105,7 @@ class TokenTest {
     void nonsenseWithAValidChecksumIsRefusedOrRead() {
         SplittableRandom random = new SplittableRandom(3);
         byte[] valid = MIXED.inHistories(List.of(5L, 6L))
-                .withDeleteCounts(Map.of(42L, 1))
+                .mapCuts(cut -> cut.withEdits(1))
                 .bytes();
         for (int round = 0; round < 20_000; round++) {
             byte[] bytes = valid.clone();

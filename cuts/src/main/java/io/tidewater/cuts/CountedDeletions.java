@@ -20,11 +20,10 @@ final class CountedDeletions {
         return cutsIn(tokens, tableId).mapToInt(Cut::schemaVersion).max().orElse(0);
     }
 
-    /** The schema version of the last DELETE that counts at any of the tokens' cuts, or 0. */
+    /** The {@linkplain TableDefinition#rankOfDelete rank} of the last DELETE that counts at any of the tokens' cuts, or 0. */
     static int lastIn(List<Token> tokens, TableDefinition table) {
         return cutsIn(tokens, table.id())
-                .flatMap(cut -> table.deletionsAt(cut).stream())
-                .mapToInt(Deletion::schemaVersion)
+                .mapToInt(cut -> table.rankOfDelete(table.deleteCountAt(cut)))
                 .max()
                 .orElse(0);
     }
@@ -53,9 +52,7 @@ final class CountedDeletions {
                     ? Problem.of(ErrorCode.UNAVAILABLE, "This node had not yet heard of a DELETE in the token")
                             .withRetryAfterMillis(0)
                             .toException()
-                    : new TidewaterException(
-                            ErrorCode.INVALID_REQUEST,
-                            "An 'after' or 'since' token has a DELETE that lies beyond the 'at' cut");
+                    : beyondAt();
         }
         return new Cuts.Chosen(cut, chosen.behind(), chosen.lostStarts());
     }
@@ -74,15 +71,22 @@ final class CountedDeletions {
                     .flatMap(token -> token.marks().stream())
                     .filter(mark -> mark.tableId() == table.id())
                     .anyMatch(mark -> mark.position() > deletion.boundary().get(mark.partition()))) {
-                throw new TidewaterException(
-                        ErrorCode.INVALID_REQUEST,
-                        "A write's token does not say whether an earlier DELETE counts. Give 'at' the DELETE's token too, or a result's cut, or use 'after'");
+                throw unnamed();
             }
-            return deletion.countsAt(cut)
-                    ? new Cut(cut.tableId(), cut.positions(), deletion.schemaVersion() - 1, cut.floors())
-                    : cut;
+            return deletion.countsAt(cut) ? cut.withSchemaVersion(deletion.schemaVersion() - 1) : cut;
         }
         return cut;
+    }
+
+    static TidewaterException beyondAt() {
+        return new TidewaterException(
+                ErrorCode.INVALID_REQUEST, "An 'after' or 'since' token has a DELETE that lies beyond the 'at' cut");
+    }
+
+    static TidewaterException unnamed() {
+        return new TidewaterException(
+                ErrorCode.INVALID_REQUEST,
+                "A write's token does not say whether an earlier DELETE counts. Give 'at' the DELETE's token too, or a result's cut, or use 'after'");
     }
 
     private static Stream<Cut> cutsIn(List<Token> tokens, long tableId) {

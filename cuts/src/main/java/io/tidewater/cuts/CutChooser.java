@@ -50,7 +50,13 @@ final class CutChooser {
     private final FloorsInForce floors;
     private final StartRecords starts;
     private final IsolationDetector isolation;
+    private final Edits edits;
     private final ScheduledExecutorService timer;
+
+    /** See {@link CountedEdits#fresh}. */
+    interface Edits {
+        CompletableFuture<Cut> addTo(Cut cut, @Nullable Deadline patience, Deadline deadline);
+    }
 
     CutChooser(
             Fanout fanout,
@@ -60,7 +66,9 @@ final class CutChooser {
             FloorsInForce floors,
             StartRecords starts,
             IsolationDetector isolation,
+            Edits edits,
             ScheduledExecutorService timer) {
+        this.edits = edits;
         this.fanout = fanout;
         this.router = router;
         this.catalog = catalog;
@@ -107,8 +115,7 @@ final class CutChooser {
                     Gathering gathering = new Gathering(table, doubted, deadline);
                     begun.set(gathering);
                     LeaderRound<Integer> round = gathering.hedged();
-                    Deadline patience =
-                            deadline.atMostMillis(Math.min(STALE_PATIENCE_MILLIS, deadline.remainingMillis() / 2));
+                    Deadline patience = stalePatience(deadline);
                     CompletableFuture<List<Integer>> skipped = !staleOk
                             ? CompletableFuture.completedFuture(List.of())
                             : memory.silentPartitions.ask(
@@ -142,11 +149,15 @@ final class CutChooser {
                                         .join(limit -> learnBoundary(definition, limit), deadline, timer)
                                         .thenCompose(_ -> durable(definition.id(), deadline))
                                         .thenCompose(durable -> withDurable(given, durable, deadline));
-                        return whole.thenCompose(cut -> finish(cut, deadline))
+                        return whole.thenCompose(cut -> finish(cut, staleOk, deadline))
                                 .thenApply(cut -> new Cuts.Chosen(cut, laggards));
                     }));
                 });
         return new SharedRounds.Round<>(chosen, () -> whyLate(definition, begun.get()));
+    }
+
+    private static Deadline stalePatience(Deadline deadline) {
+        return deadline.atMostMillis(Math.min(STALE_PATIENCE_MILLIS, deadline.remainingMillis() / 2));
     }
 
     private TidewaterException whyLate(TableDefinition table, @Nullable Gathering gathering) {
@@ -176,18 +187,24 @@ final class CutChooser {
     }
 
     /**
-     * Completes every fresh cut, with the DELETEs of its version and the floors in force.
+     * Completes every fresh cut, with the DELETEs of its version, the edits that are announced and the floors in force.
      *
      * <p>While a slow leader was awaited, the others' rows may have become durable. A cut below the boundary would make every
      * file be filtered by position, so it is raised, unless that might take in rows of a later schema.
      */
-    private CompletableFuture<Cut> finish(Cut gathered, Deadline deadline) {
+    private CompletableFuture<Cut> finish(Cut gathered, boolean staleOk, Deadline deadline) {
         long tableId = gathered.tableId();
         return durable(tableId, deadline)
                 .thenApply(durable ->
                         durable.schemaVersion() <= gathered.schemaVersion() ? gathered.join(durable) : gathered)
                 .thenCompose(cut -> tables.withSchema(tableId, cut.schemaVersion(), deadline)
-                        .thenApply(table -> CountedDeletions.withAllOfItsVersion(cut, table.definition())))
+                        .thenCompose(table -> table.definition().isEdited()
+                                ? edits.addTo(
+                                        CountedDeletions.withAllOfItsVersion(cut, table.definition()),
+                                        staleOk ? stalePatience(deadline) : null,
+                                        deadline)
+                                : CompletableFuture.completedFuture(
+                                        CountedDeletions.withAllOfItsVersion(cut, table.definition()))))
                 .thenCompose(cut -> floors.of(tableId, deadline).thenApply(cut::withFloors));
     }
 

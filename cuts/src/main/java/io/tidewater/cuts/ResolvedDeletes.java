@@ -51,25 +51,28 @@ final class ResolvedDeletes {
         }
         Deadline patience = deadline.atMostMillis(PATIENCE_MILLIS);
         return tables.withSchema(known.id(), progress.schemaVersion(), patience)
-                .thenCompose(table -> lastListedSchema(table.definition(), patience))
-                .handle((version, failure) -> progress.with(
+                .thenCompose(table -> heldBack(table.definition(), progress, patience))
+                .exceptionally(_ -> progress.with(
                         Stage.RESOLVED,
-                        stage -> failure == null
-                                ? stage.upToSchema(version)
-                                : stage.unproven("its resolver cannot say yet which DELETEs are listed")));
+                        stage -> stage.unproven("its resolver cannot say yet which DELETEs are listed")));
     }
 
-    private CompletableFuture<Integer> lastListedSchema(TableDefinition table, Deadline deadline) {
+    private CompletableFuture<TableProgress> heldBack(
+            TableDefinition table, TableProgress progress, Deadline deadline) {
         List<Deletion> deletions = table.deletions();
-        return lastListed(
-                        table.id(),
-                        deletions.isEmpty() ? 0 : deletions.getLast().schemaVersion(),
-                        deadline)
-                .thenApply(listed -> deletions.stream()
-                        .filter(deletion -> deletion.schemaVersion() > listed)
-                        .findFirst()
-                        .map(deletion -> deletion.schemaVersion() - 1)
-                        .orElse(Integer.MAX_VALUE));
+        int edits = progress.stages().stream()
+                .mapToInt(TableProgress.OfStage::edits)
+                .reduce(0, Math::max);
+        return lastListed(table.id(), table.rankOfDelete(deletions.size() + edits), deadline)
+                .thenApply(listed -> progress.with(
+                        Stage.RESOLVED,
+                        stage -> stage.withEdits(Math.min(
+                                        stage.edits(), table.isEdited() ? Math.max(0, listed - table.editedFrom()) : 0))
+                                .upToSchema(deletions.stream()
+                                        .filter(deletion -> deletion.schemaVersion() > listed)
+                                        .findFirst()
+                                        .map(deletion -> deletion.schemaVersion() - 1)
+                                        .orElse(Integer.MAX_VALUE))));
     }
 
     /** It asks the resolver only if the wanted DELETE is not known to be listed. */

@@ -33,7 +33,7 @@ public record Stage(String name, long derivedId) {
         if (table.primaryKey() != null) {
             stages.add(RESOLVED);
         }
-        if (table.primaryKey() != null || !table.deletions().isEmpty()) {
+        if (table.primaryKey() != null || table.mayHaveDeletedRows()) {
             stages.add(PUBLISHED);
         }
         table.views().forEach(view -> stages.add(new Stage(view.stageName(), view.id())));

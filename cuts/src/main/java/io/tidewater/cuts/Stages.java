@@ -19,6 +19,7 @@ import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.ShortReads;
 import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.stage.EditCommits;
 import io.tidewater.spi.stage.HeldKeys;
 import io.tidewater.spi.stage.KeyHold;
 import io.tidewater.spi.table.TableDefinition;
@@ -39,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Watermarks, waits and cuts for any table, from any node. Nothing here blocks. */
 public final class Stages implements Cuts {
+    /** A short read that has not got the count of edits by then takes the general path. */
+    private static final long SHORT_READ_MILLIS = 1_000;
+
     /** How long a leader that has just given its figures gets to say whether a token has survived. */
     private static final long CHECK_MILLIS = 2_000;
 
@@ -54,6 +58,8 @@ public final class Stages implements Cuts {
     private final ExpiringRows expiringRows;
     private final HeldWrites heldWrites;
     private final KeyHolds keyHolds;
+    private final CountedEdits countedEdits;
+    private final EditCommitter editCommitter;
     private final Catalog catalog;
     private final Executor executor;
     private final Map<Long, TableCutState> memories = new ConcurrentHashMap<>();
@@ -78,6 +84,12 @@ public final class Stages implements Cuts {
         this.expiringRows = new ExpiringRows(cluster, catalog, timer);
         this.heldWrites = new HeldWrites(node, cluster);
         this.keyHolds = new KeyHolds(node, cluster);
+        Executor blocking = work -> Thread.ofVirtual().name("edits").start(work);
+        ProducerCalls producers = new ProducerCalls(node.peers(), cluster, router, sources.logs(), catalog);
+        AnnouncedEdits announced = new AnnouncedEdits(producers, catalog, blocking);
+        this.countedEdits = new CountedEdits(cluster, catalog, announced, timer);
+        this.editCommitter = new EditCommitter(
+                node.nodeId(), node.background(), cluster, catalog, producers, announced, this, blocking);
         this.chooser = new CutChooser(
                 fanout,
                 router,
@@ -86,6 +98,7 @@ public final class Stages implements Cuts {
                 floors,
                 starts,
                 new IsolationDetector(node.nodeId(), cluster, timer),
+                countedEdits::fresh,
                 timer);
         cluster.subscribe(state -> memories.keySet().retainAll(state.tables().keySet()));
 
@@ -132,6 +145,16 @@ public final class Stages implements Cuts {
     }
 
     @Override
+    public EditCommits editCommits() {
+        return editCommitter;
+    }
+
+    /** How many edits a fresh cut of the table would have. Like a read with {@code stale_ok}, it can do without the leaders. */
+    public CompletableFuture<Integer> countEdits(long tableId, Deadline deadline) {
+        return countedEdits.count(tableId, deadline.atMostMillis(SHORT_READ_MILLIS), deadline);
+    }
+
+    @Override
     public KeyHold hold(long tableId, int schemaVersion, HeldKeys keys, Deadline deadline) {
         return keyHolds.begin(tableId, schemaVersion, keys, this, deadline);
     }
@@ -143,7 +166,14 @@ public final class Stages implements Cuts {
                 .thenCompose(lower -> admit(at, tableId, deadline)
                         .thenCompose(exact -> chooseAdmitted(tableId, lower, exact, staleOk, deadline)))
                 .thenCompose(chosen -> tables.withSchema(tableId, chosen.cut().schemaVersion(), deadline)
-                        .thenApply(table -> CountedDeletions.asAskedFor(chosen, table.definition(), after, at)));
+                        .thenCompose(table -> {
+                            Chosen asked = CountedDeletions.asAskedFor(chosen, table.definition(), after, at);
+                            return at.isEmpty() || !table.definition().isEdited()
+                                    ? CompletableFuture.completedFuture(asked)
+                                    : countedEdits
+                                            .exact(asked.cut(), after, at, deadline)
+                                            .thenApply(cut -> new Chosen(cut, asked.behind(), asked.lostStarts()));
+                        }));
     }
 
     @Override
@@ -152,7 +182,9 @@ public final class Stages implements Cuts {
         CompletableFuture<?> heard = version == 0 || !cluster.state().tables().containsKey(tableId)
                 ? CompletableFuture.completedFuture(null)
                 : tables.withSchema(tableId, version, deadline);
-        return heard.thenApply(_ -> check().admit(tokens, tableId));
+        return heard.thenApply(_ -> check().admit(tokens, tableId))
+                .thenCompose(admitted ->
+                        countedEdits.admit(tokens, tableId, deadline).thenApply(_ -> admitted));
     }
 
     private TokenCheck check() {
@@ -161,14 +193,30 @@ public final class Stages implements Cuts {
 
     /**
      * Short reads compare positions as they are, so they get only the tokens that allow it. An answer whose cut would lack a last
-     * row is dropped, since the general path gets that with its positions.
-     */
+     * row is dropped, since the general path gets that with its positions. So is one that lacks an edit. */
     public ShortReads forClients(ShortReads reads) {
-        ShortReads completed = reads.mapCuts(
-                cut -> forClient(cut).thenApply(token -> Optional.of(token).filter(Token::hasAllLastRows)));
-        return reads.answeringBy((request, access) -> check().passes(request.after())
-                ? completed.answer(request, access)
-                : CompletableFuture.completedFuture(Optional.empty()));
+        ShortReads completed = reads.mapCuts(cut -> isEdited(cut)
+                ? countedEdits
+                        .isFresh(cut.cuts().getFirst(), Deadline.afterMillis(SHORT_READ_MILLIS))
+                        .thenCompose(isFresh ->
+                                isFresh ? withLastRows(cut) : CompletableFuture.completedFuture(Optional.empty()))
+                : withLastRows(cut));
+        return reads.answeringBy(
+                (request, access) -> check().passes(request.after()) && countedEdits.knowsAll(request.after())
+                        ? completed.answer(request, access)
+                        : CompletableFuture.completedFuture(Optional.empty()));
+    }
+
+    private CompletableFuture<Optional<Token>> withLastRows(Token cut) {
+        return forClient(cut).thenApply(token -> Optional.of(token).filter(Token::hasAllLastRows));
+    }
+
+    /** A short read is of one table. */
+    private boolean isEdited(Token cut) {
+        TablePlacement table = cut.cuts().isEmpty()
+                ? null
+                : cluster.state().tables().get(cut.cuts().getFirst().tableId());
+        return table != null && table.definition().isEdited();
     }
 
     private CompletableFuture<Chosen> chooseAdmitted(
@@ -236,7 +284,11 @@ public final class Stages implements Cuts {
     }
 
     public CompletableFuture<TableProgress> progress(long tableId, Deadline deadline) {
-        return collect(tableId, deadline).thenCompose(figures -> resolvedDeletes.hold(figures, deadline));
+        return collect(tableId, deadline)
+                .thenCompose(figures -> figures.table().definition().isEdited()
+                        ? countedEdits.count(figures, deadline)
+                        : CompletableFuture.completedFuture(figures))
+                .thenCompose(figures -> resolvedDeletes.hold(figures, deadline));
     }
 
     private CompletableFuture<TableProgress> collect(long tableId, Deadline deadline) {

@@ -207,7 +207,7 @@ final class StartRecords {
     private Cut atStatement(Cut cut) {
         TablePlacement table = cluster.state().tables().get(cut.tableId());
         int version = table == null ? cut.schemaVersion() : table.definition().statementVersionAt(cut.schemaVersion());
-        return version == cut.schemaVersion() ? cut : new Cut(cut.tableId(), cut.positions(), version, cut.floors());
+        return version == cut.schemaVersion() ? cut : cut.withSchemaVersion(version);
     }
 
     private AtomicReferenceArray<@Nullable Start> keptOf(long tableId) {

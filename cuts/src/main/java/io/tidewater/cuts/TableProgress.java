@@ -36,19 +36,32 @@ public record TableProgress(
      * @param positions {@code Watermarks.UNPROVEN} where there is no figure
      * @param reasons what the stage says holds it up; empty or null if nothing does
      * @param maxSchemaVersion the stage's cut has no later one
+     * @param edits those that count at the stage's cut
      */
     public record OfStage(
             Stage stage,
             long[] positions,
             int[] lagMillis,
             @Nullable String[] reasons,
-            int maxSchemaVersion) {
+            int maxSchemaVersion,
+            int edits) {
+        static final int UNKNOWN_EDITS = -1;
+
         public OfStage(Stage stage, long[] positions, int[] lagMillis, @Nullable String[] reasons) {
-            this(stage, positions, lagMillis, reasons, Integer.MAX_VALUE);
+            this(stage, positions, lagMillis, reasons, Integer.MAX_VALUE, 0);
+        }
+
+        boolean isProven() {
+            return edits != UNKNOWN_EDITS
+                    && Arrays.stream(positions).noneMatch(position -> position == Watermarks.UNPROVEN);
+        }
+
+        OfStage withEdits(int count) {
+            return new OfStage(stage, positions, lagMillis, reasons, maxSchemaVersion, count);
         }
 
         OfStage upToSchema(int version) {
-            return new OfStage(stage, positions, lagMillis, reasons, version);
+            return new OfStage(stage, positions, lagMillis, reasons, version, edits);
         }
 
         OfStage unproven(String reason) {
@@ -89,7 +102,8 @@ public record TableProgress(
                 reasons[partition] = "it is held up; a key that may read the table is told why";
             }
         }
-        return new OfStage(stage.stage(), stage.positions(), stage.lagMillis(), reasons, stage.maxSchemaVersion());
+        return new OfStage(
+                stage.stage(), stage.positions(), stage.lagMillis(), reasons, stage.maxSchemaVersion(), stage.edits());
     }
 
     public Watermarks toWatermarks() {
@@ -120,13 +134,14 @@ public record TableProgress(
     }
 
     private @Nullable Token token(OfStage stage) {
-        return Arrays.stream(stage.positions()).anyMatch(position -> position == Watermarks.UNPROVEN)
+        return !stage.isProven()
                 ? null
                 : Token.of(List.of(new Cut(
                         table.definition().id(),
                         stage.positions(),
                         Math.min(schemaVersion, stage.maxSchemaVersion()),
-                        floors)));
+                        floors,
+                        stage.edits())));
     }
 
     /** Those without a figure come first, and then the worst. */

@@ -23,8 +23,7 @@ record TokenCheck(ClusterState state) {
     /** Whether the tokens can be used as they are, for any table. */
     boolean passes(List<Token> tokens) {
         for (Token token : tokens) {
-            if (!token.isOfHistory(state.history().id())
-                    || !token.deleteCounts().isEmpty()) {
+            if (!token.isOfHistory(state.history().id())) {
                 return false;
             }
             for (Cut cut : token.cuts()) {
@@ -46,11 +45,7 @@ record TokenCheck(ClusterState state) {
         }
         List<Token> admitted = new ArrayList<>();
         for (Token token : tokens) {
-            if (token.deleteCounts().getOrDefault(tableId, 0) != 0) {
-                throw new TidewaterException(
-                        ErrorCode.INVALID_TOKEN,
-                        "The token has a count of DELETEs, which no token of this release has");
-            }
+
             token.byHistory().forEach((historyId, part) -> {
                 admitted.add(upToFork(part, historyId, tableId));
                 requireVersions(part, historyId, tableId);

@@ -139,9 +139,7 @@ final class WatermarkFollowers {
 
     private static boolean isBeyond(TableDefinition table, Cut cut, @Nullable Cut start) {
         return hasRowsBeyond(cut, start == null ? null : start.positions())
-                || (start != null
-                        && table.deletionsAt(cut).size()
-                                > table.deletionsAt(start).size());
+                || (start != null && table.deleteCountAt(cut) > table.deleteCountAt(start));
     }
 
     private static boolean hasRowsBeyond(Cut cut, long @Nullable [] positions) {

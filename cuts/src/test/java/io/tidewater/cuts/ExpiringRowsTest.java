@@ -48,7 +48,8 @@ class ExpiringRowsTest {
             null,
             new PrimaryKey(List.of(DAY), TableDefinition.NO_FIELD),
             List.of(),
-            Erasures.NONE);
+            Erasures.NONE,
+            0);
     private static final TableDefinition DUE = TABLE.withFloors(0, true);
 
     private final Map<String, Object> cluster = new ConcurrentHashMap<>();

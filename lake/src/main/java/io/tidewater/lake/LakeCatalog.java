@@ -17,8 +17,10 @@ import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.EditStore;
 import io.tidewater.spi.lake.ErasureCondition;
 import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.table.DeletedPositions;
 import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.TableDefinition;
@@ -44,15 +46,27 @@ final class LakeCatalog implements Catalog {
     private final TableRoles roles;
     private final Cluster cluster;
     private final Threads threads;
+    private final LakeEdits edits;
     private final Supplier<OptionalLong> clock;
 
     LakeCatalog(
-            NodeCatalog versions, TableRoles roles, Threads threads, Supplier<OptionalLong> clock, Cluster cluster) {
+            NodeCatalog versions,
+            TableRoles roles,
+            Threads threads,
+            Supplier<OptionalLong> clock,
+            Cluster cluster,
+            Peers peers) {
+        this.edits = new LakeEdits(peers, cluster, this, versions, roles, threads);
         this.cluster = cluster;
         this.clock = clock;
         this.versions = versions;
         this.roles = roles;
         this.threads = threads;
+    }
+
+    @Override
+    public EditStore edits() {
+        return edits;
     }
 
     @Override

@@ -107,11 +107,10 @@ public final class LakePart implements AutoCloseable {
         this.node = node;
         this.cluster = cluster;
         this.store = store;
-        this.definitionObjects = new DefinitionObjects(
-                store,
-                new DefinitionCopies(node.directory(), store, cache, cluster::state, cluster::featureLevel),
-                node.bytesFor(MemoryShare.DELETED_POSITIONS),
-                threads);
+        DefinitionCopies copies =
+                new DefinitionCopies(node.directory(), store, cache, cluster::state, cluster::featureLevel);
+        this.definitionObjects =
+                new DefinitionObjects(store, copies, node.bytesFor(MemoryShare.DELETED_POSITIONS), threads);
         this.copying = node.background()
                 .task("Copying what DELETEs and ERASEs took", Background.NO_TABLE, threads, () -> {
                     definitionObjects.keepCopies();
@@ -126,6 +125,10 @@ public final class LakePart implements AutoCloseable {
                 node.bytesFor(MemoryShare.MANIFESTS),
                 new PeerPlanners(node, cluster),
                 new CatalogIncarnation(() -> cluster.state().incarnation(), cluster::noteIncarnation));
+        copies.followEditsOf(tableId -> {
+            KnownVersion newest = versions.newest(tableId);
+            return newest == null ? null : newest.root();
+        });
         this.publishing = new PublishCalls(node.peers(), cluster, versions);
         this.leaseStore = new ReaderLeaseStore(store, settings.snapshotRetentionMillis());
         this.sealWriter = new SealWriter(node, parquet, cache, uploader);
@@ -141,8 +144,8 @@ public final class LakePart implements AutoCloseable {
         this.roles = new TableRoles(
                 new TableSealer.Services(node, cluster, versions, source, sealWriter, settings, threads));
         this.cleaner = new DroppedTableCleaner(node, cluster, store, settings, threads);
-        this.catalog =
-                new LakeCatalog(versions, roles, threads, () -> ClusterClock.nowMillis(node.peers(), cluster), cluster);
+        this.catalog = new LakeCatalog(
+                versions, roles, threads, () -> ClusterClock.nowMillis(node.peers(), cluster), cluster, node.peers());
         this.durableTables = new StoredTables(cluster, node, versions, settings, cleaner::onDrop);
         this.systemTables = List.of(new FilesTable(cluster, catalog, store));
     }
@@ -166,6 +169,11 @@ public final class LakePart implements AutoCloseable {
                         NodeCatalog.PINS,
                         (query, _, _) -> CompletableFuture.completedFuture(part.versions.report(query)));
         part.versions.onVersion(part.roles::onVersion);
+        part.versions.onVersion(tableId -> {
+            if (part.catalog.edits().known(tableId).count() > 0) {
+                part.copying.wake();
+            }
+        });
         hotTier.onProgress(tableId -> part.roles.withSealer(tableId, TableSealer::onProgress));
         cluster.subscribe(state -> {
             part.roles.update(state);

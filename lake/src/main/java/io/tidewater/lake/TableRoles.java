@@ -6,6 +6,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.lake.catalog.VersionTracker;
 import io.tidewater.lake.commit.Committer;
+import io.tidewater.lake.commit.EditTurns;
 import io.tidewater.lake.commit.StoreRollbackDetector;
 import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.commit.TableWriter;
@@ -22,10 +23,12 @@ import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.task.Threads;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
@@ -77,6 +80,17 @@ final class TableRoles implements AutoCloseable {
                         Committer.DEFINE,
                         (request, _) -> committer(request.table().id())
                                 .submit(new TableUpdate.Define(request.table()), request.incarnation()));
+        node.peers()
+                .serve(
+                        Committer.EDIT,
+                        (edit, _) -> committer(edit.tableId()).submit(edit.update(), edit.incarnation()));
+        node.peers()
+                .serve(
+                        EditTurns.ASK,
+                        (ask, _) -> maintenance(ask.tableId())
+                                .editTurns()
+                                .ask(ask, Threads.nowMillis())
+                                .completeOnTimeout(EditTurns.NOT_YET, LakeEdits.ASK_MILLIS, TimeUnit.MILLISECONDS));
         node.peers().serve(Committer.VOUCH, (tableId, _) -> committer(tableId).vouch());
         node.peers().serve(ReadSamples.REPORT, (sample, _) -> {
             CommitterRole committerRole = committerRoles.get(sample.tableId());

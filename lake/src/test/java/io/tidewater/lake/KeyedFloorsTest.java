@@ -48,7 +48,8 @@ class KeyedFloorsTest {
             null,
             new PrimaryKey(List.of(Tables.KEY.fieldId(), Tables.TIME.fieldId()), TableDefinition.NO_FIELD),
             List.of(),
-            Erasures.NONE);
+            Erasures.NONE,
+            0);
 
     @Test
     void aDueFloorIsWithdrawnWhileAPartitionIsStoppedAndEnforcedOnceItIsBack(@TempDir Path directory) {

@@ -5,17 +5,21 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
+import io.tidewater.core.PartitionId;
 import io.tidewater.core.Problem;
 import io.tidewater.core.ProducerNames;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.BatchIdentity;
 import io.tidewater.core.batch.BatchPacker;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.Utf8;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.core.schema.Column;
 import io.tidewater.log.protocol.LogNode;
 import io.tidewater.log.protocol.PendingCall;
 import io.tidewater.log.replica.HotReader;
@@ -26,6 +30,7 @@ import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.log.PartitionLogs;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.table.Edit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +48,9 @@ final class QueuedLogs implements PartitionLogs {
     private static final int SMALL_BATCH_BYTES = 16 << 10;
 
     private static final int MARK_BYTES = 32;
+
+    private static final ColumnBatch NO_ROWS = new BatchBuilder(List.of(Column.POSITION)).build();
+    private static final Problem FREE = Problem.of(ErrorCode.NOT_FOUND, "The sequence is free");
 
     private final String nodeId;
     private final LogThread thread;
@@ -99,6 +107,38 @@ final class QueuedLogs implements PartitionLogs {
                 bytes,
                 request.producer().hashCode() + request.partition());
         return call.answer();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> takeSequence(
+            PartitionId partition, Edit.Origin origin, long incarnation, boolean onlyLooks, int timeoutMillis) {
+        Problem problem = check(origin.producer(), maxQueuedBytes);
+        if (problem != null) {
+            return CompletableFuture.failedFuture(problem.toException());
+        }
+        WriteRequest write = new WriteRequest(
+                partition.tableId(),
+                partition.partition(),
+                origin.producer(),
+                origin.sequence(),
+                origin.generation(),
+                incarnation,
+                Level.REPLICATED,
+                timeoutMillis,
+                NO_ROWS);
+        WriteRequest request = onlyLooks ? write.refusedIfNew(FREE) : write;
+        PendingCall<WriteAck> call = call(timeoutMillis);
+        thread.submitWrite(
+                () -> node.append(request, new BatchIdentity(0, origin.checksum()), call),
+                () -> call.refuse(stopped().withOutcome(Outcome.UNKNOWN)),
+                NO_ROWS.sizeBytes(),
+                origin.producer().hashCode() + partition.partition());
+        return call.answer()
+                .thenApply(_ -> true)
+                .exceptionallyCompose(failure ->
+                        TidewaterException.from(failure).problem().message().equals(FREE.message())
+                                ? CompletableFuture.completedFuture(false)
+                                : CompletableFuture.failedFuture(failure));
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.tidewater.reads.mirror.MirrorDependencies;
 import io.tidewater.reads.mirror.MirrorService;
 import io.tidewater.reads.statement.MirrorStatement;
 import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.Metrics;
@@ -30,6 +31,7 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
 
     private final Finishers finishers;
     private final MirrorService mirrors;
+    private final Catalog catalog;
     private final Counters counters;
     private final AtomicInteger open = new AtomicInteger();
     private final HeapBudget.Claim memory;
@@ -41,6 +43,7 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
                 .newCrowdBudget(sources.node().bytesFor(MemoryShare.READS_AT_MIRRORS))
                 .newClaim();
         this.mirrors = new MirrorService(sources);
+        this.catalog = sources.readers().catalog();
         Metrics metrics = sources.node().metrics();
         this.counters = new Counters(
                 metrics.counter("short_reads_total", "Statements that were answered from a mirror"),
@@ -64,7 +67,7 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
 
                     @Override
                     public KeyOwners owners(List<@Nullable Object> params, Arguments arguments) {
-                        MirrorStatement.Bound bound = shape.bind(params, arguments);
+                        MirrorStatement.Bound bound = shape.bind(params, arguments, catalog);
                         return bound == null || bound.wanted().keys().length > 1
                                 ? KeyOwners.NONE
                                 : KeyOwners.of(
@@ -92,7 +95,7 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
         if (count > MirrorService.MAX_OPEN_READS || (count % CLAIMED_READS == 0 && !claimFor(count))) {
             return CompletableFuture.failedFuture(QueryErrors.overloaded("Too many reads are waiting for mirrors"));
         }
-        MirrorStatement.Bound bound = shape.bind(params, arguments);
+        MirrorStatement.Bound bound = shape.bind(params, arguments, catalog);
         if (bound == null) {
             return null;
         }

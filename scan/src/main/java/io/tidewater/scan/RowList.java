@@ -3,6 +3,7 @@ package io.tidewater.scan;
 import io.tidewater.columns.filter.PositionSet;
 import io.tidewater.columns.vector.ValueRange;
 import java.security.SecureRandom;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,20 @@ public record RowList(
 
     public static RowList of(PositionSet rows, long firstTime, long lastTime) {
         return new RowList(IDS.nextLong(), firstTime, lastTime, null, rows.toBytes().length, rows.toBytes());
+    }
+
+    /** One whose ID follows from its rows, for a set that each read makes anew. */
+    public static RowList ofContent(PositionSet rows, long firstTime, long lastTime) {
+        byte[] bytes = new byte[rows.bytes().remaining()];
+        rows.bytes().get(bytes);
+        UUID digest = UUID.nameUUIDFromBytes(bytes);
+        return new RowList(
+                digest.getMostSignificantBits() ^ digest.getLeastSignificantBits(),
+                firstTime,
+                lastTime,
+                null,
+                bytes.length,
+                bytes);
     }
 
     public RowList storedAs(String storeKey, boolean keepsBytes) {

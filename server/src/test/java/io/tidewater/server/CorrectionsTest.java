@@ -518,7 +518,7 @@ class CorrectionsTest {
     }
 
     @Test
-    void postgresDeletesInItsOwnDialectButNotInABlock() throws SQLException {
+    void postgresDeletesInItsOwnDialect() throws SQLException {
         run(
                 "CREATE TABLE halves (id INTEGER PRIMARY KEY, ts TIMESTAMP) WITH (partitions = 1)",
                 "INSERT INTO halves SELECT range, '2027-01-01' FROM range(6)");
@@ -529,7 +529,9 @@ class CorrectionsTest {
             delete.setInt(1, 1);
             assertThat(delete.executeUpdate()).isEqualTo(2);
             connection.setAutoCommit(false);
-            assertThatThrownBy(delete::executeUpdate).hasMessageContaining("cannot be rolled back");
+            delete.setInt(1, 2);
+            assertThat(delete.executeUpdate()).isOne();
+            connection.rollback();
         }
         run("INSERT INTO halves VALUES (5, NULL)");
 

@@ -2,6 +2,7 @@ package io.tidewater.server;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Level;
+import io.tidewater.core.PartitionId;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.StatusRequest;
@@ -13,6 +14,7 @@ import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.log.PartitionLogs;
+import io.tidewater.spi.table.Edit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -96,6 +98,12 @@ final class Freezer implements Interposer {
             @Override
             public CompletableFuture<WriteAck> append(WriteRequest request) {
                 return real.append(request);
+            }
+
+            @Override
+            public CompletableFuture<Boolean> takeSequence(
+                    PartitionId partition, Edit.Origin origin, long incarnation, boolean onlyLooks, int timeoutMillis) {
+                return real.takeSequence(partition, origin, incarnation, onlyLooks, timeoutMillis);
             }
 
             @Override

@@ -98,7 +98,8 @@ class OldStoreTest {
             whileStopped(cluster, () -> copy.putAll(objectsIn(store, "")));
             String erased =
                     cluster.sql(0, "ERASE FROM t WHERE id = 1").get("token").asText();
-            cluster.sql(0, "DELETE FROM t WHERE id = 2");
+            String deleted =
+                    cluster.sql(0, "DELETE FROM t WHERE id = 2").get("token").asText();
             awaitErased(cluster, erased).ok();
             assertThat(partitionsNotErased(cluster, erased)).isEqualTo("[]");
 
@@ -117,7 +118,9 @@ class OldStoreTest {
                                     .isTrue()));
 
             assertThat(cluster.sql(0, "SELECT id FROM t ORDER BY id").get("rows"))
-                    .hasToString("[[1],[3]]");
+                    .hasToString("[[1],[2],[3]]");
+            cluster.post(0, "/v1/sql", Map.of("sql", "FROM t", "after", List.of(deleted)))
+                    .error(410, "POSITION_LOST");
             assertThat(awaitErased(cluster, erased).text()).contains("POSITION_LOST");
             assertThat(write(cluster, "durable")).isEqualTo("durable");
             awaitErased(

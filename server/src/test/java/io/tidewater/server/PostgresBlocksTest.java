@@ -3,6 +3,7 @@ package io.tidewater.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tidewater.core.Token;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.BatchUpdateException;
@@ -409,29 +410,65 @@ class PostgresBlocksTest extends PostgresFixture {
     }
 
     @Test
-    void aDeleteThatDoesNotEndItsBatchIsRefusedBeforeItRuns() throws SQLException {
+    void anEraseThatDoesNotEndItsBatchIsRefusedAndADeleteFailsWithItsBatch() throws SQLException {
         run("CREATE TABLE thinned (n INTEGER NOT NULL); INSERT INTO thinned VALUES (1)");
+        Map<String, String> statesAfterDelete = Map.of(
+                "INSERT INTO thinned SELECT max(n) FROM thinned", "0A000",
+                "INSERT INTO thinned VALUES (2)", "0A000",
+                "DELETE FROM thinned WHERE n IN (SELECT n + 1 FROM thinned)", "42601",
+                "ERASE FROM thinned WHERE n = 2", "25001",
+                "CREATE TABLE thinned (n INTEGER)", "25001",
+                "SELECT 1; SELECT absent", "42703",
+                "SET application_name = 'a'; SELECT absent", "42703",
+                "no statement", "42601");
         for (String first : List.of("DELETE FROM thinned WHERE n = 1; ", "ERASE FROM thinned WHERE n = 1; ")) {
-            for (String rest : List.of(
-                    "INSERT INTO thinned SELECT max(n) FROM thinned",
-                    "INSERT INTO thinned VALUES (2)",
-                    "DELETE FROM thinned WHERE n = 2",
-                    "CREATE TABLE thinned (n INTEGER)",
-                    "SELECT 1; SELECT absent",
-                    "SET application_name = 'a'; SELECT absent",
-                    "COMMIT",
-                    "no statement")) {
-                assertThat(stateOf(() -> run(first + rest))).as(rest).isEqualTo("25001");
+            for (String rest : statesAfterDelete.keySet()) {
+                assertThat(stateOf(() -> run(first + rest)))
+                        .as(rest)
+                        .isEqualTo(first.startsWith("ERASE") ? "25001" : statesAfterDelete.get(rest));
                 assertThat(countsOf((first + rest).split("; ", -1))).containsOnly(Statement.EXECUTE_FAILED);
                 assertThat(run("FROM thinned")).as(rest).containsExactly("1");
             }
         }
+        assertThat(stateOf(() -> run("ERASE FROM thinned WHERE n = 1; COMMIT"))).isEqualTo("25001");
         assertThat(countsOf("INSERT INTO thinned VALUES (2)", "DELETE FROM thinned WHERE n = 1"))
                 .containsOnly(Statement.EXECUTE_FAILED);
 
         assertThat(countsOf("SET application_name = 'a'", "DELETE FROM thinned WHERE n = 1"))
                 .containsExactly(0, 1);
         assertThat(run("FROM thinned")).isEmpty();
+    }
+
+    @Test
+    void theDeletesOfABatchOrBlockCommitAsOne() throws SQLException {
+        run("CREATE TABLE pruned (n INTEGER) WITH (partitions = 1); CREATE TABLE unpruned (n INTEGER)");
+        run("INSERT INTO pruned FROM range(10)");
+        assertThat(countsOf(
+                        "DELETE FROM pruned WHERE n = 99",
+                        "DELETE FROM pruned WHERE n < 2",
+                        "DELETE FROM pruned WHERE n < 3"))
+                .containsExactly(0, 2, 1);
+        assertThat(Token.parse(run("SHOW tidewater.token").getFirst())
+                        .cuts()
+                        .getFirst()
+                        .edits())
+                .isOne();
+        assertThat(countsOf("DELETE FROM pruned WHERE n = 3", "DELETE FROM unpruned"))
+                .containsOnly(Statement.EXECUTE_FAILED);
+
+        try (Connection other = open(1, "")) {
+            run("BEGIN; DELETE FROM pruned WHERE n = 3; SAVEPOINT s; DELETE FROM pruned WHERE n = 4; ROLLBACK TO s");
+            run("DELETE FROM pruned WHERE n = 5");
+            run(other, "DELETE FROM pruned WHERE n = 9");
+            assertThat(run(other, "SELECT count(*) FROM pruned")).containsExactly("6");
+            run("COMMIT");
+            assertThat(run(other, "FROM pruned ORDER BY 1")).containsExactly("4", "6", "7", "8");
+
+            run("BEGIN; DELETE FROM pruned WHERE n IN (4, 6)");
+            run(other, "DELETE FROM pruned WHERE n = 6");
+            assertThat(stateOf(() -> run("COMMIT"))).isEqualTo("40001");
+        }
+        assertThat(run("FROM pruned ORDER BY 1")).containsExactly("4", "7", "8");
     }
 
     /** From its fifth run on, pgJDBC names the statement. */

@@ -233,7 +233,7 @@ class ResolvedTest {
         }
     }
 
-    /** Until a scan and a view take all their dead rows from the resolver, and the view reads no row of the table. */
+    /** Until a scan and a view take all their dead rows from the resolver, and the view reads no row of the table. Without a key, the scan has them from the edits. */
     private void awaitListsAlone() {
         InProcessCluster.eventually(() -> {
             long answered = metric("resolved_reads_total");
@@ -242,7 +242,7 @@ class ResolvedTest {
             long tasks = metric("scan_tasks_total");
             client.query("FROM sums").toList();
             return metric("scan_tasks_total") == tasks
-                    && metric("resolved_reads_total") == answered + 2
+                    && metric("resolved_reads_total") == answered + (key.equals("part, place") ? 1 : 2)
                     && metric("resolved_read_lookups_total") + metric("resolved_recomputed_groups_total") == otherWork;
         });
     }
@@ -328,7 +328,7 @@ class ResolvedTest {
         StringBuilder live =
                 new StringBuilder("CREATE OR REPLACE TABLE r AS SELECT * EXCLUDE (part, place) FROM " + winnersAt(cut));
         for (Deleted deleted : deletions) {
-            if (cut.schemaVersion() >= deleted.cut.schemaVersion() && cut.covers(deleted.cut.positions())) {
+            if (cut.edits() >= deleted.cut.edits() && cut.covers(deleted.cut.positions())) {
                 live.append(" ANTI JOIN (FROM %s WHERE %s) USING (%s, v)"
                         .formatted(winnersAt(deleted.cut), deleted.condition, key));
             }

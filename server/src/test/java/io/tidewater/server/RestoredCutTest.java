@@ -288,12 +288,12 @@ class RestoredCutTest {
     }
 
     @Test
-    void aTokenThatCountsDeletesIsRefused() {
+    void aTokenThatCountsAnEditWhichTheTableLacksIsLost() {
         Token cut = Token.parse(cutOf(COUNT));
-        Token counting = cut.withDeleteCounts(Map.of(cut.cuts().getFirst().tableId(), 1));
+        Token counting = cut.mapCuts(each -> each.withEdits(each.edits() + 1));
 
         post("/v1/sql", Map.of("sql", COUNT, "at", List.of(counting.toString())))
-                .error(400, "INVALID_TOKEN");
+                .error(410, "POSITION_LOST");
     }
 
     private static long firstHistory() {

@@ -105,7 +105,9 @@ class StoredPositionsTest {
         List<Token> deleted = IntStream.rangeClosed(1, 5)
                 .mapToObj(rest -> change(300_000, "DELETE FROM @ WHERE id % 8 = " + rest))
                 .toList();
-        assertThat(definition().deletions())
+        assertThat(catalog.edits()
+                        .require(definition().id(), 6, Deadline.afterMillis(10_000))
+                        .removed())
                 .map(deletion -> deletion.positions() == null)
                 .containsExactly(true, false, false, false, false, false);
         Runnable read = () -> {

@@ -295,7 +295,7 @@ public sealed interface Event {
     record KeyedWrite(Call call, String table, int batch, int partition, long position) implements Exchange {}
 
     /** A DELETE of one feeder's rows. No write is in doubt meanwhile, and if it is left in doubt itself, the table is used no more. */
-    record KeyedDelete(Call call, String table, int feeder, long rows) implements Exchange {}
+    record KeyedDelete(Call call, String table, int feeder, long rows, boolean isRepeat) implements Exchange {}
 
     /** An ERASE of one meter's rows, on the same terms. */
     record KeyedErase(Call call, String table, int meter, long rows) implements Exchange {}

@@ -17,6 +17,7 @@ import io.tidewater.check.history.Event.KeyedWrite;
 import io.tidewater.check.history.ObservedRead;
 import io.tidewater.core.Token;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -36,6 +37,9 @@ final class Corrector {
 
     /** It may have to outwait the lease of a node that is cut off. */
     private static final long DELETE_MILLIS = 15_000;
+
+    private static final int DELETE_ATTEMPTS = 3;
+    private static final String DELETER = "deleter";
 
     private static final int READS_AFTER_RESTORE = 12;
     private static final int DURABLE_ONE_IN = 16;
@@ -63,6 +67,9 @@ final class Corrector {
     private int deletes;
     private int erases;
     private int readsAfterRestore;
+
+    /** That of the producer of this table's DELETEs. */
+    private int generation;
 
     Corrector(CheckSession session, SplittableRandom random) {
         this.session = session;
@@ -99,30 +106,70 @@ final class Corrector {
         table = null;
     }
 
-    /** Returns whether its outcome is known. */
+    /** Returns whether its outcome is known. One in doubt is settled or sent again, and so are some that have succeeded. */
     private boolean delete(String name) {
         int feeder = random.nextInt(ObservedRead.FEEDERS);
-        Call call = remove(
-                "DELETE FROM %s WHERE feeder = %s".formatted(name, feeder),
-                (made, rows) -> new KeyedDelete(made, name, feeder, rows));
+        Call call = delete(name, feeder, true, false);
+        if (call.failedWith("INVALID_REQUEST")) {
+            // Below feature level 7 it takes no producer.
+            call = delete(name, feeder, false, false);
+            deletes += call.succeeded() ? 1 : 0;
+            return call.succeeded() || call.addedNothing();
+        }
+        boolean isInDoubt = !call.succeeded() && !call.addedNothing();
+        for (int attempt = 1; isInDoubt && !call.succeeded(); attempt++) {
+            if (attempt > DELETE_ATTEMPTS || session.history.era() != era) {
+                return false;
+            }
+            writtenOn = session.anyNode(random);
+            if (random.nextBoolean() && isFenced(name)) {
+                return session.history.era() == era;
+            }
+            call = delete(name, feeder, true, false);
+        }
+        if (call.succeeded() && random.nextBoolean()) {
+            delete(name, feeder, true, true);
+        }
         deletes += call.succeeded() ? 1 : 0;
-        return call.succeeded() || call.addedNothing();
+        return true;
+    }
+
+    private Call delete(String name, int feeder, boolean hasProducer, boolean isRepeat) {
+        Map<String, Object> body = hasProducer ? sequenceOfDelete() : new HashMap<>();
+        body.put("sql", "DELETE FROM %s WHERE feeder = %s".formatted(name, feeder));
+        return remove(body, (made, rows) -> new KeyedDelete(made, name, feeder, rows, isRepeat));
+    }
+
+    private Map<String, Object> sequenceOfDelete() {
+        return new HashMap<>(Map.of("producer", DELETER, "sequence", deletes, "generation", generation));
+    }
+
+    /** Whether a status call says that the DELETE in doubt never takes effect. Later reads show if it does. */
+    private boolean isFenced(String name) {
+        JsonNode status = session.history
+                .during(
+                        era,
+                        () -> session.http.post(
+                                writtenOn, "/v1/tables/%s/status".formatted(name), sequenceOfDelete(), DELETE_MILLIS))
+                .body();
+        generation = status.path("generation").asInt(generation);
+        return status.path("state").asText().equals("not_written");
     }
 
     /** Likewise. */
     private boolean erase(String name) {
         int meter = random.nextInt(ObservedRead.METERS);
         Call call = remove(
-                "ERASE FROM %s WHERE meter = %s".formatted(name, meter),
+                Map.of("sql", "ERASE FROM %s WHERE meter = %s".formatted(name, meter)),
                 (made, rows) -> new Event.KeyedErase(made, name, meter, rows));
         erases += call.succeeded() ? 1 : 0;
         return call.succeeded() || call.addedNothing();
     }
 
-    private Call remove(String sql, BiFunction<Call, Long, Event.Exchange> event) {
+    private Call remove(Map<String, ?> body, BiFunction<Call, Long, Event.Exchange> event) {
         return session.history
                 .record(era, () -> {
-                    Reply reply = session.http.post(writtenOn, "/v1/sql", Map.of("sql", sql), DELETE_MILLIS);
+                    Reply reply = session.http.post(writtenOn, "/v1/sql", body, DELETE_MILLIS);
                     return event.apply(reply.call(), reply.body().path("rows").asLong());
                 })
                 .call();
@@ -147,6 +194,7 @@ final class Corrector {
         batches = 0;
         deletes = 0;
         erases = 0;
+        generation = 0;
         readsAfterRestore = 0;
         cuts.clear();
     }

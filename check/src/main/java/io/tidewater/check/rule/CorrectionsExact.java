@@ -52,9 +52,11 @@ final class CorrectionsExact implements Rule {
             case KeyedDelete delete
             when delete.call().succeeded() -> {
                 List<List<Row>> earlier = deletesOf(delete.table());
-                earlier.add(live(delete.table(), List.copyOf(unerased(delete.table(), 0)), earlier.size()).stream()
-                        .filter(row -> row.reading.feeder() == delete.feeder())
-                        .toList());
+                if (!delete.isRepeat()) {
+                    earlier.add(live(delete.table(), List.copyOf(unerased(delete.table(), 0)), earlier.size()).stream()
+                            .filter(row -> row.reading.feeder() == delete.feeder())
+                            .toList());
+                }
                 if (earlier.getLast().size() != delete.rows()) {
                     violations.add("A DELETE of %s rows counts %s"
                             .formatted(earlier.getLast().size(), delete.rows()));

@@ -81,7 +81,8 @@ class ValueRulesTest {
                                         story.call(null),
                                         "t",
                                         winners.getFirst().feeder(),
-                                        0))),
+                                        0,
+                                        false))),
                 catches(rule, "an erased row", story -> {
                     int meter = sent.getFirst().meter();
                     long rows = 2

@@ -130,6 +130,11 @@ public final class PositionSet {
             return bitmapOf(keyOf(partition, position)).checkedAdd((int) position);
         }
 
+        public boolean contains(int partition, long position) {
+            MutableRoaringBitmap bitmap = bitmaps.get(keyOf(partition, position));
+            return bitmap != null && bitmap.contains((int) position);
+        }
+
         public Builder addAll(PositionSet others) {
             for (int index = 0; index < others.count; index++) {
                 bitmapOf(others.bytes.getLong(entry(index))).or(others.bitmapAt(index));

@@ -164,7 +164,8 @@ class ClusterCapacityTest {
                 null,
                 null,
                 table.deletions(),
-                table.erasures());
+                table.erasures(),
+                0);
     }
 
     @Test

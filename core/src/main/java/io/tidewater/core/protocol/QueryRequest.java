@@ -2,6 +2,9 @@ package io.tidewater.core.protocol;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidewater.core.Checksums;
 import io.tidewater.core.Level;
 import io.tidewater.core.Since;
 import io.tidewater.core.Token;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param changes whether it also reads the rows that have gone since then, and each row has a {@code _sign}
  * @param withoutErased whether a read that an ERASE has taken rows from gives its other rows, in place of CUT_EXPIRED
  * @param withoutExpired the same for retention
+ * @param sequence if given, the statement takes effect once, however often it is sent
  */
 public record QueryRequest(
         String sql,
@@ -38,7 +42,8 @@ public record QueryRequest(
         @Nullable Level follow,
         boolean changes,
         boolean withoutErased,
-        @Since(7) boolean withoutExpired) {
+        @Since(7) boolean withoutExpired,
+        @Since(7) @Nullable ProducerSequence sequence) {
     private static final int MAX_DECIMAL_DIGITS = 38;
 
     public QueryRequest {
@@ -61,6 +66,60 @@ public record QueryRequest(
         this(sql, params, after, at, staleOk, level, timeoutMillis, List.of(), null, false, false, false);
     }
 
+    /** A statement without a sequence. */
+    public QueryRequest(
+            String sql,
+            List<@Nullable Object> params,
+            List<Token> after,
+            List<Token> at,
+            boolean staleOk,
+            Level level,
+            int timeoutMillis,
+            List<Token> since,
+            @Nullable Level follow,
+            boolean changes,
+            boolean withoutErased,
+            boolean withoutExpired) {
+        this(
+                sql,
+                params,
+                after,
+                at,
+                staleOk,
+                level,
+                timeoutMillis,
+                since,
+                follow,
+                changes,
+                withoutErased,
+                withoutExpired,
+                null);
+    }
+
+    public QueryRequest withSequence(@Nullable ProducerSequence value) {
+        return new QueryRequest(
+                sql,
+                params,
+                after,
+                at,
+                staleOk,
+                level,
+                timeoutMillis,
+                since,
+                follow,
+                changes,
+                withoutErased,
+                withoutExpired,
+                value);
+    }
+
+    /** Of its text and parameters, by which a retry is recognized. It is stored, so it must stay the same in later releases. */
+    public int checksum() {
+        ByteBuf bytes = Unpooled.buffer();
+        RequestCodec.writeStatement(this, bytes);
+        return Checksums.crc32c(bytes.nioBuffer());
+    }
+
     /** The same with what is left of its time, for a request that began at this reading of the monotonic clock. */
     public QueryRequest begunAt(long nanos) {
         long leftMillis = timeoutMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
@@ -76,12 +135,13 @@ public record QueryRequest(
                 follow,
                 changes,
                 withoutErased,
-                withoutExpired);
+                withoutExpired,
+                sequence);
     }
 
     /** Whether it reads all rows up to a fresh cut, and asks for nothing else of its cut but its tokens. */
     public boolean readsFreshly() {
-        return at.isEmpty() && since.isEmpty() && follow == null && !staleOk && !changes;
+        return at.isEmpty() && since.isEmpty() && follow == null && !staleOk && !changes && sequence == null;
     }
 
     public QueryRequest mapParams(UnaryOperator<@Nullable Object> change) {
@@ -103,7 +163,8 @@ public record QueryRequest(
                 follow,
                 changes,
                 withoutErased,
-                withoutExpired);
+                withoutExpired,
+                sequence);
     }
 
     /**

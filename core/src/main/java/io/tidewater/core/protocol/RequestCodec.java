@@ -23,21 +23,30 @@ final class RequestCodec implements Codec<QueryRequest> {
 
     @Override
     public void encode(QueryRequest request, ByteBuf out) {
-        WireFields.writeText(out, request.sql());
-        WireFields.<@Nullable Object>writeList(out, request.params(), RequestCodec::writeParameter);
+        writeStatement(request, out);
+        ProducerSequence sequence = request.sequence();
         WireFields.writeList(out, request.after(), RequestCodec::writeToken);
         WireFields.writeList(out, request.at(), RequestCodec::writeToken);
         out.writeBoolean(request.staleOk()).writeByte(request.level().ordinal()).writeInt(request.timeoutMillis());
         WireFields.writeList(out, request.since(), RequestCodec::writeToken);
         out.writeByte(request.follow() == null ? NO_LEVEL : request.follow().ordinal());
         // Clients of 0.4.0 end here.
-        if (request.changes() || request.withoutErased() || request.withoutExpired()) {
+        if (request.changes() || request.withoutErased() || request.withoutExpired() || sequence != null) {
             out.writeBoolean(request.changes()).writeBoolean(request.withoutErased());
         }
         // Those of 0.5.0 end here. Its nodes pass over what follows.
-        if (request.withoutExpired()) {
-            out.writeBoolean(true);
+        if (request.withoutExpired() || sequence != null) {
+            out.writeBoolean(request.withoutExpired());
         }
+        if (sequence != null) {
+            WireFields.writeText(out, sequence.producer());
+            out.writeLong(sequence.sequence()).writeInt(sequence.generation()).writeLong(sequence.incarnation());
+        }
+    }
+
+    static void writeStatement(QueryRequest request, ByteBuf out) {
+        WireFields.writeText(out, request.sql());
+        WireFields.<@Nullable Object>writeList(out, request.params(), RequestCodec::writeParameter);
     }
 
     @Override
@@ -54,7 +63,10 @@ final class RequestCodec implements Codec<QueryRequest> {
                 levelOrNull(in.readByte()),
                 in.isReadable() && in.readBoolean(),
                 in.isReadable() && in.readBoolean(),
-                in.isReadable() && in.readBoolean());
+                in.isReadable() && in.readBoolean(),
+                in.isReadable()
+                        ? new ProducerSequence(WireFields.readText(in), in.readLong(), in.readInt(), in.readLong())
+                        : null);
     }
 
     private static @Nullable Level levelOrNull(int code) {

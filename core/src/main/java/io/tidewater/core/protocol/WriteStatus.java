@@ -31,6 +31,10 @@ public record WriteStatus(
         return cause.outcome() == Outcome.WRITTEN ? cause : cause.withOutcome(Outcome.UNKNOWN);
     }
 
+    public WriteStatus withToken(Token other) {
+        return new WriteStatus(written, level, other, nextSequence, generation, incarnation, held, bookmark);
+    }
+
     public WriteStatus withLevel(Level reached) {
         return new WriteStatus(written, reached, token, nextSequence, generation, incarnation, held, bookmark);
     }

@@ -46,7 +46,10 @@ public record ListedDeletes(StageDependencies parts, DeadLists lists) implements
         UnresolvedRange.Found found = new UnresolvedRange.Found();
         Runnable endTurn = lists.takeTurn(deadline);
         try {
-            new UnresolvedRange(ResolvedBoundary.startOf(table), ResolvedBoundary.of(table, cut), TimeRange.ALL)
+            new UnresolvedRange(
+                            ResolvedBoundary.startOf(table),
+                            ResolvedBoundary.of(table, cut, parts.resolveTools(), deadline),
+                            TimeRange.ALL)
                     .find(
                             table,
                             cut.floors(),

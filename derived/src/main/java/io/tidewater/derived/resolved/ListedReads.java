@@ -258,7 +258,7 @@ public final class ListedReads implements DeadLists {
             return null;
         }
         Deadline patience = deadline.atMostMillis(deadline.remainingMillis() / 2);
-        ResolvedBoundary wanted = ResolvedBoundary.of(table, cut);
+        ResolvedBoundary wanted = ResolvedBoundary.of(table, cut, parts.resolveTools(), deadline);
         ResolverProtocol.Question question = new ResolverProtocol.Question(
                 ResolverService.idOf(table),
                 wanted,

@@ -1,12 +1,14 @@
 package io.tidewater.derived.resolved;
 
 import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
-import io.tidewater.spi.table.Deletion;
+import io.tidewater.spi.lake.EditStore;
+import io.tidewater.spi.table.Edit;
 import io.tidewater.spi.table.TableDefinition;
-import java.util.List;
+import io.tidewater.sql.resolve.ResolveTools;
 import java.util.stream.IntStream;
 
 /**
@@ -30,17 +32,22 @@ record ResolvedBoundary(Cut cut, int deletions, boolean splitsBatches) {
     }
 
     /** Without a primary key, no row beyond the last DELETE makes any difference. */
-    static ResolvedBoundary of(TableDefinition table, Cut cut) {
-        List<Deletion> counted = table.deletionsAt(cut);
+    static ResolvedBoundary of(TableDefinition table, Cut cut, ResolveTools tools, Deadline deadline) {
+        int count = table.deleteCountAt(cut);
         if (table.primaryKey() != null) {
-            return new ResolvedBoundary(cut, counted.size());
+            return new ResolvedBoundary(cut, count);
         }
-        long[] seen = counted.isEmpty()
+        if (cut.edits() > 0) {
+            EditStore edits = tools.catalog().edits();
+            Edit last = edits.require(table.id(), cut.edits(), deadline).get(cut.edits(), edits.pages(deadline));
+            return new ResolvedBoundary(cut.withPositions(last.cutIn(table.id()).positions()), count);
+        }
+        long[] seen = count == 0
                 ? new long[cut.partitionCount()]
-                : counted.getLast().boundary().stream()
+                : table.deletions().get(count - 1).boundary().stream()
                         .mapToLong(Long::longValue)
                         .toArray();
-        return new ResolvedBoundary(cut.withPositions(seen), counted.size());
+        return new ResolvedBoundary(cut.withPositions(seen), count);
     }
 
     /** A later boundary, or one on the way to it if that has far more new rows than these. Each partition gets its share. */
@@ -52,9 +59,12 @@ record ResolvedBoundary(Cut cut, int deletions, boolean splitsBatches) {
             positions[partition] -= rows - Math.ceilDiv(rows, parts);
         }
         Cut between = later.cut.withPositions(positions);
-        return between.equals(later.cut)
-                ? later
-                : new ResolvedBoundary(between, table.deletionsAt(between).size(), true);
+        if (between.equals(later.cut)) {
+            return later;
+        }
+        // The later edits may have read rows beyond it.
+        Cut reached = between.withEdits(cut.edits());
+        return new ResolvedBoundary(reached, table.deleteCountAt(reached), true);
     }
 
     long[] positions() {

@@ -6,6 +6,7 @@ import io.tidewater.core.wire.Records;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.scan.RowList;
 import io.tidewater.spi.cluster.History;
+import io.tidewater.spi.lake.TableEdits;
 import io.tidewater.spi.table.TableDefinition;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -67,13 +68,14 @@ record ResolvedManifest(int format, long historyId, List<Entry> pieces) {
     }
 
     /** Its pieces, up to the first whose list is gone or whose rows are another history's. */
-    List<ResolvedPiece> chain(TableDefinition table, History history, Set<String> storedKeys) {
+    List<ResolvedPiece> chain(TableDefinition table, TableEdits edits, History history, Set<String> storedKeys) {
         List<ResolvedPiece> chain = new ArrayList<>();
         for (Entry entry : pieces) {
             Cut end = entry.summary.to().cut();
             String key = entry.summary.dead().key();
             if ((key != null && !storedKeys.contains(key))
                     || end.schemaVersion() > table.schema().version()
+                    || !edits.shares(end.edits(), historyId, history)
                     || !history.sharesSchema(historyId, table.id(), end.schemaVersion())
                     || !Arrays.stream(end.positions()).allMatch(position -> history.shares(historyId, position))) {
                 break;

@@ -205,19 +205,11 @@ final class Resolver implements AutoCloseable {
         int count = known == null
                 ? 0
                 : known.chain.watermark().map(ResolvedBoundary::deletions).orElse(0);
-        int listed = listedDelete.accumulateAndGet(lastDeleteOf(table(), count), Math::max);
+        int listed = listedDelete.accumulateAndGet(table().rankOfDelete(count), Math::max);
         if (listed < inheritedDelete) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "The resolver has not caught up with earlier DELETEs");
         }
         return listed;
-    }
-
-    private static int lastDeleteOf(TableDefinition table, int count) {
-        return table.deletions().stream()
-                .limit(count)
-                .mapToInt(Deletion::schemaVersion)
-                .max()
-                .orElse(0);
     }
 
     /** It waits for a step to reach the cut, unless steps are failing or slow. */
@@ -397,14 +389,20 @@ final class Resolver implements AutoCloseable {
                     ErrorCode.UNAVAILABLE, "This node has not yet heard of the table's last change");
         }
         if (inheritedDelete == Integer.MAX_VALUE) {
-            inheritedDelete = lastDeleteOf(table, table.deletions().size());
+            inheritedDelete = table.rankOfDelete(table.deletions().size() + fresh.edits());
         }
-        ResolvedBoundary to = ResolvedBoundary.of(table, fresh.join(from.cut()).withFloors(fresh.floors()));
+        Deadline soon = Deadline.afterMillis(CUT_MILLIS);
+        ResolvedBoundary to = ResolvedBoundary.of(
+                table, fresh.join(from.cut()).withFloors(fresh.floors()), parts.resolveTools(), soon);
         if (from.covers(to)) {
             return;
         }
         if (table.primaryKey() == null) {
-            known.chain.append(ResolvedPiece.unresolved(from, to, 1, TimeRange.ALL), 0);
+            // Only an edit tells whether any of its rows has no time.
+            List<Deletion> deleted = parts.resolveTools().deletedBetween(table, from.deletions(), to.deletions(), soon);
+            TimeRange times =
+                    deleted.stream().allMatch(Deletion::marksAll) ? TimeRange.hiddenBy(deleted) : TimeRange.ALL;
+            known.chain.append(ResolvedPiece.unresolved(from, to, 1, times), 0);
         } else {
             requireSurvived(from, to);
             countAsHolder(true);
@@ -441,7 +439,8 @@ final class Resolver implements AutoCloseable {
         try {
             if (!to.hasEpochsOf(from)) {
                 chooseCut(
-                        List.of(Token.of(List.of(to.cut().withPositions(to.positionsOfEndedEpochs(from))))),
+                        List.of(Token.of(
+                                List.of(to.cut().withEdits(0).withPositions(to.positionsOfEndedEpochs(from))))),
                         hasLaggards);
             }
         } catch (TidewaterException e) {

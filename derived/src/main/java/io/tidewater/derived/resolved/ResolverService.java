@@ -183,7 +183,7 @@ public final class ResolverService implements DerivedStages, AutoCloseable {
     }
 
     static boolean isResolved(TableDefinition table) {
-        return table.primaryKey() != null || !table.deletions().isEmpty();
+        return table.primaryKey() != null || table.mayHaveDeletedRows();
     }
 
     private Resolver require(StageId id) {

@@ -10,6 +10,7 @@ import io.tidewater.derived.store.SavedPieces;
 import io.tidewater.derived.store.StageId;
 import io.tidewater.derived.store.StageObjects;
 import io.tidewater.scan.RowList;
+import io.tidewater.spi.lake.TableEdits;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
@@ -51,13 +52,20 @@ final class SavedChain {
     synchronized List<ResolvedPiece> load(TableDefinition table) {
         List<ResolvedPiece> chain = readManifest()
                 .flatMap(ResolvedManifest::parse)
-                .map(manifest -> manifest.chain(table, parts.cluster().state().history(), storedKeys()))
+                .map(manifest -> manifest.chain(
+                        table, currentEdits(table), parts.cluster().state().history(), storedKeys()))
                 .orElse(List.of());
         return chain.isEmpty()
                         || parts.catalog()
                                 .isDurable(table.id(), chain.getLast().to().positions(), request())
                 ? chain
                 : List.of();
+    }
+
+    private TableEdits currentEdits(TableDefinition table) {
+        return table.isEdited()
+                ? request().await(parts.catalog().edits().atLeast(table.id(), Integer.MAX_VALUE, request()))
+                : TableEdits.NONE;
     }
 
     /** Stores a piece's objects, which the next manifest may name. The piece keeps its partials. */

@@ -120,8 +120,8 @@ final class StepResolver {
             ResolverBudget budget,
             Deadline deadline) {
         // Only a lookup tells whether a DELETE hides a row, and a new DELETE can take rows that no step reads.
-        TimeRange deleted = TimeRange.hiddenBy(table.deletions().subList(0, to.deletions()));
-        TimeRange unresolved = to.deletions() > from.deletions() ? deleted : TimeRange.NONE;
+        TimeRange deleted = hiddenBetween(table, 0, to.deletions(), deadline);
+        TimeRange unresolved = hiddenBetween(table, from.deletions(), to.deletions(), deadline);
         TimeRange skipped = unresolved;
         TimeRange read = held().span(lookedUp);
 
@@ -173,6 +173,12 @@ final class StepResolver {
             deaths.addAll(found, from.positions(), to.positions());
         }
         return new Step(deaths, unresolved, found == null, sizeBytes);
+    }
+
+    private TimeRange hiddenBetween(TableDefinition table, int after, int through, Deadline deadline) {
+        return after >= through
+                ? TimeRange.NONE
+                : TimeRange.hiddenBy(tools.deletedBetween(table, after, through, deadline));
     }
 
     /** All rows of these keys, or null if they cannot be had now. */

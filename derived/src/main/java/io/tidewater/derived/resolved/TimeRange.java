@@ -49,7 +49,7 @@ record TimeRange(long first, long last) {
     /** The times of all rows that these can hide. */
     static TimeRange hiddenBy(List<Deletion> deletions) {
         return deletions.stream()
-                .map(deletion -> new TimeRange(Long.MIN_VALUE, deletion.lastTime()))
+                .map(deletion -> new TimeRange(deletion.leastTime(), deletion.lastTime()))
                 .reduce(NONE, TimeRange::span);
     }
 

@@ -73,7 +73,8 @@ record UnlistedRows(int timeFieldId, List<RowList> dead, TimeRange times, List<R
                 }
             }
             if (hasAny) {
-                new UnresolvedRange(ResolvedBoundary.startOf(table), ResolvedBoundary.of(table, cut), old)
+                new UnresolvedRange(
+                                ResolvedBoundary.startOf(table), ResolvedBoundary.of(table, cut, tools, deadline), old)
                         .find(table, floors, filters, stored, tools, found, deadline);
             }
         }

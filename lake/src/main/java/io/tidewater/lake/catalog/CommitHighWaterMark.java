@@ -17,7 +17,7 @@ import java.util.Map;
 /**
  * The highest count of log records that this node has seen committed to one table in one incarnation, kept through
  * restarts. Commits only add records, so a current version with fewer shows that the store has been rolled back. A
- * retention floor counts as one record, since its rows must not come back. Calls block, and any thread may call.
+ * retention floor or an edit counts as one record, since its rows must not come back. Calls block, and any thread may call.
  */
 public final class CommitHighWaterMark {
     private static final String FOLDER = "seen-records";
@@ -69,7 +69,9 @@ public final class CommitHighWaterMark {
     }
 
     public static long countIn(Root root) {
-        return Arrays.stream(root.recordNumbers()).sum() + root.table().floorCount();
+        return Arrays.stream(root.recordNumbers()).sum()
+                + root.table().floorCount()
+                + root.editsOrNone().count();
     }
 
     /** Writes in place and without a sync. */

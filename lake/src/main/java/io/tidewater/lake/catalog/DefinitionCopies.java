@@ -6,10 +6,14 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.format.CorruptObjects;
+import io.tidewater.lake.format.ObjectKeys;
+import io.tidewater.lake.format.Root;
 import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.StoredObject;
+import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.StreamCorruptedException;
@@ -22,14 +26,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A node's copies of the objects that definitions name. It fetches each as soon as it hears of it, and keeps it just as long as it is
+ * A node's copies of the objects that definitions name, and of the positions that a fresh cut needs of a table's edits. It fetches each as soon as it hears of it, and keeps it just as long as it is
  * named, so that its tables can be read in an outage, also after a restart. Any thread may call, and calls block.
  */
 public final class DefinitionCopies {
@@ -41,6 +47,7 @@ public final class DefinitionCopies {
     private final FileCache cache;
     private final Supplier<ClusterState> state;
     private final IntSupplier featureLevel;
+    private volatile LongFunction<@Nullable Root> newestRoots = _ -> null;
 
     /** Those whose copies this run has checked or written. */
     private final Set<StoredObject> kept = ConcurrentHashMap.newKeySet();
@@ -58,6 +65,11 @@ public final class DefinitionCopies {
         this.cache = cache;
         this.state = state;
         this.featureLevel = featureLevel;
+    }
+
+    /** @param roots gives the newest version of a table that this node knows */
+    public void followEditsOf(LongFunction<@Nullable Root> roots) {
+        newestRoots = roots;
     }
 
     /** The checked bytes, which are mapped unless no copy can be kept. */
@@ -87,8 +99,24 @@ public final class DefinitionCopies {
 
     Set<StoredObject> named() {
         return state.get().tables().values().stream()
-                .flatMap(table -> table.definition().objects())
+                .flatMap(table -> Stream.concat(table.definition().objects(), ofEdits(table.definition())))
                 .collect(Collectors.toSet());
+    }
+
+    private Stream<StoredObject> ofEdits(TableDefinition table) {
+        Root root = table.isEdited() ? newestRoots.apply(table.id()) : null;
+        return root == null
+                ? Stream.empty()
+                : root.editsOrNone().log().removed().flatMap(part -> part.object().stream());
+    }
+
+    /** A node that starts hears of a table before it has a version of it, and must keep the copies of its edits until then. */
+    private boolean mayBeNamed(Path file) {
+        return state.get().tables().values().stream()
+                .map(TablePlacement::definition)
+                .anyMatch(table -> table.isEdited()
+                        && newestRoots.apply(table.id()) == null
+                        && file.getFileName().toString().startsWith(nameOf(ObjectKeys.table(table.id()) + "edits/")));
     }
 
     /** Deletes the copies that this node's definitions do not name. None of those is saved again. */
@@ -102,7 +130,8 @@ public final class DefinitionCopies {
         }
         Set<Path> wanted = named.stream().map(this::fileOf).collect(Collectors.toSet());
         try (Stream<Path> files = Files.list(folder)) {
-            for (Path file : files.filter(any -> !wanted.contains(any)).toList()) {
+            for (Path file : files.filter(any -> !wanted.contains(any) && !mayBeNamed(any))
+                    .toList()) {
                 Files.delete(file);
             }
         }
@@ -189,6 +218,10 @@ public final class DefinitionCopies {
     }
 
     private Path fileOf(StoredObject object) {
-        return folder.resolve(object.key().replace('/', '-'));
+        return folder.resolve(nameOf(object.key()));
+    }
+
+    private static String nameOf(String key) {
+        return key.replace('/', '-');
     }
 }

@@ -27,7 +27,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 
-/** Stores and reads the objects that definitions name: the positions of DELETEs and the conditions of ERASEs. Calls block. */
+/** Stores and reads the objects that definitions and edits name: the positions of DELETEs and the conditions of ERASEs. Calls block. */
 public final class DefinitionObjects {
     private static final long TIMEOUT_MILLIS = 60_000;
 
@@ -36,6 +36,7 @@ public final class DefinitionObjects {
 
     private final ObjectStore store;
     private final DefinitionCopies copies;
+    private final EditPages editPages;
     private final long heapBytes;
     private final Threads threads;
     private final Cache<StoredObject, CompletableFuture<ByteBuffer>> positions;
@@ -47,6 +48,7 @@ public final class DefinitionObjects {
     public DefinitionObjects(ObjectStore store, DefinitionCopies copies, long heapBytes, Threads threads) {
         this.store = store;
         this.copies = copies;
+        this.editPages = new EditPages(store);
         this.heapBytes = heapBytes;
         this.threads = threads;
         this.positions = Caffeine.newBuilder()
@@ -61,11 +63,23 @@ public final class DefinitionObjects {
                 .build();
     }
 
+    public EditPages editPages() {
+        return editPages;
+    }
+
     public DeletedPositions put(long tableId, int schemaVersion, byte[] bytes, Deadline deadline) {
+        return putUnlessSmall(ObjectKeys.deletion(tableId, schemaVersion, nonce()), bytes, deadline);
+    }
+
+    /** @param basis the newest version of the table that is known */
+    public DeletedPositions putOfEdits(long tableId, long basis, byte[] bytes, Deadline deadline) {
+        return putUnlessSmall(ObjectKeys.editedRows(tableId, basis, nonce()), bytes, deadline);
+    }
+
+    private DeletedPositions putUnlessSmall(String key, byte[] bytes, Deadline deadline) {
         return bytes.length <= DeletedPositions.MAX_INLINE_BYTES
                 ? new DeletedPositions(bytes, null)
-                : new DeletedPositions(
-                        null, upload(ObjectKeys.deletion(tableId, schemaVersion, nonce()), bytes, deadline));
+                : new DeletedPositions(null, upload(key, bytes, deadline));
     }
 
     StoredObject upload(String key, byte[] bytes, Deadline deadline) {

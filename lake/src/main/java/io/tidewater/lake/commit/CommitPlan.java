@@ -16,6 +16,7 @@ import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.SideFile;
 import io.tidewater.lake.format.StateCodec;
 import io.tidewater.lake.settings.LakeSettings;
+import io.tidewater.spi.lake.TableEdits;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.table.TableDefinition;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -59,6 +61,7 @@ public final class CommitPlan {
     private final List<String> uploads = new ArrayList<>();
 
     private TableDefinition table;
+    private @Nullable TableEdits edits;
     private Root.@Nullable Proposal proposal;
 
     private TableUpdate.@Nullable RotateSnapshots rotation;
@@ -78,6 +81,7 @@ public final class CommitPlan {
         this.lastRows = base.lastRows().clone();
         this.stateFiles = new ArrayList<>(base.stateFiles());
         this.table = base.table();
+        this.edits = base.edits();
         this.floors = new ArrayList<>(base.floors());
         this.proposal = base.proposal();
         this.condemnedBelow = base.condemnedBelow();
@@ -90,6 +94,7 @@ public final class CommitPlan {
             case TableUpdate.Append append -> append(append);
             case TableUpdate.Replace replace -> replace(replace);
             case TableUpdate.Define(TableDefinition next) -> define(next);
+            case TableUpdate.Edits update -> edit(update);
             case TableUpdate.ProposeFloor floor -> proposeFloor(floor);
             case TableUpdate.ExtendFloor(TableUpdate.ProposeFloor later) -> extendFloor(later);
             case TableUpdate.DropFloor() -> dropFloor();
@@ -184,6 +189,15 @@ public final class CommitPlan {
                 .orElseThrow();
         replace.outputs()
                 .forEach(output -> layout.add(new FileEntry(output.file(), output.day(), sourceVersion, version)));
+        return true;
+    }
+
+    private boolean edit(TableUpdate.Edits update) {
+        TableEdits next = Objects.requireNonNullElse(edits, TableEdits.NONE).after(update.change());
+        if (next == null || !table.isEdited() || update.keys().stream().anyMatch(this::isCondemned)) {
+            return false;
+        }
+        edits = next;
         return true;
     }
 
@@ -319,7 +333,8 @@ public final class CommitPlan {
                         snapshot,
                         rotation,
                         settings.snapshotRetentionMillis()),
-                VersionRetention.landmarks(endsSnapshots ? List.of() : base.landmarks(), commit));
+                VersionRetention.landmarks(endsSnapshots ? List.of() : base.landmarks(), commit),
+                edits);
         objects.put(ObjectKeys.root(table.id(), commit), root.toBytes());
         objects.put(ObjectKeys.manifestList(table.id(), commit), ManifestList.encode(root, locate));
         objects.put(

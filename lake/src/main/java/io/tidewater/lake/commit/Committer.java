@@ -11,6 +11,7 @@ import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.node.Latency;
 import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.table.Edit;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.FailureTracker;
 import io.tidewater.spi.task.Task;
@@ -82,6 +83,13 @@ public final class Committer implements AutoCloseable {
     @Since(6)
     public static final Method<Long, Empty> VOUCH = Method.of(
                     309, "lake.vouch", Method.Lane.CONTROL, Long.class, Empty.class)
+            .withDetours();
+
+    public record EditProposal(long tableId, long incarnation, TableUpdate.Edits update) {}
+
+    @Since(Edit.LEVEL)
+    public static final Method<EditProposal, Verdict> EDIT = Method.of(
+                    361, "lake.edit", Method.Lane.BULK, EditProposal.class, Verdict.class)
             .withDetours();
 
     private record Request(TableUpdate change, CompletableFuture<Verdict> verdict) {}

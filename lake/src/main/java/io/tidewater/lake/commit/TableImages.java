@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.DefinitionCopies;
+import io.tidewater.lake.catalog.EditPages;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.CorruptObjects;
@@ -19,6 +20,7 @@ import io.tidewater.lake.format.SideFile;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.table.StoredObject;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -84,7 +87,8 @@ public final class TableImages {
      */
     public boolean lacksRecordsOf(Image image, Root earlier) {
         Root root = store.root(image.tableId(), image.pointer().commit(), soon());
-        return !store.hasRecordsAt(root, earlier.boundary(), REQUEST_MILLIS);
+        return root.editsOrNone().count() < earlier.editsOrNone().count()
+                || !store.hasRecordsAt(root, earlier.boundary(), REQUEST_MILLIS);
     }
 
     /** Reads a local copy of an object, and fails unless it is as its writer made it. */
@@ -111,9 +115,14 @@ public final class TableImages {
         Stream.concat(root.landmarks().stream(), Stream.of(image.pointer().commit()))
                 .map(commit -> ObjectKeys.root(image.tableId(), commit))
                 .forEach(key -> checks.put(key, copy -> SideFile.ROOT.unwrap(key, Files.readAllBytes(copy))));
+        Set<String> keys = root.metadataKeys();
+        for (StoredObject object : new EditPages(store.objects()).objectsOf(root, REQUEST_MILLIS)) {
+            keys.add(object.key());
+            checks.put(object.key(), copy -> DefinitionCopies.mapChecked(object, copy));
+        }
         return Stream.concat(
                 // The rest is Iceberg's metadata, which install writes anew from the root.
-                root.metadataKeys().stream().map(key -> new Part(key, checks.getOrDefault(key, _ -> {}))),
+                keys.stream().map(key -> new Part(key, checks.getOrDefault(key, _ -> {}))),
                 root.manifests().stream()
                         .flatMap(ref -> entries(root, ref).stream())
                         .map(entry -> new Part(entry.key(), copy -> {

@@ -1,9 +1,12 @@
 package io.tidewater.lake.commit;
 
+import io.tidewater.core.Since;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Root;
+import io.tidewater.spi.lake.TableEdits;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
+import io.tidewater.spi.table.Edit;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 
@@ -17,6 +20,7 @@ public sealed interface TableUpdate {
                 replace.outputs().stream().map(FileEntry::key).toList();
             case Fold fold ->
                 fold.replacement().stream().map(Root.StateFile::key).toList();
+            case Edits edits -> edits.keys();
             case Define _,
                     ProposeFloor _,
                     ExtendFloor _,
@@ -50,6 +54,10 @@ public sealed interface TableUpdate {
 
     /** Swaps files for others that hold the same rows, apart from any that are erased or under a retention floor. */
     record Replace(List<FileEntry> inputs, List<FileEntry> outputs) implements TableUpdate {}
+
+    /** Holds, commits or drops an edit. */
+    @Since(Edit.LEVEL)
+    record Edits(TableEdits.Change change, List<String> keys) implements TableUpdate {}
 
     /** Creates the table, or takes a later revision of its definition. */
     record Define(TableDefinition table) implements TableUpdate {}

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
  *
  * <ul>
  *   <li>under {@code metadata/}, the version that the object was written for. No other version can introduce it.
- *   <li>under {@code data/} and {@code state/}, its <em>basis</em>: the newest version that its writer knew. A later
+ *   <li>under {@code data/}, {@code edits/} and {@code state/}, its <em>basis</em>: the newest version that its writer knew. A later
  *       commit may introduce it, unless the catalog has condemned that basis.
  * </ul>
  */
@@ -31,7 +31,7 @@ public final class ObjectKeys {
 
     private static final Pattern PLAIN_NAME = Pattern.compile("[\\w.-]{1,64}");
     private static final Pattern VERSIONED = Pattern.compile(
-            "tables/\\p{XDigit}{16}/(metadata|data|data/\\p{XDigit}{2}|state)/\\p{XDigit}{12}-\\p{XDigit}{16}[^/]+");
+            "tables/\\p{XDigit}{16}/(metadata|data|data/\\p{XDigit}{2}|edits|state)/\\p{XDigit}{12}-\\p{XDigit}{16}[^/]+");
 
     private static final Pattern OF_DEFINITION =
             Pattern.compile("tables/\\p{XDigit}{16}/(erasures|deletions)/\\p{XDigit}{12}-\\p{XDigit}{16}");
@@ -104,6 +104,16 @@ public final class ObjectKeys {
 
     public static boolean isCheckpoint(String key) {
         return key.endsWith(CHECKPOINT);
+    }
+
+    /** The positions that some edits removed. */
+    public static String editedRows(long tableId, long basis, long nonce) {
+        return table(tableId) + "edits/" + stem(basis, nonce) + ".rows";
+    }
+
+    /** A page of a table's log of edits. */
+    public static String editPage(long tableId, long basis, long nonce) {
+        return table(tableId) + "edits/" + stem(basis, nonce) + ".page";
     }
 
     public static String foldedDeltas(long tableId, long basis, long nonce) {

@@ -4,9 +4,12 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import io.tidewater.core.Floors;
 import io.tidewater.core.Position;
+import io.tidewater.core.Since;
 import io.tidewater.core.Token;
 import io.tidewater.core.wire.Records;
+import io.tidewater.spi.lake.TableEdits;
 import io.tidewater.spi.log.LogMark;
+import io.tidewater.spi.table.Edit;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -28,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param condemnedBelow no later commit adds an object whose basis is below this
  * @param kept the long-lived snapshots, oldest first
  * @param landmarks earlier versions whose roots are kept for their boundaries, oldest first
+ * @param edits null if it has had none
  */
 public record Root(
         TableDefinition table,
@@ -44,7 +48,8 @@ public record Root(
         @Nullable Proposal proposal,
         long condemnedBelow,
         List<IcebergSnapshot> kept,
-        List<CommitId> landmarks) {
+        List<CommitId> landmarks,
+        @Since(Edit.LEVEL) @Nullable TableEdits edits) {
     public record StateFile(String key, long sizeBytes) {}
 
     /**
@@ -108,7 +113,8 @@ public record Root(
                 null,
                 0,
                 List.of(),
-                List.of());
+                List.of(),
+                null);
     }
 
     public static Root fromBytes(String key, byte[] bytes) {
@@ -121,6 +127,10 @@ public record Root(
 
     public long version() {
         return snapshot.version();
+    }
+
+    public TableEdits editsOrNone() {
+        return edits == null ? TableEdits.NONE : edits;
     }
 
     /** Whether its files may have rows of a pending ERASE, if only among those that retention hides. */
@@ -166,7 +176,8 @@ public record Root(
                 proposal,
                 condemnedBelow,
                 kept,
-                landmarks);
+                landmarks,
+                edits);
     }
 
     /** With copies of its manifests, and without the long-lived snapshots, which name another location. */
@@ -183,7 +194,8 @@ public record Root(
                 proposal,
                 condemnedBelow,
                 List.of(),
-                landmarks);
+                landmarks,
+                edits);
     }
 
     /** The same version under another name, with copies of its manifests, and without the earlier long-lived snapshots. */
@@ -201,10 +213,11 @@ public record Root(
                 proposal,
                 condemnedBelow,
                 List.of(renamed),
-                landmarks);
+                landmarks,
+                edits);
     }
 
-    /** Every object that this version needs, other than data files. */
+    /** Every object that this version needs, other than data files and those of its edits. */
     public Set<String> metadataKeys() {
         Set<String> keys = HashSet.newHashSet(manifests.size() + stateFiles.size() + landmarks.size() + 3);
         if (version() > 0) {

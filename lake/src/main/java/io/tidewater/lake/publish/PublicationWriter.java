@@ -110,7 +110,12 @@ final class PublicationWriter {
 
     private List<Checked> checkFiles() {
         Deadline deadline = Deadline.afterMillis(FIND_MILLIS);
-        Cut cut = new Cut(tableId, root.boundary(), root.table().schema().version(), floors);
+        Cut cut = new Cut(
+                tableId,
+                root.boundary(),
+                root.table().schema().version(),
+                floors,
+                root.editsOrNone().count());
         PositionDeletes.Hidden hidden = Deadline.awaitWithoutLimit(
                 shared.readers().supply(() -> shared.deletes().at(root.table(), cut, deadline)));
         Map<String, Checked> earlier = new HashMap<>();

@@ -51,7 +51,7 @@ public record PublishCalls(Peers peers, Cluster cluster, NodeCatalog catalog) {
     }
 
     private static boolean hasDeadRows(TableDefinition table) {
-        return table.primaryKey() != null || !table.deletions().isEmpty();
+        return table.primaryKey() != null || table.mayHaveDeletedRows();
     }
 
     /** If not, this version can be handed out as it is. Retention hides rows before it removes them, but mostly not for long. */

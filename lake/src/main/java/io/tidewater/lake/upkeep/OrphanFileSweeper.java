@@ -11,6 +11,7 @@ import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.seal.PendingSeals;
+import io.tidewater.spi.table.StoredObject;
 import io.tidewater.spi.task.FailureTracker;
 import io.tidewater.spi.task.Task;
 import java.util.Arrays;
@@ -128,9 +129,12 @@ final class OrphanFileSweeper implements AutoCloseable {
     static void forEachUnnamed(
             CommitterTerm duty, KnownVersion version, Consumer<String> ofDefinition, Consumer<String> action) {
         Root root = version.root();
+        Set<StoredObject> ofEdits =
+                duty.catalog().definitionObjects().editPages().objectsOf(root, CommitterTerm.STORE_TIMEOUT_MILLIS);
         // Hashes keep millions of names small. A collision only spares an object.
         long[] named = Stream.concat(
-                        root.metadataKeys().stream(),
+                        Stream.concat(
+                                root.metadataKeys().stream(), ofEdits.stream().map(StoredObject::key)),
                         version.stream(
                                         root.manifests(),
                                         _ -> true,

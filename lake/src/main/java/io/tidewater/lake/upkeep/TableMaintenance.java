@@ -1,11 +1,15 @@
 package io.tidewater.lake.upkeep;
 
+import io.tidewater.lake.catalog.KnownVersion;
+import io.tidewater.lake.commit.EditTurns;
+import io.tidewater.spi.task.Threads;
 import java.util.function.Supplier;
 
 /** Runs the maintenance that a table's committer directs: compaction, retention, checkpoints and garbage collection. */
 public final class TableMaintenance implements AutoCloseable {
     private final CommitterTerm duty;
     private final Garbage garbage;
+    private final EditTurns editTurns;
     private final Compactor compactor;
     private final FloorKeeper floors;
     private final Checkpointer checkpointer;
@@ -16,11 +20,23 @@ public final class TableMaintenance implements AutoCloseable {
     public TableMaintenance(CommitterTerm duty, Garbage garbage) {
         this.duty = duty;
         this.garbage = garbage;
+        this.editTurns = new EditTurns(() -> {
+            KnownVersion newest = duty.catalog().newest(duty.tableId());
+            return newest == null ? 0 : newest.version();
+        });
         this.compactor = new Compactor(duty);
         this.floors = new FloorKeeper(duty);
         this.checkpointer = new Checkpointer(duty);
         this.collector = new GarbageCollector(duty, garbage);
-        this.sweeper = new OrphanFileSweeper(duty, garbage, compactor::oldestBasis);
+        this.sweeper = new OrphanFileSweeper(duty, garbage, this::oldestRunningBasis);
+    }
+
+    private long oldestRunningBasis() {
+        return Math.min(compactor.oldestBasis(), editTurns.oldestBasis(Threads.nowMillis()));
+    }
+
+    public EditTurns editTurns() {
+        return editTurns;
     }
 
     public void onVersion() {
@@ -49,7 +65,7 @@ public final class TableMaintenance implements AutoCloseable {
 
     /** See {@link StoreScrub}. */
     public Supplier<String> newScrub() {
-        return new StoreScrub(duty, garbage, compactor::oldestBasis);
+        return new StoreScrub(duty, garbage, this::oldestRunningBasis);
     }
 
     public int garbageObjects() {

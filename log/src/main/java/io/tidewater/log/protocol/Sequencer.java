@@ -416,7 +416,9 @@ final class Sequencer {
     private void acknowledge(
             Leadership leadership, WriteRequest request, long position, boolean duplicate, PendingCall<WriteAck> call) {
         Replica replica = leadership.partition.replica;
-        long record = duplicate ? replica.numberHolding(position) : replica.lastNumber();
+        // A record without rows shares its position with those before it.
+        long record =
+                duplicate && request.batch().rowCount() > 0 ? replica.numberHolding(position) : replica.lastNumber();
         WriteAck ack = new WriteAck(
                 Level.REPLICATED,
                 request.tableId(),

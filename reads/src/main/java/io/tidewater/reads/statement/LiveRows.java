@@ -2,12 +2,15 @@ package io.tidewater.reads.statement;
 
 import io.tidewater.core.schema.Column;
 import io.tidewater.reads.rows.Subject;
+import io.tidewater.spi.table.Deletion;
+import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.PrimaryKey;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.direct.Frame;
 import io.tidewater.sql.resolve.Winners;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -20,10 +23,8 @@ import java.util.stream.Stream;
 record LiveRows(List<Integer> key, List<Integer> rank, long undeletedFrom) {
     /** @param columns those of the mirror. It adds the ones that it needs */
     static LiveRows of(TableDefinition table, List<Column> columns) {
-        long undeletedFrom = table.deletions().stream()
-                .mapToLong(deletion -> Math.min(deletion.lastTime(), Long.MAX_VALUE - 1) + 1)
-                .max()
-                .orElse(Subject.ALWAYS);
+        long undeletedFrom =
+                after(table.deletions().stream().mapToLong(Deletion::lastTime).max());
         PrimaryKey key = table.primaryKey();
         return key == null
                 ? new LiveRows(List.of(), List.of(), undeletedFrom)
@@ -36,6 +37,15 @@ record LiveRows(List<Integer> key, List<Integer> rank, long undeletedFrom) {
                                         .toList(),
                                 columns),
                         undeletedFrom);
+    }
+
+    /** The same, for a cut that has these edits too. */
+    LiveRows with(EditLog edits) {
+        return edits.count() == 0 ? this : new LiveRows(key, rank, Math.max(undeletedFrom, after(edits.lastTime())));
+    }
+
+    private static long after(OptionalLong lastTime) {
+        return lastTime.isEmpty() ? Subject.ALWAYS : Math.min(lastTime.getAsLong(), Long.MAX_VALUE - 1) + 1;
     }
 
     /** False if a DELETE may have hidden rows of any time. */

@@ -8,7 +8,9 @@ import io.tidewater.reads.mirror.EncodedSubject;
 import io.tidewater.reads.mirror.LookupKeys;
 import io.tidewater.reads.mirror.LookupResult;
 import io.tidewater.reads.rows.Subject;
+import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.direct.BoundSteps;
 import io.tidewater.sql.direct.Frame;
@@ -50,6 +52,7 @@ public final class MirrorStatement {
 
     private final boolean wantsLatest;
     private final LiveRows live;
+    private final TableDefinition table;
 
     private MirrorStatement(
             PlainSelect select,
@@ -59,12 +62,12 @@ public final class MirrorStatement {
             LiveRows live) {
         this.live = live;
         this.plan = select.plan();
+        this.table = select.table();
 
         this.hasDates = select.hasDates();
         Step.SortKey latest = steps == null ? null : latestFirst(steps, subject);
         boolean nullsWin = latest != null && latest.nullsFirst() && mayLackTime(subject, conditions);
-        this.wantsLatest =
-                latest != null && (!nullsWin || (subject.viewId() == 0 && live.undeletedFrom() == Subject.ALWAYS));
+        this.wantsLatest = latest != null && (!nullsWin || (subject.viewId() == 0 && !table.mayHaveDeletedRows()));
         this.subject = subject.keepingTimeless(wantsLatest && nullsWin);
         this.encodedSubject = EncodedSubject.of(this.subject);
         this.narrowing = conditions.stream()
@@ -136,7 +139,12 @@ public final class MirrorStatement {
     }
 
     /** Null if a value is in any doubt. It throws if the values do not fit the statement. */
-    public @Nullable Bound bind(List<@Nullable Object> params, Arguments arguments) {
+    public @Nullable Bound bind(List<@Nullable Object> params, Arguments arguments, Catalog catalog) {
+        EditLog edits = table.isEdited() ? catalog.edits().known(table.id()).log() : EditLog.EMPTY;
+        LiveRows live = this.live.with(edits);
+        if (!live.areKnown() || (edits.count() > 0 && subject.timeIndex() < 0)) {
+            return null;
+        }
         Pruning pruning = Pruning.inJava(arguments);
         BoundSteps bound = steps == null
                 ? null
@@ -163,7 +171,12 @@ public final class MirrorStatement {
                 ? Math.max(since, subject.timeOf(System.currentTimeMillis() * 1_000 - LATEST_MICROS))
                 : since;
         return new Bound(
-                new LookupKeys(encodedSubject, keys, Math.max(first, live.undeletedFrom())), since, bound, arguments);
+                new LookupKeys(encodedSubject, keys, Math.max(first, live.undeletedFrom())),
+                since,
+                bound,
+                arguments,
+                live,
+                edits.count());
     }
 
     /** The statement with its values, for one run. */
@@ -173,7 +186,20 @@ public final class MirrorStatement {
         private final @Nullable BoundSteps steps;
         private final Arguments arguments;
 
-        private Bound(LookupKeys wanted, long since, @Nullable BoundSteps steps, Arguments arguments) {
+        private final LiveRows live;
+
+        /** The answer holds for so many. Whoever passes it on checks that the table has no more. */
+        private final int edits;
+
+        private Bound(
+                LookupKeys wanted,
+                long since,
+                @Nullable BoundSteps steps,
+                Arguments arguments,
+                LiveRows live,
+                int edits) {
+            this.live = live;
+            this.edits = edits;
             this.arguments = arguments;
             this.wanted = wanted;
             this.since = since;
@@ -203,7 +229,7 @@ public final class MirrorStatement {
                 return null;
             }
             Frame rows = live.among(written);
-            QueryPage.Head head = new QueryPage.Head(plan.columns(), found.cut(), List.of(), null);
+            QueryPage.Head head = new QueryPage.Head(plan.columns(), found.cut().withEdits(edits), List.of(), null);
             if (steps == null) {
                 return new QueryPage(head, inEngine(rows, finishers, timeoutMillis), 0);
             }

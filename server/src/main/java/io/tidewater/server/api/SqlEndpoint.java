@@ -10,6 +10,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.protocol.ProducerSequence;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.protocol.WriteAck;
@@ -29,6 +30,8 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one statement and streams its result. */
 public final class SqlEndpoint {
@@ -59,7 +62,11 @@ public final class SqlEndpoint {
                 "without_expired",
                 "stale_ok",
                 "level",
-                "format");
+                "format",
+                "producer",
+                "sequence",
+                "generation",
+                "incarnation");
         Deadline deadline = arguments.deadline();
         RowFormat format = formatOf(exchange, arguments);
         QueryRequest request = ClientParameters.bind(new QueryRequest(
@@ -74,7 +81,8 @@ public final class SqlEndpoint {
                 arguments.has("follow") ? Level.parse(arguments.text("follow")) : null,
                 arguments.flag("changes"),
                 arguments.flag("without_erased"),
-                arguments.flag("without_expired")));
+                arguments.flag("without_expired"),
+                sequenceOf(arguments)));
         long beganNanos = System.nanoTime();
         String ticket = exchange.header(StatementTickets.HEADER);
         return ticket == null
@@ -83,6 +91,17 @@ public final class SqlEndpoint {
                     exchange.setHeader(StatementTickets.HEADER, StatementTickets.REDEEMED);
                     return run(request, beganNanos, format, exchange);
                 });
+    }
+
+    private static @Nullable ProducerSequence sequenceOf(RequestArguments arguments) {
+        if (Stream.of("producer", "sequence", "generation", "incarnation").noneMatch(arguments::has)) {
+            return null;
+        }
+        return new ProducerSequence(
+                arguments.text("producer"),
+                arguments.number("sequence", Long.MAX_VALUE),
+                arguments.has("generation") ? (int) arguments.number("generation", Integer.MAX_VALUE) : 0,
+                arguments.has("incarnation") ? arguments.number("incarnation", Long.MAX_VALUE) : 0);
     }
 
     private CompletableFuture<HttpRoutes.Reply> run(

@@ -58,13 +58,17 @@ public final class WriteEndpoints {
                 ? Floors.NONE
                 : services.lake().catalog().knownFloors(table.withFloors(table.floorCount(), false));
         RowLosses losses = RowLosses.of(table, floors, System.currentTimeMillis());
+        int edits = table.isEdited()
+                ? services.stages().countEdits(table.id(), deadline).join()
+                : 0;
         // The ID is a string because JavaScript would round it as a number.
         ObjectNode body = Json.object()
                 .put("name", table.name())
                 .put("table_id", Long.toString(table.id()))
                 .put("partitions", table.partitionCount())
                 .put("has_primary_key", table.primaryKey() != null)
-                .put("last_removal", losses.lastRemoval())
+                .put("last_removal", losses.lastRemoval() + edits)
+                .put("edits", edits)
                 .put("last_expiry", losses.lastExpiry());
         losses.replacedColumns().forEach(body.putObject("replaced_columns")::put);
         ArrayNode columns = body.putArray("columns");

@@ -104,7 +104,7 @@ final class MessageLoop {
 
     private void answer(FrontendMessage message) throws IOException {
         if (executor.delete().isWaiting() && !mayFollowDelete(message)) {
-            executor.delete().requireNone();
+            executor.delete().holdOrRefuse();
         }
         switch (message.type()) {
             case 'Q' -> query(message);

@@ -1,6 +1,5 @@
 package io.tidewater.server.write;
 
-import io.netty.buffer.ByteBufUtil;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
@@ -192,12 +191,16 @@ public final class WriteGateway implements RowWriter {
 
     public CompletableFuture<WriteStatus> status(TableDefinition table, StatusRequest request, Access access) {
         access.require(Access.Right.WRITE, table);
-        return askLeader(FORWARD_STATUS, table, request, access.principal()).thenApply(status -> {
-            if (request.needsDurable(status.written()) && status.level() != Level.DURABLE) {
-                throw notDurable(status).toException();
-            }
-            return status;
-        });
+        Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
+        return askLeader(FORWARD_STATUS, table, request, access.principal())
+                .thenCompose(status -> stages.editCommits()
+                        .complete(table, request.by(access.principal(), deadline.remainingMillis()), status))
+                .thenApply(status -> {
+                    if (request.needsDurable(status.written()) && status.level() != Level.DURABLE) {
+                        throw notDurable(status).toException();
+                    }
+                    return status;
+                });
     }
 
     /** The status of a producer's latest batch, which changes nothing. The caller checks the rights. */
@@ -436,17 +439,7 @@ public final class WriteGateway implements RowWriter {
     }
 
     private static void verifyProducer(String producer, long sequence, int generation) {
-        if (ByteBufUtil.utf8Bytes(producer) > WriteRequest.MAX_PRODUCER_BYTES) {
-            throw new TidewaterException(
-                    ErrorCode.INVALID_REQUEST,
-                    "A producer ID has at most %s bytes".formatted(WriteRequest.MAX_PRODUCER_BYTES));
-        }
-        if (producer.indexOf(ProducerNames.SEPARATOR) >= 0) {
-            throw new TidewaterException(ErrorCode.INVALID_REQUEST, "A producer ID cannot hold the character U+0000");
-        }
-        if (sequence < 0 || generation < 0) {
-            throw new TidewaterException(ErrorCode.INVALID_REQUEST, "Sequences and generations start at 0");
-        }
+        ProducerNames.verify(producer, sequence, generation);
     }
 
     /** Whether it is worth waiting out: the leader is changing, or has just missed its followers' answers. */

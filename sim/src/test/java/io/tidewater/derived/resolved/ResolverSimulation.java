@@ -15,6 +15,7 @@ import io.tidewater.scan.RowList;
 import io.tidewater.scan.RowMask;
 import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.lake.TableEdits;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Arrays;
 import java.util.List;
@@ -102,7 +103,7 @@ final class ResolverSimulation {
 
     private void step() {
         ResolvedBoundary from = chain.end();
-        ResolvedBoundary to = ResolvedBoundary.of(definition, table.cut());
+        ResolvedBoundary to = new ResolvedBoundary(table.cut(), 0);
         if (from.covers(to)) {
             return;
         }
@@ -170,7 +171,8 @@ final class ResolverSimulation {
                         ResolvedManifest.of(History.NONE.id(), saved).toBytes())
                 .orElseThrow();
         chain = new ResolvedChain(
-                ResolvedBoundary.startOf(definition), manifest.chain(definition, History.NONE, Set.of()));
+                ResolvedBoundary.startOf(definition),
+                manifest.chain(definition, TableEdits.NONE, History.NONE, Set.of()));
         assertThat(chain.pieces()).hasSameSizeAs(saved);
         stepper = null;
     }
@@ -194,8 +196,7 @@ final class ResolverSimulation {
             return;
         }
         List<ColumnFilter> filters = times.filters(definition, List.of());
-        DeadAtCut known =
-                DeadAtCut.of(chain.pieces(), ResolvedBoundary.of(definition, cut), TimeRange.of(definition, filters));
+        DeadAtCut known = DeadAtCut.of(chain.pieces(), new ResolvedBoundary(cut, 0), TimeRange.of(definition, filters));
         UnlistedRows unlisted = UnlistedRows.find(
                 definition, cut, filters, known.gap(), known.floorMicros(), false, table, null, NEVER);
         PositionLookup kept = open(unlisted.liveRows(known.lists()));

@@ -121,6 +121,11 @@ public interface Catalog {
         return "";
     }
 
+    /** The tables' edits. Ask only about a table that can have some. */
+    default EditStore edits() {
+        throw new UnsupportedOperationException();
+    }
+
     /** Stores the positions of a DELETE that is about to be defined or converted, unless they fit in the definition. It blocks. */
     default DeletedPositions storePositions(long tableId, int schemaVersion, byte[] positions, Deadline deadline) {
         throw new UnsupportedOperationException();

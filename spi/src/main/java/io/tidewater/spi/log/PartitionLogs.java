@@ -2,11 +2,13 @@ package io.tidewater.spi.log;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Level;
+import io.tidewater.core.PartitionId;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.spi.table.Edit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,6 +23,17 @@ public interface PartitionLogs {
      * timeout.
      */
     CompletableFuture<WriteAck> append(WriteRequest request);
+
+    /**
+     * Uses up a producer's sequence for an edit, by a record without rows. It is judged and refused as a batch is, and completes once that
+     * record is replicated, also if an earlier attempt wrote it.
+     *
+     * @param onlyLooks if so, it writes nothing, and gives false if the sequence could be taken now
+     */
+    default CompletableFuture<Boolean> takeSequence(
+            PartitionId partition, Edit.Origin origin, long incarnation, boolean onlyLooks, int timeoutMillis) {
+        throw new UnsupportedOperationException();
+    }
 
     /** Whether a write would be sequenced now. If not, it is refused, or waits for a recovery without adding to the log's work. */
     boolean serves(long tableId, int partition);

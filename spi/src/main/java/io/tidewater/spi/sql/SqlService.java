@@ -1,5 +1,6 @@
 package io.tidewater.spi.sql;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs statements with this node as coordinator. Calls block, so make them from a virtual thread. */
 public interface SqlService {
@@ -27,6 +29,30 @@ public interface SqlService {
 
     /** What an INSERT would write, and the cut at which it has read. */
     record Insertion(TableDefinition table, ColumnBatch rows, Token cut) {}
+
+    /** The DELETEs of one transaction, which commit as one edit. One thread uses it, and closes it. */
+    interface HeldDeletes extends AutoCloseable {
+        /** Finds a DELETE's rows, at the request's {@code at} cut if it has one, and counts those that no earlier one has found. */
+        long add(QueryRequest delete, Access access, CompletableFuture<?> cancel);
+
+        /** Null until one has found a row. */
+        @Nullable
+        TableDefinition table();
+
+        /** How many of them have found a row. */
+        int count();
+
+        void keepFirst(int count);
+
+        /** Empty, and without effect, if another statement has meanwhile taken one of the rows, or the table's name. */
+        Optional<Token> commit(Access access, Deadline deadline, CompletableFuture<?> cancel);
+
+        @Override
+        void close();
+    }
+
+    /** It needs feature level 7. */
+    HeldDeletes holdDeletes();
 
     default SqlResult execute(QueryRequest request, Access access) {
         return execute(request, access, new CompletableFuture<>());

@@ -79,6 +79,11 @@ public interface Cuts {
 
     CompletableFuture<Watermarks> watermarks(long tableId, Deadline deadline);
 
+    /** It needs feature level 7. */
+    default EditCommits editCommits() {
+        throw new UnsupportedOperationException();
+    }
+
     /** Begins to keep such rows out of all later cuts. It needs feature level 6, and fails once the table has another schema version. */
     default KeyHold hold(long tableId, int schemaVersion, HeldKeys keys, Deadline deadline) {
         throw new UnsupportedOperationException();

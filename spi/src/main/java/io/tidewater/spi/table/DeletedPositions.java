@@ -11,6 +11,10 @@ public record DeletedPositions(
     /** So that 200 DELETEs take a tenth of a definition's room. */
     public static final int MAX_INLINE_BYTES = 512;
 
+    public int sizeBytes() {
+        return object != null ? object.sizeBytes() : Objects.requireNonNull(bytes).length;
+    }
+
     @Override
     public boolean equals(Object other) {
         return other instanceof DeletedPositions positions

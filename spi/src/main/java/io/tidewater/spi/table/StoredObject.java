@@ -1,7 +1,7 @@
 package io.tidewater.spi.table;
 
 /**
- * An object in the store that a table's definition names. Nothing can make it again, and its content never changes.
+ * An object in the store that a table's definition or its edits name. Nothing can make it again, and its content never changes.
  *
  * @param checksum its CRC32C
  */

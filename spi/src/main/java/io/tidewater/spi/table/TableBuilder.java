@@ -24,6 +24,7 @@ public final class TableBuilder {
     private @Nullable PrimaryKey primaryKey;
     private List<Deletion> deletions;
     private Erasures erasures;
+    private int editedFrom;
 
     TableBuilder(TableDefinition table) {
         id = table.id();
@@ -43,6 +44,7 @@ public final class TableBuilder {
         primaryKey = table.primaryKey();
         deletions = table.deletions();
         erasures = table.erasures();
+        editedFrom = table.editedFrom();
     }
 
     public TableBuilder name(String value) {
@@ -116,6 +118,11 @@ public final class TableBuilder {
         return this;
     }
 
+    TableBuilder editedFrom(int value) {
+        editedFrom = value;
+        return this;
+    }
+
     public TableDefinition build() {
         return new TableDefinition(
                 id,
@@ -134,6 +141,7 @@ public final class TableBuilder {
                 dropped,
                 primaryKey,
                 deletions,
-                erasures);
+                erasures,
+                editedFrom);
     }
 }

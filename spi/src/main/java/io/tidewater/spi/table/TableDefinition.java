@@ -1,7 +1,9 @@
 package io.tidewater.spi.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidewater.core.Cut;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Since;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
@@ -27,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param floorIsDue whether another may come in force at any moment, so that a read must ask the controller
  * @param dropped if not null, the table has no name and no client can reach it, but it keeps its logs, files and stages
  * @param primaryKey null if it has none. It never changes
- * @param deletions oldest first
+ * @param deletions the DELETEs from below feature level 7, oldest first. All came before any edit
+ * @param editedFrom the schema version that was made for its first edit, or 0. The catalog has the edits themselves
  */
 public record TableDefinition(
         long id,
@@ -46,7 +49,10 @@ public record TableDefinition(
         @Nullable Dropped dropped,
         @Nullable PrimaryKey primaryKey,
         List<Deletion> deletions,
-        Erasures erasures) {
+        Erasures erasures,
+
+        @Since(Edit.LEVEL) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        int editedFrom) {
     public static final int NO_FIELD = 0;
 
     /**
@@ -99,7 +105,8 @@ public record TableDefinition(
                 null,
                 null,
                 List.of(),
-                Erasures.NONE);
+                Erasures.NONE,
+                0);
     }
 
     /** The first revision of a table with these columns and nothing else. */
@@ -145,9 +152,45 @@ public record TableDefinition(
 
     /** The next revision. The deletion's version must be the next. */
     public TableDefinition withDeletion(Deletion deletion) {
+        if (isEdited()) {
+            throw new IllegalStateException("Table %s has edits, so its DELETEs must be edits too".formatted(name));
+        }
         return withSameColumns(
                 deletion.schemaVersion(),
                 Stream.concat(deletions.stream(), Stream.of(deletion)).toList());
+    }
+
+    /** The next revision, which can have edits. Its schema version ends the table's mirrors, and tells readers to ask for the edits. */
+    public TableDefinition openedToEdits() {
+        TableDefinition next = skipping(0);
+        return next.toBuilder().editedFrom(next.schema().version()).build();
+    }
+
+    /** Whether it can have edits. */
+    public boolean isEdited() {
+        return editedFrom > 0;
+    }
+
+    /** Whether a DELETE may have hidden any of its rows. */
+    public boolean mayHaveDeletedRows() {
+        return isEdited() || !deletions.isEmpty();
+    }
+
+    /** How many of its {@link #deletions} and edits count at the cut. They form one series, so this says which. */
+    public int deleteCountAt(Cut cut) {
+        return (cut.edits() > 0 ? deletions : deletionsAt(cut)).size() + cut.edits();
+    }
+
+    /** How many edits are among the first of that series. */
+    public int editsAmong(int deleteCount) {
+        return Math.max(0, deleteCount - deletions.size());
+    }
+
+    /** A number for the last of so many of that series, or 0. It rises with the count, and is the schema version of one that has its own. */
+    public int rankOfDelete(int deleteCount) {
+        return deleteCount > deletions.size()
+                ? editedFrom + editsAmong(deleteCount)
+                : deleteCount == 0 ? 0 : deletions.get(deleteCount - 1).schemaVersion();
     }
 
     /**
@@ -316,7 +359,7 @@ public record TableDefinition(
                 .build();
     }
 
-    /** Those that count at the cut, which are always the first ones. */
+    /** Those of its {@link #deletions} that count at the cut, which are always the first ones. */
     public List<Deletion> deletionsAt(Cut cut) {
         return deletions.isEmpty() || deletions.getLast().countsAt(cut)
                 ? deletions
@@ -361,7 +404,7 @@ public record TableDefinition(
 
     /** Whether every stored row is live, but for retention. */
     public boolean isAppendOnly() {
-        return primaryKey == null && deletions.isEmpty() && !isErasing();
+        return primaryKey == null && !mayHaveDeletedRows() && !isErasing();
     }
 
     public boolean isLive() {

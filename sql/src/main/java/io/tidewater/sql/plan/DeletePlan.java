@@ -123,6 +123,13 @@ public final class DeletePlan {
                         node -> node.equals(Expr.Parameter.NOW) ? arguments.literal(Expr.Parameter.NOW) : node));
     }
 
+    /** Whether a subquery reads the table whose rows are to go. */
+    public boolean readsOwnTable() {
+        return written.nodes(Expr.Subquery.class)
+                .flatMap(subquery -> constants.definitionsIn(subquery.query()))
+                .anyMatch(read -> read.id() == source.definition().id());
+    }
+
     /** That of the condition as it was written. One that is too long to keep for good counts as not plain. */
     public ConditionForm form() {
         return resolved(written)

@@ -63,15 +63,20 @@ final class SubqueryConstants {
     }
 
     Set<Long> tablesWithDeletions(Query query) {
+        return definitionsIn(query)
+                .filter(TableDefinition::mayHaveDeletedRows)
+                .map(TableDefinition::id)
+                .collect(Collectors.toSet());
+    }
+
+    /** The tables that it reads, also through their views. */
+    Stream<TableDefinition> definitionsIn(Query query) {
         return tablesOf(withViews(query))
                 .flatMap(name -> switch (types.sources().get(name)) {
                     case Source.Table table -> Stream.of(table.definition());
                     case Source.View view -> Stream.of(view.table());
                     case null, default -> Stream.<TableDefinition>empty();
-                })
-                .filter(table -> !table.deletions().isEmpty())
-                .map(TableDefinition::id)
-                .collect(Collectors.toSet());
+                });
     }
 
     boolean goesByChance(Query query) {

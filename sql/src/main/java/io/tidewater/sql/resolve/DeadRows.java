@@ -1,6 +1,7 @@
 package io.tidewater.sql.resolve;
 
 import io.tidewater.core.Cut;
+import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.schema.Column;
@@ -12,6 +13,7 @@ import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.StoredConditions;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.Deletion;
+import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.PrimaryKey;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -33,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A row is dead if another of its primary key outranks it, even a deleted one.
  *   <li>A {@link Deletion} that counts at the cut marks the rows that were winners at its boundary and meet its condition. A
- *       marked row is dead, and so is any other of its key and version.
+ *       marked row is dead, and so is any other of its key and version. An edit marks the winners that it found.
  * </ul>
  *
  * The changes between two cuts are the rows that are live at just one of them.
@@ -77,8 +80,13 @@ public final class DeadRows {
      * @param added for changes, the rows that the cut has and the earlier one lacks
      * @param filters no row that fails one is wanted
      */
-    DeadRows(LiveScans.Start start, Cut cut, @Nullable PositionRanges added, List<ColumnFilter> filters) {
-        this(start, cut, added, filters, Wanted.LIVE);
+    DeadRows(
+            LiveScans.Start start,
+            Cut cut,
+            @Nullable PositionRanges added,
+            List<ColumnFilter> filters,
+            ResolveTools.Edited edited) {
+        this(start, cut, added, filters, edited, Wanted.LIVE);
     }
 
     DeadRows(
@@ -86,6 +94,7 @@ public final class DeadRows {
             Cut cut,
             @Nullable PositionRanges added,
             List<ColumnFilter> filters,
+            ResolveTools.Edited edited,
             Wanted wantedRows) {
         this.wantedRows = wantedRows;
         this.table = start.table();
@@ -97,29 +106,33 @@ public final class DeadRows {
         this.cut = cut;
         this.added = added;
         this.showsDeleted = start.showsDeleted();
-        List<Deletion> counting = showsDeleted && key.isEmpty() ? List.of() : table.deletionsAt(cut);
+        int count = showsDeleted && key.isEmpty() ? 0 : table.deleteCountAt(cut);
         // Without a key, what was deleted before the earlier cut has no bearing on a row that came after it.
-        if (added == null || !key.isEmpty() || counting.size() > start.deletions()) {
-            addRelevant(counting.subList(0, start.deletions()), filters);
+        if (added == null || !key.isEmpty() || count > start.deletions()) {
+            addRelevant(0, start.deletions(), edited, filters);
         }
         this.earlierDeletions = deletions.size();
-        addRelevant(counting.subList(start.deletions(), counting.size()), filters);
+        addRelevant(start.deletions(), count, edited, filters);
     }
 
-    private void addRelevant(List<Deletion> some, List<ColumnFilter> filters) {
-        some.stream().filter(deletion -> mayHide(table, deletion, filters)).forEach(deletions::add);
+    private void addRelevant(int after, int through, ResolveTools.Edited edited, List<ColumnFilter> filters) {
+        Predicate<Deletion> isRelevant = deletion -> mayHide(table, deletion, filters);
+        table.deletions().stream().limit(through).skip(after).filter(isRelevant).forEach(deletions::add);
+        deletions.addAll(edited.between(table.editsAmong(after), table.editsAmong(through), isRelevant));
     }
 
-    /** Whether a DELETE may have hidden a row that meets the filters. */
-    public static boolean mayBeDeleted(TableDefinition table, List<ColumnFilter> filters) {
-        return table.deletions().stream().anyMatch(deletion -> mayHide(table, deletion, filters));
+    /** Whether one of the table's DELETEs, or of these edits, may have hidden a row that meets the filters. */
+    public static boolean mayBeDeleted(TableDefinition table, EditLog edits, List<ColumnFilter> filters) {
+        return Stream.concat(table.deletions().stream(), edits.removed())
+                .anyMatch(deletion -> mayHide(table, deletion, filters));
     }
 
     private static boolean mayHide(TableDefinition table, Deletion deletion, List<ColumnFilter> filters) {
-        return deletion.lastTime() == Long.MAX_VALUE
-                || filters.stream()
-                        .noneMatch(filter -> filter.fieldId() == table.timeFieldId()
-                                && CutExpiry.startsAt(filter, deletion.lastTime() + 1));
+        return filters.stream()
+                .filter(filter -> filter.fieldId() == table.timeFieldId())
+                .noneMatch(filter ->
+                        (deletion.lastTime() < Long.MAX_VALUE && CutExpiry.startsAt(filter, deletion.lastTime() + 1))
+                                || (filter.upper() instanceof Long upper && upper < deletion.leastTime()));
     }
 
     /** The columns of the primary key, if there is one. Those by which files are ordered come first. */
@@ -282,8 +295,10 @@ public final class DeadRows {
     /** Adds the number of the first deletion that hides each row, or else one beyond the last. */
     private String withHiddenBy(String stored, StoredConditions conditions) {
         String rows = withBeatenBy(stored);
-        String markedBy = first(number -> "CASE WHEN seen_by <= %1$s AND %1$s < beaten_by THEN %2$s END"
-                .formatted(number, conditions.sql(number)));
+        String markedBy = first(number -> deletions.get(number - 1).marksAll()
+                ? conditions.sql(number)
+                : "CASE WHEN seen_by <= %1$s AND %1$s < beaten_by THEN %2$s END"
+                        .formatted(number, conditions.sql(number)));
         return version.isEmpty()
                 ? with(markedBy, "hidden_by", rows)
                 : with(
@@ -321,8 +336,13 @@ public final class DeadRows {
         BatchBuilder rows = new BatchBuilder(columns);
         IntStream.range(0, starts.length).forEach(rows.column(0)::addInt);
         LongStream.of(starts).forEach(rows.column(1)::addLong);
+        // One that has no boundary sees no row that those before it did not.
+        List<Long> seen = List.of();
         for (int index = 0; index < deletions.size(); index++) {
-            deletions.get(index).boundary().forEach(rows.column(index + 2)::addLong);
+            seen = deletions.get(index).marksAll() ? seen : deletions.get(index).boundary();
+            Stream.concat(seen.stream(), Stream.generate(() -> Position.NONE))
+                    .limit(starts.length)
+                    .forEach(rows.column(index + 2)::addLong);
         }
         return new Input.Batches(Results.columnsOf(columns), List.of(rows.build()));
     }

@@ -49,8 +49,10 @@ public final class ExpiredRows {
                 && countKept(cut, covered, null, deadline) < countWritten(cut.tableId(), covered, deadline);
     }
 
-    /** Likewise for the rows of these DELETEs. It is true if their positions are not known, or are too many to send. */
-    public boolean anyDeletedBy(List<Deletion> deletions, TableDefinition table, Cut cut, Deadline deadline) {
+    /** Likewise for the rows of the DELETEs between two cuts. It is true if their positions are not known, or are too many to send. */
+    public boolean anyDeletedBetween(TableDefinition table, Cut start, Cut cut, Deadline deadline) {
+        List<Deletion> deletions =
+                tools.deletedBetween(table, table.deleteCountAt(start), table.deleteCountAt(cut), deadline);
         PositionSet deleted = tools.conditionsOf(deletions, deadline)
                 .union(LiveScans.MAX_MASK_BYTES)
                 .orElse(null);

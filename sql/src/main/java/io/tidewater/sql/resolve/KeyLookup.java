@@ -28,7 +28,13 @@ public final class KeyLookup {
             return null;
         }
         return new KeyLookup(
-                request, new DeadRows(new LiveScans.Start(table, 0), request.cut(), null, request.filters()));
+                request,
+                new DeadRows(
+                        new LiveScans.Start(table, 0),
+                        request.cut(),
+                        null,
+                        request.filters(),
+                        ResolveTools.Edited.NONE));
     }
 
     public ScanRequest stored() {

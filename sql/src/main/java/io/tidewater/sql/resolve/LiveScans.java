@@ -22,6 +22,7 @@ import io.tidewater.scan.engine.SteppedRows;
 import io.tidewater.scan.engine.StoredConditions;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.node.HeapBudget;
+import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.extension.Views;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ public final class LiveScans implements Scans {
     /**
      * A table that the statement reads.
      *
-     * @param deletions how many count at the cut from which it reads changes, if it does
+     * @param deletions how many {@linkplain TableDefinition#deleteCountAt DELETEs} count at the cut from which it reads changes, if it does
      * @param showsDeleted whether deleted rows, and all versions of deleted keys, count as live. Lists cannot tell those
      */
     public record Start(TableDefinition table, int deletions, boolean showsDeleted) {
@@ -53,6 +54,9 @@ public final class LiveScans implements Scans {
 
     /** A mask of positions that are not in the store travels with each task. */
     static final long MAX_MASK_BYTES = 4 << 20;
+
+    /** Up to this many bytes of edits' positions make a mask by themselves, and the resolver is not asked. */
+    private static final long OWN_MASK_BYTES = 256 << 10;
 
     private final Scans stored;
     private final ResolveTools tools;
@@ -85,8 +89,47 @@ public final class LiveScans implements Scans {
             return new Liveness.AppendOnly();
         }
         return only == null && served.computeIfAbsent(cut.tableId(), _ -> lists != null && lists.isServing(start.table))
-                ? new Liveness.Listed(start, cut)
-                : new Liveness.Unlisted(start, cut, only);
+                ? new Liveness.Listed(start, cut, tools)
+                : new Liveness.Unlisted(start, cut, only, tools);
+    }
+
+    /** @param deadline null if it is only to tell whether there can be any, which never blocks */
+    DeadRows deadRows(Cut cut, List<ColumnFilter> filters, @Nullable Deadline deadline) {
+        return new DeadRows(startOf(cut), cut, null, filters, editsAt(cut, deadline));
+    }
+
+    private ResolveTools.Edited editsAt(Cut cut, @Nullable Deadline deadline) {
+        return cut.edits() == 0
+                ? ResolveTools.Edited.NONE
+                : deadline == null ? tools.roughEditsOf(cut.tableId()) : tools.editsOf(cut.tableId(), deadline);
+    }
+
+    /** Without a primary key, the dead rows are just those that edits have marked. Null if they are many, or other DELETEs count too. */
+    private @Nullable RowMask ownMask(Cut cut, List<ColumnFilter> filters, Deadline deadline) {
+        TableDefinition table = startOf(cut).table;
+        if (cut.edits() == 0 || table.primaryKey() != null) {
+            return null;
+        }
+        List<Deletion> removed = deadRows(cut, filters, deadline).deletions();
+        if (removed.stream().mapToLong(ResolveTools::sizeOf).sum() > OWN_MASK_BYTES) {
+            return null;
+        }
+        return new RowMask(
+                table.timeFieldId(),
+                removed.stream()
+                        .map(part ->
+                                RowList.ofContent(tools.positionsOf(part, deadline), part.leastTime(), part.lastTime()))
+                        .toList(),
+                List.of(),
+                false);
+    }
+
+    /** Null if neither the edits nor the lists can help. */
+    private @Nullable RowMask liveRows(
+            DeadLists from, Cut cut, List<ColumnFilter> filters, boolean isNarrow, Scans scans, Deadline deadline) {
+        RowMask own = ownMask(cut, filters, deadline);
+        return noted(
+                cut, own != null ? own : from.liveRows(startOf(cut).table, cut, filters, isNarrow, scans, deadline));
     }
 
     /** Whether the filters name values of the column that the table's history is ordered by. */
@@ -118,8 +161,7 @@ public final class LiveScans implements Scans {
 
     /** Whether other nodes can tell the live rows by themselves, as {@link TableReads} needs. */
     public boolean canReadInPlace(Cut cut, List<ColumnFilter> filters, Deadline deadline) {
-        return conditionsOf(new DeadRows(startOf(cut), cut, null, filters), deadline)
-                        .areInline()
+        return conditionsOf(deadRows(cut, filters, deadline), deadline).areInline()
                 || liveRows(cut, filters, deadline) != null;
     }
 
@@ -140,9 +182,7 @@ public final class LiveScans implements Scans {
     /** Null if the lists cannot help. */
     @Nullable
     RowMask liveRows(Cut cut, List<ColumnFilter> filters, Deadline deadline) {
-        return lists == null
-                ? null
-                : noted(cut, lists.liveRows(startOf(cut).table, cut, filters, false, stored, deadline));
+        return lists == null ? null : liveRows(lists, cut, filters, false, stored, deadline);
     }
 
     /** For a statement that has failed. A lost or damaged list can show on any node, and after the first rows. */
@@ -179,9 +219,7 @@ public final class LiveScans implements Scans {
         boolean isNarrow =
                 request.filters().stream().anyMatch(filter -> !filter.anyOf().isEmpty());
 
-        RowMask live = noted(
-                request.cut(),
-                from.liveRows(table, request.cut(), request.filters(), isNarrow, owner.owning(stored), deadline));
+        RowMask live = liveRows(from, request.cut(), request.filters(), isNarrow, owner.owning(stored), deadline);
         if (live == null) {
             return null;
         }
@@ -253,15 +291,7 @@ public final class LiveScans implements Scans {
 
         RowMask live = from == null || request.columns().contains(Column.SIGN)
                 ? null
-                : noted(
-                        request.cut(),
-                        from.liveRows(
-                                startOf(request.cut()).table,
-                                request.cut(),
-                                request.filters(),
-                                true,
-                                owner.owning(stored),
-                                deadline));
+                : liveRows(from, request.cut(), request.filters(), true, owner.owning(stored), deadline);
         if (from == null || live == null) {
             return null;
         }
@@ -296,7 +326,8 @@ public final class LiveScans implements Scans {
             ResolvingScan.@Nullable Candidates candidates,
             Deadline deadline) {
         Start start = startOf(request.cut());
-        DeadRows dead = new DeadRows(start, request.cut(), request.only(), request.filters(), wanted);
+        DeadRows dead = new DeadRows(
+                start, request.cut(), request.only(), request.filters(), editsAt(request.cut(), deadline), wanted);
         if (start.table.primaryKey() == null) {
             StoredConditions conditions = conditionsOf(dead, deadline);
             return new ConditionScans(stored, tools.engine(), conditions)
@@ -334,7 +365,7 @@ public final class LiveScans implements Scans {
 
     /** For a table without a primary key: the request's fragment, on this node, of the live ones among these rows. */
     BatchStream over(ResolvingScan.Candidates rows, ScanRequest request, Deadline deadline) {
-        DeadRows dead = new DeadRows(startOf(request.cut()), request.cut(), null, request.filters());
+        DeadRows dead = deadRows(request.cut(), request.filters(), deadline);
         StoredConditions conditions = conditionsOf(dead, deadline).onThisNode();
         ScanRequest live = rowByRow(request, dead, conditions);
         Input given = new ConditionTester(conditions, live.columns(), tools.engine(), request.isLong(), deadline)
@@ -345,7 +376,7 @@ public final class LiveScans implements Scans {
     /** Whether the changes up to this cut can have rows that went. */
     public boolean mayLoseRows(Cut cut) {
         Start start = startOf(cut);
-        return start.table.primaryKey() != null || start.table.deletionsAt(cut).size() > start.deletions;
+        return start.table.primaryKey() != null || start.table.deleteCountAt(cut) > start.deletions;
     }
 
     public Start startOf(Cut cut) {

@@ -13,7 +13,7 @@ public sealed interface Liveness {
     record AppendOnly() implements Liveness {}
 
     /** The stage {@code resolved} is likely to have its dead rows listed. */
-    record Listed(LiveScans.Start start, Cut cut) implements Liveness {}
+    record Listed(LiveScans.Start start, Cut cut, ResolveTools tools) implements Liveness {}
 
     /**
      * Each read finds the dead rows by itself, since no list is served or it reads changes.
@@ -21,16 +21,28 @@ public sealed interface Liveness {
      * @param added for changes, the rows that the cut has and the earlier one lacks
      */
     record Unlisted(
-            LiveScans.Start start, Cut cut, @Nullable PositionRanges added) implements Liveness {}
+            LiveScans.Start start, Cut cut, @Nullable PositionRanges added, ResolveTools tools) implements Liveness {}
 
     /** Whether the rows as they were written are all that such a read needs. */
     default boolean isAsStored(List<Column> columns, List<ColumnFilter> filters) {
         return !columns.contains(Column.SIGN)
                 && switch (this) {
                     case AppendOnly _ -> true;
-                    case Listed listed -> new DeadRows(listed.start, listed.cut, null, filters).areNone();
+                    case Listed listed ->
+                        new DeadRows(listed.start, listed.cut, null, filters, roughEdits(listed.tools, listed.cut))
+                                .areNone();
                     case Unlisted unlisted ->
-                        new DeadRows(unlisted.start, unlisted.cut, unlisted.added, filters).areNone();
+                        new DeadRows(
+                                        unlisted.start,
+                                        unlisted.cut,
+                                        unlisted.added,
+                                        filters,
+                                        roughEdits(unlisted.tools, unlisted.cut))
+                                .areNone();
                 };
+    }
+
+    private static ResolveTools.Edited roughEdits(ResolveTools tools, Cut cut) {
+        return cut.edits() == 0 ? ResolveTools.Edited.NONE : tools.roughEditsOf(cut.tableId());
     }
 }

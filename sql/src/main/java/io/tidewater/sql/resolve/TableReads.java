@@ -47,7 +47,7 @@ public final class TableReads {
                 .toList();
         String names =
                 wanted.stream().map(column -> Identifiers.quote(column.name())).collect(Collectors.joining(", "));
-        DeadRows dead = new DeadRows(scans.startOf(cut), cut, null, filters);
+        DeadRows dead = scans.deadRows(cut, filters, deadline);
         RowMask mask = dead.areNone() || deadline == null ? null : scans.liveRows(cut, filters, deadline);
         if (dead.areNone() || mask != null) {
             return new TableRead(

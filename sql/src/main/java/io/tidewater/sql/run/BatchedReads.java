@@ -13,6 +13,7 @@ import io.tidewater.scan.batch.ReadRequest;
 import io.tidewater.scan.batch.ReadResult;
 import io.tidewater.scan.coordinator.ScanSource;
 import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.direct.BoundSteps;
 import io.tidewater.sql.direct.DirectStream;
@@ -39,7 +40,7 @@ public final class BatchedReads implements ShortReadPath {
     private static final long TRUST_MILLIS = 3_000;
 
     /** @param lookup if given, it leaves out the dead among the rows that are read */
-    private record Batched(ReadRequest<?, ?> read, @Nullable KeyLookup lookup) {}
+    private record Batched(ReadRequest<?, ?> read, @Nullable KeyLookup lookup, int edits) {}
 
     private final QueryReaders readers;
     private final ScanSource scans;
@@ -135,8 +136,7 @@ public final class BatchedReads implements ShortReadPath {
             return scheduler
                     .submit(request.read(), caller, timeoutMillis)
                     .whenComplete((_, _) -> open.decrementAndGet())
-                    .thenCompose(found -> found.map(
-                                    result -> finish(result, request.lookup(), steps, arguments, timeoutMillis))
+                    .thenCompose(found -> found.map(result -> finish(result, request, steps, arguments, timeoutMillis))
                             .orElse(DECLINED))
                     .thenApply(answer -> {
                         adjustSkipping(answer.isPresent(), beganMillis);
@@ -151,15 +151,18 @@ public final class BatchedReads implements ShortReadPath {
                 return null;
             }
             Cut open = new Cut(table.id(), NO_POSITIONS, table.schema().version(), floors);
+            EditLog edits = table.isEdited()
+                    ? readers.catalog().edits().known(table.id()).log()
+                    : EditLog.EMPTY;
             // A batch gives rows as they were written, also those that have since been replaced or deleted.
             if (!table.isAppendOnly()) {
-                if (!(read instanceof Read.Scan scan) || DeadRows.mayBeDeleted(table, pruned.filters())) {
+                if (!(read instanceof Read.Scan scan) || DeadRows.mayBeDeleted(table, edits, pruned.filters())) {
                     return null;
                 }
                 if (table.primaryKey() != null) {
                     KeyLookup lookup = KeyLookup.of(table, requests.scan(scan, pruned, Map.of(), open, null));
                     ReadRequest<?, ?> stored = lookup == null ? null : scans.request(table, lookup.stored());
-                    return stored == null ? null : new Batched(stored, lookup);
+                    return stored == null ? null : new Batched(stored, lookup, edits.count());
                 }
             }
             ReadRequest<?, ?> request = switch (read) {
@@ -172,16 +175,17 @@ public final class BatchedReads implements ShortReadPath {
                             .orElse(null);
                 default -> null;
             };
-            return request == null ? null : new Batched(request, null);
+            return request == null ? null : new Batched(request, null, edits.count());
         }
 
         /** @param steps null if DuckDB must finish it */
         private CompletableFuture<Optional<Answer>> finish(
                 ReadResult result,
-                @Nullable KeyLookup lookup,
+                Batched request,
                 @Nullable BoundSteps steps,
                 Arguments arguments,
                 int timeoutMillis) {
+            KeyLookup lookup = request.lookup();
             long bytes = 0;
             for (ColumnBatch batch : result.rows()) {
                 bytes += batch.sizeBytes();
@@ -191,7 +195,8 @@ public final class BatchedReads implements ShortReadPath {
                 List<ColumnBatch> rows = steps == null
                         ? inEngine(live, arguments, timeoutMillis)
                         : DirectStream.finish(steps, inputTypes, live);
-                QueryPage.Head head = new QueryPage.Head(plan.columns(), result.cut(), List.of(), null);
+                QueryPage.Head head =
+                        new QueryPage.Head(plan.columns(), result.cut().withEdits(request.edits()), List.of(), null);
                 return Optional.ofNullable(rows).map(all -> new Answer(new QueryPage(head, all, 0), result.lastNode()));
             };
             if (steps != null) {

@@ -77,7 +77,12 @@ final class ChangedGroups implements BatchStream {
                     .max()
                     .orElseThrow();
         }
-        return new Cut(later.tableId(), positions, version, later.floors());
+        return new Cut(
+                later.tableId(),
+                positions,
+                version,
+                later.floors(),
+                start.table().editsAmong(start.deletions()));
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.tidewater.sql.run;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
@@ -98,7 +99,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
         selects = new Selects(node, cluster, engine, readers, names, views, systemTables);
         inserts = new Inserts(names, parser, selects, writer, node.memory());
         showCreate = new ShowCreate(names, parser, views);
-        ddl = new Ddl(cluster, readers, names, parser, views, selects, log, node.settings());
+        ddl = new Ddl(cluster, readers, names, parser, views, selects, log, engine, node.settings());
     }
 
     @Override
@@ -198,6 +199,11 @@ public final class Coordinator implements SqlService, AutoCloseable {
                 }
             }
         }
+    }
+
+    @Override
+    public HeldDeletes holdDeletes() {
+        return ddl.holdDeletes(this::asQuery, this::parse);
     }
 
     @Override
@@ -353,6 +359,13 @@ public final class Coordinator implements SqlService, AutoCloseable {
     }
 
     private SqlResult run(ParsedCommand command, RunningQuery query) {
+        if (query.request().sequence() != null && !ddl.isEdit(command)) {
+            throw Problem.of(
+                            ErrorCode.INVALID_REQUEST,
+                            "Only a DELETE takes a producer and a sequence, and only from feature level 7 on")
+                    .withOutcome(Outcome.NOT_WRITTEN)
+                    .toException();
+        }
         if (command instanceof ParsedCommand.Insert
                 || command instanceof ParsedCommand.Delete
                 || command instanceof ParsedCommand.Definition) {

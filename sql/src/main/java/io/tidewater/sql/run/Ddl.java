@@ -10,6 +10,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.scan.engine.Engine;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.Setting;
@@ -17,6 +18,7 @@ import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.AuditLog;
 import io.tidewater.spi.sql.SqlDialect;
+import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.Erasures;
@@ -27,6 +29,7 @@ import io.tidewater.spi.task.FailureTracker;
 import io.tidewater.sql.plan.FunctionAllowlist;
 import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.plan.ViewCompiler;
+import io.tidewater.sql.resolve.ResolveTools;
 import io.tidewater.sql.run.NameResolver.Entry;
 import io.tidewater.sql.statement.CommandParser;
 import io.tidewater.sql.statement.ParsedCommand;
@@ -43,6 +46,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -69,6 +73,8 @@ final class Ddl {
     private final Proposals proposals;
     private final Deletes deletes;
     private final Erases erases;
+    private final Edits edits;
+    private final ResolveTools tools;
     private final long undropMillis;
 
     Ddl(
@@ -79,9 +85,12 @@ final class Ddl {
             ViewCompiler views,
             Selects selects,
             QueryLog log,
+            Engine engine,
             Settings settings) {
         this.deletes = new Deletes(selects, log, readers, cluster);
         this.erases = new Erases(deletes, selects, readers);
+        this.tools = new ResolveTools(engine, readers.catalog());
+        this.edits = new Edits(cluster, readers.cuts(), names, deletes, tools);
         this.proposals = new Proposals(cluster, names);
         this.selects = selects;
         this.undropMillis = settings.get(UNDROP_TIME);
@@ -148,16 +157,29 @@ final class Ddl {
         return new PlainViewHomes(names.all(Access.ALL));
     }
 
+    SqlService.HeldDeletes holdDeletes(
+            TransactionDeletes.Statements statements, Function<String, ParsedCommand> parse) {
+        return new TransactionDeletes(statements, parse, edits, deletes, tools);
+    }
+
+    /** Whether the command can take a producer and a sequence. */
+    boolean isEdit(ParsedCommand command) {
+        return command instanceof ParsedCommand.Delete delete && !delete.erases() && edits.areOn();
+    }
+
     Deletes.Done delete(ParsedCommand.Delete command, RunningQuery query) {
         List<Deletes.Done> done = new ArrayList<>();
         // Its condition can name whose rows go, and a log outlasts their ERASE.
         AuditLog.run(
                 query.access(),
                 command.tag() + " FROM " + command.table(),
-                () -> runInTurn(
-                        command,
-                        () -> done.add(command.erases() ? applyErase(command, query) : applyDelete(command, query)),
-                        query));
+                isEdit(command)
+                        ? () -> done.add(edits.delete(command, query))
+                        : () -> runInTurn(
+                                command,
+                                () -> done.add(
+                                        command.erases() ? applyErase(command, query) : applyDelete(command, query)),
+                                query));
         if (command.erases()) {
             fenceErasures(done.getLast().token().cuts().getFirst(), query);
         }
@@ -223,10 +245,14 @@ final class Ddl {
                         erasure, LongStream.of(now.cut().positions()).boxed().toList()));
     }
 
+    /** As it is done below feature level 7. */
     private Deletes.Done applyDelete(ParsedCommand.Delete command, RunningQuery query) {
         TableDefinition table = names.require(command.table(), query.access(), Access.Right.DELETE, query.deadline())
                 .require(ObjectKind.TABLE)
                 .table();
+        if (table.isEdited()) {
+            return edits.delete(command, query);
+        }
         Deletes.Prepared prepared = withoutEffect(() -> deletes.prepare(command, table, query), query);
         Deletion deletion = prepared.deletion();
         if (deletion != null) {

@@ -50,8 +50,14 @@ final class Deletes {
     /** @param deletion null if it matches no row */
     record Prepared(@Nullable Deletion deletion, Done done) {}
 
-    /** @param deletion stores what it needs, for the cut from which it holds */
-    private record Examined(long rows, Function<Cut, Deletion> deletion) {}
+    /**
+     * @param deletion stores what it needs, for the cut from which it holds
+     * @param found null if its condition is kept
+     */
+    record Examined(
+            long rows,
+            Function<Cut, Deletion> deletion,
+            @Nullable FoundRows found) {}
 
     /** @param at the cuts of the table and of those that its subqueries read */
     record Begun(ParsedCommand.Delete command, TableDefinition table, DeletePlan plan, Token at, Cut cut) {}
@@ -102,6 +108,11 @@ final class Deletes {
         return query.hold(foundPositions.newClaim(), HeapBudget.Claim::close);
     }
 
+    /** The caller closes it. */
+    HeapBudget.Claim newClaim() {
+        return foundPositions.newClaim();
+    }
+
     boolean storesPositions() {
         return cluster.featureLevel() >= Conversions.LEVEL;
     }
@@ -112,7 +123,7 @@ final class Deletes {
         return finish(begun, examine(begun, query), query);
     }
 
-    private Examined examine(Begun begun, RunningQuery query) {
+    Examined examine(Begun begun, RunningQuery query) {
         if (!storesPositions()) {
             return keepingCondition(begun, UnaryOperator.identity(), query);
         }
@@ -135,7 +146,8 @@ final class Deletes {
                         .withPositions(
                                 catalog.storePositions(
                                         begun.table.id(), next.schemaVersion(), positions.toBytes(), query.deadline()),
-                                found.lastTime()));
+                                found.lastTime()),
+                found);
     }
 
     /** It stops once they are too many. */
@@ -153,6 +165,16 @@ final class Deletes {
         return found;
     }
 
+    /** Gives all the statement's rows, in batches of the {@linkplain FoundRows#columnsOf usual columns}. */
+    void forEachFound(Begun begun, RunningQuery query, Consumer<BatchStream> reader) {
+        asPartOf(query, List.of(begun.at), part -> {
+            try (BatchStream rows = selects.plan(begun.plan.positions(), part).start()) {
+                reader.accept(rows);
+            }
+            return begun;
+        });
+    }
+
     private Examined keepingCondition(Begun begun, UnaryOperator<Deletion> mark, RunningQuery query) {
         ClosedCondition condition = begun.plan.closed();
         begun.plan.requireSameOnEveryDay(condition);
@@ -167,25 +189,29 @@ final class Deletes {
                         boundaryOf(next),
                         condition.predicate(),
                         condition.fieldIds(),
-                        survey.lastTime)));
+                        survey.lastTime)),
+                null);
     }
 
     private Prepared finish(Begun begun, Examined found, RunningQuery query) {
         // Even if none matches, since a row that could still be lost may be what replaced one that does.
         Cut next = awaitNextCut(begun, query);
         if (found.rows == 0) {
-            Token seen = query.await(cuts.get().forClient(Token.of(List.of(begun.cut))));
-            return new Prepared(null, new Done(0, seen.withLastRows(begun.at.lastRows())));
+            return new Prepared(null, doneWithoutRows(begun, query));
         }
         requireRoom(begun.table);
         return new Prepared(found.deletion.apply(next), new Done(found.rows, tokenOf(next, query)));
+    }
+
+    Done doneWithoutRows(Begun begun, RunningQuery query) {
+        return new Done(0, tokenOf(begun.cut, query).withLastRows(begun.at.lastRows()));
     }
 
     private static void requireRoom(TableDefinition table) {
         if (table.deletions().size() >= MAX_DELETIONS) {
             throw new TidewaterException(
                     ErrorCode.TOO_LARGE,
-                    "A table can have %s DELETEs, since each read applies them all. Copy its rows to a new table"
+                    "A table can have %s DELETEs, until the cluster is raised to feature level 7"
                             .formatted(MAX_DELETIONS));
         }
     }
@@ -198,7 +224,26 @@ final class Deletes {
                     delete.tag() + " works on the latest rows, and takes no 'at', 'since' or 'follow'");
         }
         ParsedSelect doomed = selects.parse(query.sql(), delete.start(), query.deadline());
-        Selects.Planned fresh = asPartOf(query, List.of(), part -> selects.plan(doomed, part));
+        return begin(delete, table, doomed, List.of(), query);
+    }
+
+    /** For a DELETE that waits for its transaction's end. It reads at that transaction's cut, if the request has one. */
+    Begun beginHeld(ParsedCommand.Delete delete, TableDefinition table, RunningQuery query) {
+        return begin(
+                delete,
+                table,
+                selects.parse(query.sql(), delete.start(), query.deadline()),
+                query.request().at(),
+                query);
+    }
+
+    private Begun begin(
+            ParsedCommand.Delete delete,
+            TableDefinition table,
+            ParsedSelect doomed,
+            List<Token> given,
+            RunningQuery query) {
+        Selects.Planned fresh = asPartOf(query, given, part -> selects.plan(doomed, part));
         Token at = fresh.snapshot().token();
         if (!at.hasAllLastRows()) {
             throw QueryErrors.of(ErrorCode.UNAVAILABLE, "Some partitions cannot name their last row now");
@@ -257,19 +302,22 @@ final class Deletes {
 
     /** The statement's cut under the table's next schema version, once its rows are durable. */
     Cut awaitNextCut(Begun begun, RunningQuery query) {
-        // A restore can lose a start record, but no durable row.
-        long[] boundary = Token.of(List.of(begun.cut))
+        Cut durable = awaitDurable(rowsOf(begun), query);
+        return durable.withSchemaVersion(begun.table.schema().version() + 1);
+    }
+
+    /** The statement's cut without start records. A restore can lose one of those, but no durable row. */
+    static Cut rowsOf(Begun begun) {
+        return Token.of(List.of(begun.cut))
                 .withoutStarts(begun.at.lastRows())
                 .cuts()
-                .getFirst()
-                .positions();
+                .getFirst();
+    }
+
+    Cut awaitDurable(Cut cut, RunningQuery query) {
         query.await(cuts.get()
-                .await(
-                        List.of(Token.of(List.of(begun.cut.withPositions(boundary)))),
-                        Level.DURABLE.label(),
-                        query.access(),
-                        query.deadline()));
-        return new Cut(begun.table.id(), boundary, begun.table.schema().version() + 1, begun.cut.floors());
+                .await(List.of(Token.of(List.of(cut))), Level.DURABLE.label(), query.access(), query.deadline()));
+        return cut;
     }
 
     Token tokenOf(Cut cut, RunningQuery query) {

@@ -130,7 +130,7 @@ final class Erases {
                 return new Prepared(found.erasure, null, hold, found.done);
             }
             Cut durable = deletes.awaitNextCut(later, query);
-            Cut next = new Cut(table.id(), durable.positions(), durable.schemaVersion() + 1, durable.floors());
+            Cut next = durable.withSchemaVersion(durable.schemaVersion() + 1);
             ErasureCondition stored = new ErasureCondition(
                             "", List.of(), losers.erased().filters(), Deletes.boundaryOf(next))
                     .withPositions(late.requirePositions().toBytes());

@@ -11,6 +11,7 @@ import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.spi.table.DeletedPositions;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.TableDefinition;
@@ -48,6 +49,8 @@ final class FoundRows {
 
     private long unmeasuredRows;
     private long count;
+    private boolean hasTimeless;
+    private PositionSet.@Nullable Builder skipped;
 
     FoundRows(TableDefinition table, Floors floors, long maxBytes) {
         this(table, floors, maxBytes, _ -> {});
@@ -69,6 +72,12 @@ final class FoundRows {
                 .toList();
     }
 
+    /** From now on it passes these rows by. */
+    FoundRows skipping(PositionSet.Builder rows) {
+        skipped = rows;
+        return this;
+    }
+
     FoundRows addAll(BatchStream rows) {
         for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {
             add(batch);
@@ -80,6 +89,9 @@ final class FoundRows {
         for (int row = 0; row < batch.rowCount(); row++) {
             int partition = batch.column(0).intAt(row);
             long position = batch.column(1).longAt(row);
+            if (skipped != null && skipped.contains(partition, position)) {
+                continue;
+            }
             if (positions != null) {
                 positions.add(partition, position);
             }
@@ -89,6 +101,8 @@ final class FoundRows {
                     continue;
                 }
                 times.accept(time);
+            } else {
+                hasTimeless = true;
             }
             byPartition[partition].accept(position);
             count++;
@@ -133,6 +147,13 @@ final class FoundRows {
     /** As a {@link Deletion} has it. */
     long lastTime() {
         return times.getCount() == 0 ? Long.MAX_VALUE : times.getMax();
+    }
+
+    /** These rows as a part of an edit, whose range of times has all of them, also those without a time. */
+    Deletion asEdited(DeletedPositions stored) {
+        return hasTimeless
+                ? Deletion.ofEdits(stored, Long.MIN_VALUE, Long.MAX_VALUE)
+                : Deletion.ofEdits(stored, times.getMin(), times.getMax());
     }
 
     boolean hasTimeAfter(long time) {

@@ -11,7 +11,6 @@ import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.scan.CutExpiry;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.stage.Cuts;
-import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.Source;
 import io.tidewater.sql.resolve.ExpiredRows;
@@ -169,13 +168,10 @@ final class ReadExpiry {
     private boolean lacksDeletedRows(TableDefinition table, Cut start, List<ColumnFilter> filters) {
         Cut end = snapshot.cut(table.id());
         TableDefinition newest = unerased.newest(table.id());
-        List<Deletion> deletions = newest.deletionsAt(end).stream()
-                .skip(newest.deletionsAt(start).size())
-                .toList();
-        return !deletions.isEmpty()
+        return newest.deleteCountAt(end) > newest.deleteCountAt(start)
                 && newFloor(table, filters) != Floors.NO_TIME
                 && lacksDeletedRows.computeIfAbsent(
-                        end, _ -> expired.anyDeletedBy(deletions, newest, end, query.deadline()));
+                        end, _ -> expired.anyDeletedBetween(newest, start, end, query.deadline()));
     }
 
     /** The time before which wanted rows of the {@code since} cut may have been removed, if that matters to the caller. */

@@ -74,8 +74,8 @@ final class SinceCuts {
                     "At this cut a DELETE hid the wrong rows of %s, which raising the feature level has mended. Read the table again"
                             .formatted(table.name()));
         }
-        int before = start == null ? 0 : table.deletionsAt(start).size();
-        if (start != null && !request.changes() && table.deletionsAt(end).size() > before) {
+        int before = start == null ? 0 : table.deleteCountAt(start);
+        if (start != null && !request.changes() && table.deleteCountAt(end) > before) {
             throw new TidewaterException(
                     ErrorCode.INVALID_REQUEST,
                     "Rows of %s were deleted after the 'since' cut. To read on, ask for 'changes', and take each row's _sign into account"
@@ -145,8 +145,7 @@ final class SinceCuts {
         return added == null
                         || start == null
                         || (table.primaryKey() != null && !added.isEmpty())
-                        || table.deletionsAt(end.cut()).size()
-                                > table.deletionsAt(start).size()
+                        || table.deleteCountAt(end.cut()) > table.deleteCountAt(start)
                 ? PositionRanges.upTo(end.cut().positions())
                 : added;
     }

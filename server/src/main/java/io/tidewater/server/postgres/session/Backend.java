@@ -22,6 +22,7 @@ import io.tidewater.spi.sql.MetType;
 import io.tidewater.spi.sql.SqlResult;
 import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.Untyped;
+import io.tidewater.spi.table.Edit;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -192,6 +193,20 @@ final class Backend {
 
     /** Returns the command tag. */
     String change(Statement.Change change, List<Integer> declaredOids, List<@Nullable Object> parameters) {
+        return change(change, declaredOids, parameters, false);
+    }
+
+    /** Whether a transaction can hold this statement as a DELETE. */
+    boolean canHold(Statement.Change change) {
+        return change.keyword().equals("delete") && services.cluster().featureLevel() >= Edit.LEVEL;
+    }
+
+    /** @param isFollowed whether another statement comes before the next Sync */
+    String change(
+            Statement.Change change,
+            List<Integer> declaredOids,
+            List<@Nullable Object> parameters,
+            boolean isFollowed) {
         boolean writes = !change.keyword().equals("cancel");
         if (writes) {
             session.requireWritable(change.keyword().toUpperCase(Locale.ROOT));
@@ -205,6 +220,9 @@ final class Backend {
             return insertInTransaction(change, flat, parameters, deadline, cancel);
         }
         TransactionBlock block = session.block();
+        if (canHold(change) && (isFollowed || block != null || session.holdsRows())) {
+            return deleteInTransaction(change, flat, parameters, deadline, cancel);
+        }
         boolean deletes = change.deletes();
         if (deletes && block != null) {
             throw SqlState.ACTIVE_TRANSACTION.error(change.keyword().toUpperCase(Locale.ROOT)
@@ -398,6 +416,45 @@ final class Backend {
             write(insertion.table(), insertion.rows());
         }
         return "INSERT 0 " + insertion.rows().rowCount();
+    }
+
+    private String deleteInTransaction(
+            Statement.Change change,
+            UnrolledStatement statement,
+            List<@Nullable Object> parameters,
+            Deadline deadline,
+            CompletableFuture<Void> cancel) {
+        SessionVariables variables = session.variables();
+        if (!variables.at().isEmpty()
+                || variables.readsAtDurable()
+                || !variables.since().isEmpty()) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_REQUEST,
+                    "DELETE works on the latest rows, and takes no 'at', 'since' or 'follow'");
+        }
+        return "DELETE "
+                + session.holdDelete(
+                        services.sql()::holdDeletes,
+                        held -> atCut(change.sql(), statement.sql(), deadline, (at, access) -> {
+                            UnrolledStatement typed = new Typing(at, deadline, cancel).convert(statement, parameters);
+                            QueryRequest request = request(typed.sql(), typed.values(), at, deadline);
+                            return services.workers().await(() -> held.add(request, access, cancel));
+                        }));
+    }
+
+    void commit(SqlService.HeldDeletes deletes, CompletableFuture<Void> cancel) {
+        Access access = session.access();
+        Deadline deadline = deadline();
+        try {
+            noteWrite(
+                    services.workers()
+                            .await(() -> deletes.commit(access, deadline, cancel))
+                            .orElseThrow(() -> SqlState.SERIALIZATION_FAILURE.error(
+                                    "Another statement has changed rows that this transaction deletes; start again")),
+                    Level.DURABLE);
+        } catch (TidewaterException e) {
+            throw noteFailure(e);
+        }
     }
 
     /** Gives the work the cut to read at: the one that is set, the block's, or none for the newest. */

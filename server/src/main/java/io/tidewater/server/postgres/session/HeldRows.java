@@ -1,20 +1,18 @@
 package io.tidewater.server.postgres.session;
 
+import io.tidewater.core.Level;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.server.postgres.wire.MemoryReservation;
-import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The rows that a transaction has written. They become one batch when it commits, which is why they must all be of one table. */
-final class HeldRows implements AutoCloseable {
-    /** Ends each refusal of what cannot be one batch. */
-    static final String ADVICE =
-            "commit first, or under autocommit send this statement apart from the batch or pipeline";
+/** The rows that a transaction has written. They become one batch when it commits. */
+final class HeldRows implements HeldWrite {
 
     /** Rows up to this size need no share, so that a full budget stops no ordinary INSERT. */
     private static final long FREE_BYTES = 32 << 10;
@@ -37,11 +35,13 @@ final class HeldRows implements AutoCloseable {
         this.memory = memory;
     }
 
-    TableDefinition table() {
+    @Override
+    public TableDefinition table() {
         return table;
     }
 
-    int count() {
+    @Override
+    public int count() {
         return only == null ? rows.rowCount() : only.rowCount();
     }
 
@@ -69,12 +69,6 @@ final class HeldRows implements AutoCloseable {
             only = null;
         }
         append(batch);
-    }
-
-    PostgresException cannotBeRead() {
-        return SqlState.NOT_SUPPORTED.error(
-                "A transaction cannot read %s after writing to it, since its rows are written when it commits; %s"
-                        .formatted(table.name(), ADVICE));
     }
 
     private void append(ColumnBatch batch) {
@@ -120,20 +114,13 @@ final class HeldRows implements AutoCloseable {
         }
     }
 
-    /** Drops all later rows, and returns null if none is left. The count is one that they have had. */
-    static @Nullable HeldRows firstOf(@Nullable HeldRows held, int count) {
-        if (held == null) {
-            return null;
-        }
-        if (count == 0) {
-            held.close();
-            return null;
-        }
-        held.keepFirst(count);
-        return held;
+    @Override
+    public void commit(Backend backend, Level level, CompletableFuture<Void> cancel) {
+        backend.commit(table, build(), level, cancel);
     }
 
-    private void keepFirst(int count) {
+    @Override
+    public void keepFirst(int count) {
         if (only != null) {
             return;
         }

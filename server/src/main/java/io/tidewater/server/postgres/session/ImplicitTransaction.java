@@ -5,6 +5,7 @@ import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.server.postgres.wire.MemoryReservation;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ final class ImplicitTransaction {
     private final MemoryReservation memory;
     private @Nullable Settings settings;
     private boolean isOpen;
-    private @Nullable HeldRows held;
+    private @Nullable HeldWrite held;
     private Level level = Level.ACCEPTED;
 
     ImplicitTransaction(MemoryReservation memory) {
@@ -50,13 +51,22 @@ final class ImplicitTransaction {
             held = new HeldRows(table, memory.another());
             level = asked;
         }
-        held.add(table, batch);
+        held.as(HeldRows.class).add(table, batch);
         level = asked.compareTo(level) > 0 ? asked : level;
+    }
+
+    Optional<HeldWrite> held() {
+        return Optional.ofNullable(held);
+    }
+
+    /** It must hold nothing else. */
+    void hold(HeldWrite.Deletes deletes) {
+        held = deletes;
     }
 
     /** Refuses a statement that has read at this cut, if it has missed the held rows. */
     void requireUnread(Token cut) {
-        HeldRows rows = held;
+        HeldWrite rows = held;
         if (rows != null
                 && cut.cuts().stream()
                         .anyMatch(read -> read.tableId() == rows.table().id())) {
@@ -77,8 +87,8 @@ final class ImplicitTransaction {
 
     /** The caller writes them or not, and closes them. */
     @Nullable
-    HeldRows takeRows() {
-        HeldRows rows = held;
+    HeldWrite takeRows() {
+        HeldWrite rows = held;
         held = null;
         return rows;
     }

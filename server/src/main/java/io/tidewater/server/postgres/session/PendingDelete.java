@@ -7,8 +7,9 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A driver's DELETE or ERASE, between its Execute and the Sync. It cannot be undone, and a driver counts it as failed if anything else
- * before that Sync fails. So it runs at the Sync, and is refused if another statement comes first.
+ * A driver's DELETE or ERASE, between its Execute and the Sync. A driver counts it as failed if anything else
+ * before that Sync fails. So it runs at the Sync. If another statement comes first, a DELETE is held to commit with those that follow,
+ * and what cannot be held is refused.
  */
 public final class PendingDelete {
     private record Waiting(Statement.Change change, Portal portal) {}
@@ -25,7 +26,7 @@ public final class PendingDelete {
         this.out = out;
     }
 
-    /** Returns false if the statement is to run now. In a transaction, that refuses a DELETE. */
+    /** Returns false if the statement is to run now. In a transaction, that holds or refuses it. */
     boolean defer(Portal portal) {
         if (portal.prepared.statement instanceof Statement.Change change
                 && change.deletes()
@@ -41,9 +42,11 @@ public final class PendingDelete {
         return waiting != null;
     }
 
-    /** Fails if one waits. */
-    public void requireNone() {
-        if (waiting != null) {
+    /** For a statement that follows. Afterwards none waits, or it fails. */
+    public void holdOrRefuse() {
+        if (waiting != null && session.backend().canHold(waiting.change())) {
+            finish(true);
+        } else if (waiting != null) {
             throw SqlState.ACTIVE_TRANSACTION.error(
                     "%s cannot be rolled back, so nothing may follow it in a batch or pipeline; it has not run. Send it by itself, with many values in one condition"
                             .formatted(waiting.change().keyword().toUpperCase(Locale.ROOT)));
@@ -61,9 +64,13 @@ public final class PendingDelete {
 
     /** For the Sync. */
     public void run() {
+        finish(false);
+    }
+
+    private void finish(boolean isFollowed) {
         if (waiting != null) {
             Portal portal = waiting.portal();
-            out.commandComplete(session.backend().change(waiting.change(), portal.oids, portal.parameters));
+            out.commandComplete(session.backend().change(waiting.change(), portal.oids, portal.parameters, isFollowed));
             for (; closeCount > 0; closeCount--) {
                 out.send('3');
             }

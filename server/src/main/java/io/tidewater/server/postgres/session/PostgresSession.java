@@ -10,6 +10,7 @@ import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.HashMap;
 import java.util.Locale;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -131,9 +133,9 @@ public final class PostgresSession implements AutoCloseable {
         if (block != null && block.isImplicit) {
             leave(block, true);
         }
-        try (HeldRows rows = implicit.takeRows()) {
+        try (HeldWrite rows = implicit.takeRows()) {
             if (rows != null) {
-                backend.commit(rows.table(), rows.build(), implicit.level(), startWork());
+                rows.commit(backend, implicit.level(), startWork());
             }
         }
         variables = implicit.takeSettings(variables).lasting();
@@ -177,8 +179,13 @@ public final class PostgresSession implements AutoCloseable {
                 leave(block, false);
             }
         }
+        boolean heldDeletes =
+                implicit.held().filter(HeldWrite.Deletes.class::isInstance).isPresent();
         if (rollBackImplicit()) {
-            error = error.withDetail("The rows that were inserted since the last Sync are rolled back.");
+            error = error.withDetail(
+                    heldDeletes
+                            ? "The DELETEs since the last Sync are rolled back."
+                            : "The rows that were inserted since the last Sync are rolled back.");
         }
         return changedInRequest ? error.notToBeRepeated().withDetail(earlierChanges()) : error;
     }
@@ -248,7 +255,7 @@ public final class PostgresSession implements AutoCloseable {
             case SessionVariables.TOKEN -> {
                 if (holdsRows()) {
                     throw SqlState.NOT_SUPPORTED.error(
-                            "This transaction's rows have no token until they are written; " + HeldRows.ADVICE);
+                            "This transaction's rows have no token until they are written; " + HeldWrite.ADVICE);
                 }
                 yield textOf(backend.lastWrite());
             }
@@ -312,6 +319,31 @@ public final class PostgresSession implements AutoCloseable {
 
     boolean holdsRows() {
         return block == null ? implicit.holdsRows() : block.held().isPresent();
+    }
+
+    /**
+     * Adds a DELETE to the block, or else to the statements before the next Sync.
+     *
+     * @param find gives the count of its rows
+     */
+    long holdDelete(Supplier<SqlService.HeldDeletes> first, ToLongFunction<SqlService.HeldDeletes> find) {
+        HeldWrite.Deletes earlier = (block == null ? implicit.held() : block.held())
+                .map(held -> held.as(HeldWrite.Deletes.class))
+                .orElse(null);
+        HeldWrite.Deletes deletes = earlier == null ? new HeldWrite.Deletes(first.get()) : earlier;
+        try {
+            return block == null
+                    ? find.applyAsLong(deletes.statements())
+                    : block.whileDeleting(variables, () -> find.applyAsLong(deletes.statements()));
+        } finally {
+            if (deletes.count() == 0) {
+                deletes.close();
+            } else if (block == null) {
+                implicit.hold(deletes);
+            } else {
+                block.hold(deletes);
+            }
+        }
     }
 
     /** Returns false outside a transaction, where the caller writes the rows at once. */
@@ -417,8 +449,7 @@ public final class PostgresSession implements AutoCloseable {
         try {
             ending.held()
                     .filter(_ -> commit)
-                    .ifPresent(rows ->
-                            backend.commit(rows.table(), rows.build(), variables.level(), new CompletableFuture<>()));
+                    .ifPresent(rows -> rows.commit(backend, variables.level(), new CompletableFuture<>()));
             committed = commit;
         } finally {
             ending.keepFirstRows(0);
@@ -431,7 +462,7 @@ public final class PostgresSession implements AutoCloseable {
     /** Returns whether it held rows. */
     private boolean rollBackImplicit() {
         variables = implicit.takeSettings(variables).before();
-        try (HeldRows rows = implicit.takeRows()) {
+        try (HeldWrite rows = implicit.takeRows()) {
             return rows != null;
         }
     }

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,10 +66,13 @@ final class TransactionBlock {
     private boolean hasCut;
     private boolean hasRead;
     private boolean hasQueried;
-    private @Nullable HeldRows held;
+    private @Nullable HeldWrite held;
+
+    /** Whether a DELETE is looking for its rows. It knows which ones the block has deleted already. */
+    private boolean isDeleting;
 
     /** What the same request has set and inserted before BEGIN becomes the block's. */
-    TransactionBlock(ImplicitTransaction.Settings settings, @Nullable HeldRows held) {
+    TransactionBlock(ImplicitTransaction.Settings settings, @Nullable HeldWrite held) {
         this.held = held;
         this.hasQueried = held != null;
         this.before = settings.before();
@@ -173,7 +177,7 @@ final class TransactionBlock {
                         .formatted(String.join(" and ", definitions)));
     }
 
-    Optional<HeldRows> held() {
+    Optional<HeldWrite> held() {
         return Optional.ofNullable(held);
     }
 
@@ -183,7 +187,23 @@ final class TransactionBlock {
         pinnedNames.require(table.name(), table.id());
         requireColumnsOfCut(table);
         held = held == null ? new HeldRows(table, memory.another()) : held;
-        held.add(table, batch);
+        held.as(HeldRows.class).add(table, batch);
+    }
+
+    /** Runs the read of a DELETE. */
+    long whileDeleting(SessionVariables modes, LongSupplier read) {
+        requireSerial(modes, true);
+        isDeleting = true;
+        try {
+            return read.getAsLong();
+        } finally {
+            isDeleting = false;
+        }
+    }
+
+    /** It must hold nothing else. */
+    void hold(HeldWrite.Deletes deletes) {
+        held = deletes;
     }
 
     /** The rows may be laid out as the block has read the table. Columns that were only added move no other. */
@@ -216,13 +236,13 @@ final class TransactionBlock {
     /** Is told of every read, and refuses one that would miss the block's own rows. */
     void requireReadable(List<TableDefinition> tables, SessionVariables modes) {
         hasQueried = true;
-        if (held != null) {
+        if (held != null && !isDeleting) {
             requireApart(held, tables, modes);
         }
         hasRead |= !tables.isEmpty();
     }
 
-    private static void requireApart(HeldRows written, List<TableDefinition> tables, SessionVariables modes) {
+    private static void requireApart(HeldWrite written, List<TableDefinition> tables, SessionVariables modes) {
         requireSerial(modes, !tables.isEmpty());
         if (tables.stream().anyMatch(table -> table.id() == written.table().id())) {
             throw written.cannotBeRead();
@@ -230,7 +250,7 @@ final class TransactionBlock {
     }
 
     void keepFirstRows(int count) {
-        held = HeldRows.firstOf(held, count);
+        held = HeldWrite.firstOf(held, count);
     }
 
     /** Nothing checks at COMMIT whether the rows that a block has read are still all there are. */

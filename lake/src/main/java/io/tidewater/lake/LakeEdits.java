@@ -1,0 +1,172 @@
+package io.tidewater.lake;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.lake.catalog.KnownVersion;
+import io.tidewater.lake.catalog.NodeCatalog;
+import io.tidewater.lake.commit.Committer;
+import io.tidewater.lake.commit.EditTurns;
+import io.tidewater.lake.commit.TableUpdate;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.EditStore;
+import io.tidewater.spi.lake.TableEdits;
+import io.tidewater.spi.node.Peers;
+import io.tidewater.spi.table.DeletedPositions;
+import io.tidewater.spi.table.EditLog;
+import io.tidewater.spi.table.StoredObject;
+import io.tidewater.spi.task.Threads;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/** The {@link EditStore} that the rest of the node sees. */
+record LakeEdits(Peers peers, Cluster cluster, Catalog catalog, NodeCatalog versions, TableRoles roles, Threads threads)
+        implements EditStore {
+    /** A statement asks for its turn this often, also while it has it. */
+    static final long ASK_MILLIS = 500;
+
+    private static final long RETRY_MILLIS = 50;
+
+    /** A committer that has not answered for this long may have been replaced. */
+    private static final long CHANGE_MILLIS = 5_000;
+
+    @Override
+    public TableEdits known(long tableId) {
+        KnownVersion newest = versions.newest(tableId);
+        return newest == null ? TableEdits.NONE : newest.root().editsOrNone();
+    }
+
+    @Override
+    public TableEdits ofVersion(long tableId, long version, Deadline deadline) {
+        if (!knows(tableId, version)) {
+            try {
+                roles.learnFrom(committerOf(tableId), tableId, deadline);
+            } catch (TidewaterException _) {
+                // The store has it too.
+            }
+        }
+        if (!knows(tableId, version)) {
+            versions.pinCurrent(tableId, deadline).close();
+        }
+        return known(tableId);
+    }
+
+    private boolean knows(long tableId, long version) {
+        KnownVersion newest = versions.newest(tableId);
+        return newest != null && newest.version() >= version;
+    }
+
+    @Override
+    public CompletableFuture<TableEdits> atLeast(long tableId, int count, Deadline deadline) {
+        TableEdits known = known(tableId);
+        return known.count() >= count
+                ? CompletableFuture.completedFuture(known)
+                : catalog.whenCurrent(tableId, deadline).thenApply(_ -> known(tableId));
+    }
+
+    @Override
+    public EditLog.Pages pages(Deadline deadline) {
+        return page -> versions.definitionObjects().editPages().get(page, deadline);
+    }
+
+    @Override
+    public DeletedPositions storePositions(long tableId, long version, byte[] positions, Deadline deadline) {
+        return versions.definitionObjects().putOfEdits(tableId, version, positions, deadline);
+    }
+
+    @Override
+    public StoredObject storePage(long tableId, long version, EditLog page, Deadline deadline) {
+        return versions.definitionObjects().editPages().put(tableId, version, page, deadline);
+    }
+
+    @Override
+    public TableEdits change(long tableId, TableEdits.Change change, List<String> uploads, Deadline deadline) {
+        var proposal = new Committer.EditProposal(
+                tableId, cluster.state().incarnation(), new TableUpdate.Edits(change, uploads));
+        while (true) {
+            try {
+                Deadline patience = deadline.atMostMillis(CHANGE_MILLIS);
+                Committer.Verdict verdict = patience.await(
+                        peers.call(committerOf(tableId), Committer.EDIT, proposal, patience.remainingMillis()));
+                return ofVersion(tableId, verdict.version(), deadline);
+            } catch (TidewaterException e) {
+                pauseAfter(e, deadline);
+            }
+        }
+    }
+
+    private static void pauseAfter(TidewaterException failure, Deadline deadline) {
+        if (!failure.code().isTransient() || deadline.hasPassed()) {
+            throw failure;
+        }
+        Threads.backOff(RETRY_MILLIS);
+    }
+
+    private String committerOf(long tableId) {
+        return cluster.state().table(tableId).committer();
+    }
+
+    @Override
+    public Turn takeTurn(long tableId, Deadline deadline) {
+        AskedTurn turn = new AskedTurn(tableId, deadline);
+        threads.execute(turn::keepAsking);
+        return turn;
+    }
+
+    private final class AskedTurn implements Turn {
+        private final long id = ThreadLocalRandom.current().nextLong();
+        private final CompletableFuture<Long> start = new CompletableFuture<>();
+        private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+        private final long tableId;
+        private final Deadline deadline;
+
+        AskedTurn(long tableId, Deadline deadline) {
+            this.tableId = tableId;
+            this.deadline = deadline;
+        }
+
+        void keepAsking() {
+            try {
+                while (!ended.isDone()) {
+                    ask();
+                    if (start.isDone()) {
+                        ended.copy()
+                                .completeOnTimeout(true, ASK_MILLIS, TimeUnit.MILLISECONDS)
+                                .join();
+                    }
+                }
+                peers.send(committerOf(tableId), EditTurns.ASK, new EditTurns.Ask(tableId, id, true));
+            } catch (RuntimeException e) {
+                start.completeExceptionally(e);
+            }
+        }
+
+        private void ask() {
+            try {
+                Deadline patience = Deadline.afterMillis(3 * ASK_MILLIS);
+                long version = patience.await(peers.call(
+                        committerOf(tableId),
+                        EditTurns.ASK,
+                        new EditTurns.Ask(tableId, id, false),
+                        patience.remainingMillis()));
+                if (version != EditTurns.NOT_YET) {
+                    start.complete(version);
+                }
+            } catch (TidewaterException e) {
+                pauseAfter(e, deadline);
+            }
+        }
+
+        @Override
+        public CompletableFuture<Long> start() {
+            return start;
+        }
+
+        @Override
+        public void close() {
+            ended.complete(true);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.tidewater.spi.lake;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.table.DeletedPositions;
+import io.tidewater.spi.table.EditLog;
+import io.tidewater.spi.table.StoredObject;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The tables' edits in the catalog. Any thread may call, and calls block unless they say otherwise. */
+public interface EditStore {
+    /** The right to propose a table's next edit. It only spares wasted work, since the committer refuses an edit that has been overtaken. */
+    interface Turn extends AutoCloseable {
+        /** Completes with the catalog's newest version once the edits that asked earlier are done. */
+        CompletableFuture<Long> start();
+
+        @Override
+        void close();
+    }
+
+    /** Those of the newest version that this node knows. It never blocks. */
+    TableEdits known(long tableId);
+
+    /** Those of this version or a later one. */
+    TableEdits ofVersion(long tableId, long version, Deadline deadline);
+
+    /** The known ones if they are at least so many, and else those of the current version, which may be fewer. It never blocks. */
+    CompletableFuture<TableEdits> atLeast(long tableId, int count, Deadline deadline);
+
+    /** The same, which fails with UNAVAILABLE if they are fewer. */
+    default EditLog require(long tableId, int count, Deadline deadline) {
+        EditLog log = deadline.await(atLeast(tableId, count, deadline)).log();
+        if (log.count() < count) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "The catalog lacks the table's last edit");
+        }
+        return log;
+    }
+
+    /** Pages are cached, and otherwise need the store. */
+    EditLog.Pages pages(Deadline deadline);
+
+    /** It never blocks. */
+    Turn takeTurn(long tableId, Deadline deadline);
+
+    /** Stores positions for an edit whose turn began at this version, unless they are few enough to lie in the edit. */
+    DeletedPositions storePositions(long tableId, long version, byte[] positions, Deadline deadline);
+
+    /** Likewise for a page. */
+    StoredObject storePage(long tableId, long version, EditLog page, Deadline deadline);
+
+    /**
+     * Has the committer judge a change, and gives the edits as they are afterwards. If it fails, the change may be made all the same.
+     *
+     * @param uploads the keys of the objects that were stored for it
+     */
+    TableEdits change(long tableId, TableEdits.Change change, List<String> uploads, Deadline deadline);
+}

@@ -1,0 +1,72 @@
+package io.tidewater.spi.table;
+
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
+import io.tidewater.core.Since;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One atomic change of a table's rows that has not passed through a log. See docs/internals/edits.md.
+ *
+ * @param number a table's edits count from 1, without gaps
+ * @param id drawn at random for its statement
+ * @param schemaVersion under which it read. No cut with an earlier one has it
+ * @param basis by partition, the last row that it or an earlier edit could read. All are durable, and every cut with the edit has them
+ * @param rows the count that its statement reported
+ * @param removed the rows that it marks
+ * @param origin null if it came without a producer
+ */
+@Since(Edit.LEVEL)
+public record Edit(
+        int number,
+        long id,
+        int schemaVersion,
+
+        @JsonDeserialize(using = PackedBoundary.Reader.class)
+        List<Long> basis,
+
+        long rows,
+        List<Deletion> removed,
+        @Nullable Origin origin) {
+    /** The feature level that has edits. */
+    public static final int LEVEL = 7;
+
+    /**
+     * The sequence that an edit takes in its producer's log.
+     *
+     * @param producer as {@link io.tidewater.core.ProducerNames} has it
+     * @param checksum of the statement and its parameters, by which a retry is recognized. It is never 0
+     */
+    public record Origin(String producer, long sequence, int generation, int checksum) {}
+
+    public Edit {
+        basis = PackedBoundary.of(basis);
+    }
+
+    /** The least cut that has it. */
+    public Cut cutIn(long tableId) {
+        return new Cut(
+                tableId, basis.stream().mapToLong(Long::longValue).toArray(), schemaVersion, Floors.NONE, number);
+    }
+
+    /** Whether it could count at a cut with these positions and this version. */
+    public boolean liesWithin(long[] positions, int version) {
+        return schemaVersion <= version
+                && IntStream.range(0, basis.size()).allMatch(partition -> basis.get(partition) <= positions[partition]);
+    }
+
+    public boolean isOf(String producer, long sequence) {
+        return origin != null && origin.sequence == sequence && origin.producer.equals(producer);
+    }
+
+    /** About what it adds to each version of the catalog while it is recent. */
+    int inlineBytes() {
+        return PackedBoundary.of(basis).bytes().length
+                + removed.stream()
+                        .mapToInt(part -> part.packedBytes() + part.predicate().length())
+                        .sum();
+    }
+}

@@ -1,0 +1,257 @@
+package io.tidewater.sql.run;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.ProducerNames;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.protocol.ProducerSequence;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.AuditLog;
+import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.stage.EditCommits;
+import io.tidewater.spi.table.Deletion;
+import io.tidewater.spi.table.Edit;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.resolve.ResolveTools;
+import io.tidewater.sql.statement.ParsedCommand;
+import io.tidewater.sql.statement.ParsedCommand.ObjectKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out the statements that are edits: it gives each its turn, its retries and its true outcome. Calls block. */
+final class Edits {
+    /**
+     * What one attempt at a statement has found.
+     *
+     * @param basis the cut that it read, without start records
+     * @param removed stores the rows that go
+     * @param ifNoRows its answer if there are none
+     */
+    record Found(Cut basis, long rows, Supplier<List<Deletion>> removed, Supplier<Deletes.Done> ifNoRows) {}
+
+    /** Reads a table for an edit. */
+    interface Attempt {
+        /** Empty if another edit has come since the turn's attempt began. */
+        Optional<Found> make(TableDefinition table, EditTurn turn);
+    }
+
+    private final Cluster cluster;
+    private final Supplier<Cuts> cuts;
+    private final NameResolver names;
+    private final Proposals proposals;
+    private final Deletes deletes;
+    private final ResolveTools tools;
+
+    Edits(Cluster cluster, Supplier<Cuts> cuts, NameResolver names, Deletes deletes, ResolveTools tools) {
+        this.cluster = cluster;
+        this.cuts = cuts;
+        this.names = names;
+        this.proposals = new Proposals(cluster, names);
+        this.deletes = deletes;
+        this.tools = tools;
+    }
+
+    boolean areOn() {
+        return cluster.featureLevel() >= Edit.LEVEL;
+    }
+
+    Deletes.Done delete(ParsedCommand.Delete command, RunningQuery query) {
+        return run(command.table(), query, (table, turn) -> {
+            Deletes.Begun begun = deletes.begin(command, table, query);
+            if (begun.cut().edits() != turn.log().count()) {
+                return Optional.empty();
+            }
+            Deletes.Examined examined = deletes.examine(begun, query);
+            FoundRows found = examined.found();
+            Cut basis = Deletes.rowsOf(begun);
+            return Optional.of(new Found(
+                    basis,
+                    examined.rows(),
+                    () -> List.of(
+                            found == null
+                                    ? examined.deletion().apply(basis)
+                                    : found.asEdited(turn.storePositions(
+                                            found.requirePositions().toBytes()))),
+                    () -> deletes.doneWithoutRows(begun, query)));
+        });
+    }
+
+    TableDefinition tableNamed(String name, RunningQuery query) {
+        return names.require(name, query.access(), Access.Right.DELETE, query.deadline())
+                .require(ObjectKind.TABLE)
+                .table();
+    }
+
+    /** If the name passes to another table meanwhile, the statement starts again on that. */
+    Deletes.Done run(String name, RunningQuery query, Attempt attempt) {
+        while (true) {
+            TableDefinition table = Proposals.withoutEffect(() -> tableNamed(name, query), query);
+            Deletes.Done done = runOn(table.id(), name, query, attempt);
+            if (done != null) {
+                return done;
+            }
+        }
+    }
+
+    private Deletes.@Nullable Done runOn(long tableId, String name, RunningQuery query, Attempt attempt) {
+        Edit.Origin origin = originOf(query);
+        try (EditTurn turn = new EditTurn(tableId, cuts.get().editCommits(), tools, query)) {
+            try {
+                while (true) {
+                    Optional<Deletes.Done> done = turn.beginAttempt().map(own -> doneBy(tableId, own, query));
+                    if (done.isEmpty() && tableNamed(name, query).id() != tableId && !turn.hasProposed()) {
+                        return null;
+                    }
+                    done = done.or(() -> attemptOnce(tableId, name, origin, turn, query, attempt));
+                    if (done.isPresent()) {
+                        return done.get();
+                    }
+                    requireTime(query);
+                }
+            } catch (TidewaterException e) {
+                throw withOutcome(e, turn.hasProposed() ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN);
+            }
+        }
+    }
+
+    private static void requireTime(RunningQuery query) {
+        TidewaterException ended = query.failure();
+        if (ended != null || query.deadline().hasPassed()) {
+            throw ended != null
+                    ? ended
+                    : new TidewaterException(ErrorCode.TIMEOUT, "The statement was overtaken until its time ran out");
+        }
+    }
+
+    /** A refusal by the producer's log has its own. */
+    private static TidewaterException withOutcome(TidewaterException failure, Outcome outcome) {
+        return failure.problem().nextSequence() != null || failure.problem().outcome() == Outcome.UNKNOWN
+                ? failure
+                : new TidewaterException(failure.problem().withOutcome(outcome), failure);
+    }
+
+    private Optional<Deletes.Done> attemptOnce(
+            long tableId,
+            String name,
+            Edit.@Nullable Origin origin,
+            EditTurn turn,
+            RunningQuery query,
+            Attempt attempt) {
+        TableDefinition table = cluster.state().liveTable(tableId).definition();
+        if (tableNamed(name, query).id() != tableId) {
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE,
+                    "The name %s passed to another table while the statement ran".formatted(name));
+        }
+        Optional<Deletes.Done> earlier = origin == null ? Optional.empty() : earlierAnswer(table, origin, query);
+        if (earlier.isPresent()) {
+            return earlier;
+        }
+        Found found = attempt.make(table, turn).orElse(null);
+        if (found == null) {
+            return Optional.empty();
+        }
+        // Even if no row matches, since one that could still be lost may be what replaced one that does.
+        deletes.awaitDurable(found.basis, query);
+        if (found.rows == 0) {
+            return origin == null || takesSequence(tableId, origin, query)
+                    ? Optional.of(found.ifNoRows.get())
+                    : Optional.empty();
+        }
+        Cut basis = turn.log().count() == 0 ? opened(found.basis, query) : found.basis;
+        List<Deletion> removed = basis == null ? List.of() : found.removed.get();
+        if (basis == null || tableNamed(name, query).id() != tableId) {
+            return Optional.empty();
+        }
+        List<Edit> made = new ArrayList<>();
+        AuditLog.run(
+                query.access(),
+                "delete %s rows of %s as its edit %s"
+                        .formatted(found.rows, table.name(), turn.log().count() + 1),
+                () -> turn.commit(basis, found.rows, removed, origin).ifPresent(made::add));
+        return made.stream()
+                .findFirst()
+                .map(edit -> new Deletes.Done(
+                        edit.rows(), deletes.tokenOf(edit.cutIn(tableId).withFloors(basis.floors()), query)));
+    }
+
+    /** False if another attempt has taken it, whose answer then counts. */
+    private boolean takesSequence(long tableId, Edit.Origin origin, RunningQuery query) {
+        try {
+            cuts.get().editCommits().commitNoRows(tableId, origin, query.deadline());
+            return true;
+        } catch (TidewaterException e) {
+            if (e.problem().nextSequence() != null) {
+                return false;
+            }
+            throw Proposals.ofUnknownOutcome(e);
+        }
+    }
+
+    private Optional<Deletes.Done> earlierAnswer(TableDefinition table, Edit.Origin origin, RunningQuery query) {
+        long incarnation = Objects.requireNonNull(query.request().sequence()).incarnation();
+        return switch (cuts.get().editCommits().lookUp(table, origin, incarnation, query.deadline())) {
+            case EditCommits.Earlier.Nothing _ -> Optional.empty();
+            case EditCommits.Earlier.Committed(Edit edit) -> Optional.of(doneBy(table.id(), edit, query));
+            case EditCommits.Earlier.NoRows _ ->
+                Optional.of(new Deletes.Done(
+                        0,
+                        deletes.tokenOf(
+                                query.await(cuts.get()
+                                                .choose(table.id(), List.of(), List.of(), false, query.deadline()))
+                                        .cut(),
+                                query)));
+        };
+    }
+
+    private Deletes.Done doneBy(long tableId, Edit edit, RunningQuery query) {
+        return new Deletes.Done(edit.rows(), cuts.get().editCommits().tokenOf(tableId, edit, query.deadline()));
+    }
+
+    /**
+     * Before a table's first edit, every node must know that it can have some. It gives the basis under the schema version that says so,
+     * or null if a DELETE from below feature level 7 has come between.
+     */
+    private @Nullable Cut opened(Cut basis, RunningQuery query) {
+        try {
+            proposals.runUntilJudged(
+                    () -> {
+                        TableDefinition table =
+                                cluster.state().liveTable(basis.tableId()).definition();
+                        if (!table.isEdited()) {
+                            Proposals.propose(
+                                    () -> cluster.alterTable(
+                                            table.openedToEdits().packed(), query.deadline()),
+                                    query);
+                        }
+                    },
+                    query);
+        } catch (TidewaterException e) {
+            throw new TidewaterException(e.problem().withOutcome(Outcome.NOT_WRITTEN), e);
+        }
+        TableDefinition table =
+                names.refresh(query.deadline()).liveTable(basis.tableId()).definition();
+        boolean lacksDelete =
+                table.deletionsAt(basis).size() < table.deletions().size();
+        return lacksDelete ? null : basis.withSchemaVersion(Math.max(basis.schemaVersion(), table.editedFrom()));
+    }
+
+    private static Edit.@Nullable Origin originOf(RunningQuery query) {
+        ProducerSequence given = query.request().sequence();
+        if (given == null) {
+            return null;
+        }
+        int checksum = query.request().checksum();
+        return new Edit.Origin(
+                ProducerNames.of(query.access().principal(), given.producer()),
+                given.sequence(),
+                given.generation(),
+                checksum == 0 ? 1 : checksum);
+    }
+}
