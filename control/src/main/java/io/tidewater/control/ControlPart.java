@@ -18,6 +18,7 @@ import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.DefinitionsLease;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.WorkTimes;
 import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
@@ -279,6 +280,11 @@ public final class ControlPart implements AutoCloseable {
     /** Reports that this node, which registered as cold, has warmed up. The controller then gives it work gradually. */
     public void reportWarm() {
         link.reportCold(false);
+    }
+
+    /** Says how long the trials of this node's work take. One that falls far behind the rest loses its duties. */
+    public void reportWorkTimes(WorkTimes times) {
+        link.reportWorkTimes(times);
     }
 
     /** Says how long some peers take to answer. One that is far slower than the rest loses its duties. */

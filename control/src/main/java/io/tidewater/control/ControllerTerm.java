@@ -174,7 +174,8 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
 
     /**
      * Definitions and the epoch ceiling reach the store only through the leader. So a leader hands over if it alone
-     * cannot reach the store, or if it needs the store before it can serve and cannot reach it.
+     * cannot reach the store, or if it needs the store before it can serve and cannot reach it. It does so too if its own
+     * disk or network holds up the changes.
      */
     void yieldIfCutOff() {
         boolean isCutOff = dependencies.store().isKnownDown()
@@ -182,7 +183,9 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         if (nowMillis() - yieldedAtMillis < YIELD_INTERVAL_MILLIS) {
             return;
         }
-        if (isCutOff || invitesRestore()) {
+        Member self = controller.state().members().get(dependencies.context().nodeId());
+        boolean isStuck = self != null && self.slowAt() != null && self.slowAt() != Member.Work.ANSWERS;
+        if (isCutOff || isStuck || invitesRestore()) {
             yieldedAtMillis = nowMillis();
             Thread.startVirtualThread(dependencies.voter()::yieldLead);
         } else if (dependencies.storeMonitor().isLost() || (controller.isInDoubt() && storeTrouble != null)) {

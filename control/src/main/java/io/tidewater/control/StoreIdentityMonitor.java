@@ -80,7 +80,7 @@ final class StoreIdentityMonitor implements AutoCloseable {
         return record.wasNotOwn() || record.isCopy();
     }
 
-    /** Whether the store is down for this node while others reach it. That they have not complained says nothing: they may be idle. */
+    /** Whether the store is down for this node while others reach it. That they have not complained says nothing: they may be idle. From feature level 7 on, the controller compares the nodes' trials instead. */
     boolean isCutOff() {
         return looksAlone == LOOKS_TO_BE_CUT_OFF;
     }
@@ -118,7 +118,9 @@ final class StoreIdentityMonitor implements AutoCloseable {
     }
 
     private void look() {
-        looksAlone = store.isKnownDown() && isReachedByOthers() ? Math.min(looksAlone + 1, LOOKS_TO_BE_CUT_OFF) : 0;
+        looksAlone = cluster.featureLevel() < 7 && store.isKnownDown() && isReachedByOthers()
+                ? Math.min(looksAlone + 1, LOOKS_TO_BE_CUT_OFF)
+                : 0;
         boolean isSuspect = isLost() || !context.background().failing().isEmpty();
         if (isSuspect && cluster.state().incarnation() != 0 && !store.isKnownDown()) {
             boolean hasRecord = succeeds(confirm()) || (record.isCopy() && !record.wasNotOwn());

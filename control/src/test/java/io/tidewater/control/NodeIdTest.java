@@ -209,7 +209,8 @@ class NodeIdTest extends ClusterFixture {
                 real.folderId(),
                 false,
                 Member.Duty.ON,
-                Build.THIS);
+                Build.THIS,
+                null);
 
         nodes.register("n4", copy);
 

@@ -41,7 +41,7 @@ import io.tidewater.server.observe.LoadMeter;
 import io.tidewater.server.observe.MachineLoad;
 import io.tidewater.server.observe.MetricHistory;
 import io.tidewater.server.observe.NodeReports;
-import io.tidewater.server.observe.PeerLatencies;
+import io.tidewater.server.observe.Trials;
 import io.tidewater.server.observe.UtilizationReporter;
 import io.tidewater.server.postgres.PostgresServer;
 import io.tidewater.server.service.OpenCalls;
@@ -254,7 +254,7 @@ public final class Node implements AutoCloseable {
                 timer,
                 MachineLoad.PERIOD_MILLIS,
                 new MachineLoad(Path.of("/proc/stat"), control::reportCpu));
-        PeerLatencies.start(context, cluster, timer, control::reportAnswerTimes);
+        own(new Trials(context, cluster, store, timer, control));
 
         KeyRing keys = new KeyRing(control);
         authenticator.consult(keys);

@@ -51,6 +51,8 @@ class CutFromStoreTest {
                 assertThat(count(cluster, table)).isEqualTo(12);
             }
             assertThat(count(cluster, "system.partitions WHERE leader = 'n1'")).isZero();
+            assertThat(count(cluster, "system.nodes WHERE duty = 'slow' AND slow_at = 'store' AND node_id = 'n1'"))
+                    .isOne();
         }
     }
 

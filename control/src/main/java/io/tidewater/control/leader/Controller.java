@@ -4,6 +4,7 @@ import io.tidewater.control.plan.Autoscaler;
 import io.tidewater.control.plan.Homes;
 import io.tidewater.control.plan.PlacementPlanner;
 import io.tidewater.control.plan.ReadRoles;
+import io.tidewater.control.plan.WeakNodes;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.OperatorAdvice;
 import io.tidewater.control.protocol.SyncReport;
@@ -68,6 +69,7 @@ public final class Controller {
     private final LeaseManager leases;
     private final Autoscaler autoscaler;
     private final ReadRoles readRoles;
+    private final WeakNodes weakNodes = new WeakNodes();
     private final Homes homes = new Homes();
     private final long startedAtMillis;
     private final List<CompletableFuture<ControlState>> waiters = new ArrayList<>();
@@ -443,6 +445,7 @@ public final class Controller {
         return unresolved
                 || state.metadata().unsettledVersion() != 0
                 || heartbeats.hasSuspicions()
+                || heartbeats.isWatchingLateNodes()
                 || !requests.isEmpty();
     }
 
@@ -507,7 +510,7 @@ public final class Controller {
         unresolved = planner.failOver();
         // A node enters the ring in the change that shows it as up, or others would take it for one that is left to
         // queries.
-        planner.maintainRing(autoscaler, listing::isListed, nowMillis);
+        planner.maintainRing(autoscaler, weakNodes, listing::isListed, nowMillis);
         listing.record(draft, effects.isStoreKnownDown());
         if (!draft.ring().equals(state.ring())) {
             unbalanced = true;

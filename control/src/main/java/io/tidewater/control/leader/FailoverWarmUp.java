@@ -53,6 +53,7 @@ public final class FailoverWarmUp implements Controller.Effects {
                             List.of(),
                             List.of(),
                             List.of(),
+                            null,
                             null);
                     controller.answered(member, Records.fromBytes(Records.toBytes(report), SyncReport.class));
                 }

@@ -11,8 +11,8 @@ import io.tidewater.control.state.DeltaBuffer;
 import io.tidewater.control.state.StateDelta;
 import io.tidewater.control.state.StateDraft;
 import io.tidewater.spi.cluster.Member;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -125,7 +125,7 @@ final class HeartbeatManager implements ObservedHealth {
         sessions.put(
                 member.id(), new NodeSession(member.runId(), false, sessions.get(member.id()), timeouts, nowMillis));
         forget(member.id());
-        slowNodes.admit(member.id(), false, nowMillis);
+        slowNodes.admit(member.id(), null, nowMillis);
         newcomers.add(member.id());
         arrivedAtMillis = nowMillis;
     }
@@ -185,6 +185,7 @@ final class HeartbeatManager implements ObservedHealth {
                     || before.impaired() != report.impaired()
                     || before.cold() != report.cold()
                     || before.prepared() != report.prepared()
+                    || (SlowNodeDetector.raisesDoubt(report) && !SlowNodeDetector.raisesDoubt(before))
                     || !report.started().isEmpty()
                     || !report.exhausted().isEmpty();
             if (report.load() != null) {
@@ -224,6 +225,10 @@ final class HeartbeatManager implements ObservedHealth {
         return quiet;
     }
 
+    boolean isWatchingLateNodes() {
+        return slowNodes.isWatching();
+    }
+
     boolean hasSuspicions() {
         return !linkDetector.isEmpty();
     }
@@ -236,9 +241,13 @@ final class HeartbeatManager implements ObservedHealth {
         boolean publishes =
                 nowMillis - caughtUpPublishedAtMillis >= ControllerTimeouts.publishCaughtUpMillis(sessions.size());
         caughtUpPublishedAtMillis = publishes ? nowMillis : caughtUpPublishedAtMillis;
-        List<Map<String, Integer>> answerTimes = new ArrayList<>();
-        forEachReport((_, report) -> answerTimes.add(report.answerMicros()));
-        slowNodes.judge(answerTimes, List.of(draft.ring(), draft.reads().readers()), nowMillis);
+        Map<String, SyncReport> reports = new HashMap<>();
+        forEachReport(reports::put);
+        slowNodes.judge(
+                reports,
+                nodeId -> matches(nodeId, session -> session.isPrompt(nowMillis)),
+                List.of(draft.ring(), draft.reads().readers()),
+                nowMillis);
         draft.members().replaceAll((nodeId, member) -> {
             NodeSession session = sessions.get(nodeId);
             if (session == null || member.state() == Member.State.GONE) {
@@ -340,8 +349,8 @@ final class HeartbeatManager implements ObservedHealth {
     }
 
     @Override
-    public boolean isSlow(String nodeId) {
-        return slowNodes.isSlow(nodeId);
+    public Member.@Nullable Work slowAt(String nodeId) {
+        return slowNodes.slowAt(nodeId);
     }
 
     @Override
@@ -427,7 +436,12 @@ final class HeartbeatManager implements ObservedHealth {
                         nodeId,
                         new NodeSession(
                                 member.runId(), member.state() == Member.State.DOWN, null, timeouts, nowMillis));
-                slowNodes.admit(nodeId, member.duty() == Member.Duty.SLOW, nowMillis);
+                slowNodes.admit(
+                        nodeId,
+                        member.duty() == Member.Duty.SLOW
+                                ? Objects.requireNonNullElse(member.slowAt(), Member.Work.ANSWERS)
+                                : null,
+                        nowMillis);
             }
         });
     }

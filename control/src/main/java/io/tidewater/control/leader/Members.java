@@ -22,6 +22,7 @@ final class Members {
                 member.folderId(),
                 member.cold(),
                 member.duty(),
-                member.build());
+                member.build(),
+                member.slowAt());
     }
 }

@@ -22,6 +22,7 @@ final class NodeSession {
 
     private static final long LATELY_MILLIS = 60_000;
 
+    private static final long PROMPT_MILLIS = 300;
     private static final long RETRY_MILLIS = 20;
     private static final long DOWN_RETRY_MILLIS = 500;
     /** Each time that a node goes down again, the time until it counts as steady doubles, at most this many times. */
@@ -86,6 +87,11 @@ final class NodeSession {
     /** Whether it has answered a sync that was sent after this time. */
     boolean wasAliveAfter(long millis) {
         return aliveAtMillis > millis;
+    }
+
+    /** Whether it is running this very moment, as far as the leader can tell. */
+    boolean isPrompt(long nowMillis) {
+        return report != null && (unansweredSinceMillis == NEVER || nowMillis - unansweredSinceMillis < PROMPT_MILLIS);
     }
 
     boolean isDownFor(long millis, long nowMillis) {

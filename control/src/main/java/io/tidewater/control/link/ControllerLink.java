@@ -26,6 +26,7 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.MirrorUsage;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.cluster.WorkTimes;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.TableDefinition;
@@ -419,6 +420,10 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     @Override
     public void reportMirrors(MirrorUsage usage) {
         update(view -> view.setMirrors(usage));
+    }
+
+    public void reportWorkTimes(WorkTimes times) {
+        update(view -> view.setWorkTimes(times));
     }
 
     public void reportCpu(int percent) {

@@ -9,6 +9,7 @@ import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.MirrorUsage;
+import io.tidewater.spi.cluster.WorkTimes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ public final class NodeView {
     private int cpuPercent;
     private NodeUtilization usage = NodeUtilization.NONE;
     private Map<String, Integer> answerMicros = Map.of();
+    private @Nullable WorkTimes workTimes;
     private @Nullable LeaderLoad unreportedLoad;
 
     public NodeView(String nodeId, long runId) {
@@ -160,6 +162,10 @@ public final class NodeView {
         answerMicros = byPeer;
     }
 
+    public void setWorkTimes(WorkTimes times) {
+        workTimes = times;
+    }
+
     public void setPressure(int busyPercent, int backlogPercent) {
         usage = new NodeUtilization(busyPercent, backlogPercent, usage.mirrors());
     }
@@ -215,7 +221,8 @@ public final class NodeView {
                 awaited,
                 SyncReport.Epochs.group(started),
                 SyncReport.Epochs.group(exhausted),
-                load);
+                load,
+                state.metadata().featureLevel() >= 7 ? workTimes : null);
     }
 
     private boolean isPreparing() {

@@ -66,7 +66,8 @@ public final class Duties {
                 member.folderId(),
                 member.cold(),
                 member.duty(),
-                member.build());
+                member.build(),
+                member.slowAt());
     }
 
     static boolean isSpared(Member member, Member.Role role, Collection<Member> members) {

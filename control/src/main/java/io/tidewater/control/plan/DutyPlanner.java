@@ -24,16 +24,20 @@ final class DutyPlanner {
     private final Map<String, Member> members;
     private final ObservedHealth health;
     private final boolean allRead;
+    /** Whether the feature level lets the state say what a node is slow at. */
+    private final boolean namesWork;
 
     /** Unless {@code allRead}, going on duty brings no mirrors, so nobody prepares. */
-    DutyPlanner(Map<String, Member> members, ObservedHealth health, boolean allRead) {
+    DutyPlanner(Map<String, Member> members, ObservedHealth health, boolean allRead, boolean namesWork) {
+        this.namesWork = namesWork;
         this.allRead = allRead;
         this.members = members;
         this.health = health;
     }
 
     void run() {
-        members.replaceAll((_, member) -> member.with(member.cold(), judge(member)));
+        members.replaceAll((_, member) ->
+                member.with(member.cold(), judge(member), namesWork ? health.slowAt(member.id()) : null));
         List<Member.Role> needed =
                 Duties.WORK.stream().filter(this::lacksWarmMembers).toList();
         long turns = Math.ceilDiv(members.size(), PREPARING_ONE_IN)

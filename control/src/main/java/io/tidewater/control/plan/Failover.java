@@ -97,7 +97,7 @@ final class Failover {
                     || assignment.replicas().stream().filter(nodes::isCaughtUp).count() >= QUORUM;
             able = able.stream()
                     .filter(id -> recoverable && nodes.isStaying(id))
-                    .filter(id -> draft.member(leader).state() != Member.State.UP || isQuicker(id))
+                    .filter(id -> draft.member(leader).state() != Member.State.UP || isQuicker(id, leader))
                     .toList();
         } else if (nodes.health().areNodesArriving()
                 && assignment.replicas().stream().noneMatch(nodes::isCaughtUp)
@@ -110,9 +110,12 @@ final class Failover {
                 able.stream().filter(id -> fitness(id, assignment) == best).toList());
     }
 
-    /** Whether it would serve sooner than a slow leader does. */
-    private boolean isQuicker(String nodeId) {
-        return nodes.isCaughtUp(nodeId) && !nodes.health().isSlow(nodeId);
+    /** Whether it would serve sooner than a slow leader does. Behind a leader whose work stands still, no follower may be able to catch up. */
+    private boolean isQuicker(String nodeId, String leader) {
+        Member.Work own = nodes.health().slowAt(nodeId);
+        Member.Work leaders = nodes.health().slowAt(leader);
+        return (nodes.isCaughtUp(nodeId) || leaders != Member.Work.ANSWERS)
+                && (own == null || (own == Member.Work.ANSWERS && leaders != Member.Work.ANSWERS));
     }
 
     private int fitness(String nodeId, Assignment assignment) {

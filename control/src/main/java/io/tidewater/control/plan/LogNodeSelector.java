@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -75,6 +76,27 @@ final class LogNodeSelector {
         draft.setRing(resize == Resize.SHRINK && ring.equals(draft.ring()) ? withoutLastLap() : ring);
     }
 
+    /** Gives the node's very place to a sound spare of its zone, so that no other replica has to move. It returns whether there is one. */
+    boolean replaceBySpare(String nodeId, Predicate<String> isListed) {
+        Optional<String> spare = draft.members().values().stream()
+                .filter(member -> member.zone().equals(draft.member(nodeId).zone())
+                        && !draft.ring().contains(member.id())
+                        && isListed.test(member.id())
+                        && member.isOnDuty()
+                        && nodes.mayGainReplicas(member.id())
+                        && !nodes.isWeak(member.id())
+                        && !nodes.health().cpu(member.id()).isBusy()
+                        && !isSpared(member))
+                .min(preference(draft.reads(), nodes.committers())
+                        .thenComparingInt(
+                                member -> nodes.health().cpu(member.id()).percent()))
+                .map(Member::id);
+        spare.ifPresent(recruit -> draft.setRing(draft.ring().stream()
+                .map(id -> id.equals(nodeId) ? recruit : id)
+                .toList()));
+        return spare.isPresent();
+    }
+
     /** One node fewer in each of the fullest zones, unless that is too few. */
     private List<String> withoutLastLap() {
         int quota = quota();
@@ -120,7 +142,8 @@ final class LogNodeSelector {
     private List<String> recruits(List<String> staying, Predicate<String> eligible, int quota) {
         Set<String> present = new HashSet<>(draft.ring());
         Map<String, Integer> counts = countByZone(staying);
-        Comparator<Member> preference = preference(draft.reads(), nodes.committers());
+        Comparator<Member> preference = Comparator.comparing((Member member) -> nodes.isWeak(member.id()))
+                .thenComparing(preference(draft.reads(), nodes.committers()));
         List<String> recruits = new ArrayList<>();
         for (Member member :
                 draft.members().values().stream().sorted(preference).toList()) {

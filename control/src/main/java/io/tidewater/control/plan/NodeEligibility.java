@@ -37,6 +37,11 @@ record NodeEligibility(StateDraft draft, ObservedHealth health) {
         return isStaying(nodeId) && !health.isSlow(nodeId) && health.isSteady(nodeId) && !health.isStrained(nodeId);
     }
 
+    /** Whether it is slow, or has lately been out of CPU, and so is the last choice for any role. */
+    boolean isWeak(String nodeId) {
+        return health.isSlow(nodeId) || health.cpu(nodeId).latelySaturated();
+    }
+
     /** Whether its machine has room, or is no worse off than the other node's. */
     boolean hasCpuToTake(String nodeId, String fromId) {
         CpuLoad cpu = health.cpu(nodeId);

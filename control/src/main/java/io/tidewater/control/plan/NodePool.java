@@ -21,13 +21,16 @@ final class NodePool {
     private final Map<String, Integer> countByZone = new HashMap<>();
     private final Map<String, Queue<Member>> spareByZone = new TreeMap<>();
     private final ToIntFunction<Member> cost;
+    private final Predicate<String> isWeak;
     private final Comparator<Member> preference;
 
     /**
      * @param current those that had the role. They keep it if they are eligible
      * @param cost within a zone, the node with the lowest is taken first
+     * @param isWeak among equals, these are taken last
      */
-    NodePool(List<String> current, Collection<Member> eligible, ToIntFunction<Member> cost) {
+    NodePool(List<String> current, Collection<Member> eligible, ToIntFunction<Member> cost, Predicate<String> isWeak) {
+        this.isWeak = isWeak;
         this.cost = cost;
         this.preference = Comparator.comparingInt(this::countInZoneOf).thenComparingInt(cost);
         Set<String> staying = Set.copyOf(current);
@@ -123,6 +126,7 @@ final class NodePool {
         return spareByZone.computeIfAbsent(
                 zone,
                 _ -> new PriorityQueue<>(Comparator.comparingInt(cost)
+                        .thenComparing(member -> isWeak.test(member.id()))
                         .thenComparing(Member::cold)
                         .thenComparing(Member::id)));
     }

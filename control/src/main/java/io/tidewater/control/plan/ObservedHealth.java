@@ -1,5 +1,8 @@
 package io.tidewater.control.plan;
 
+import io.tidewater.spi.cluster.Member;
+import org.jspecify.annotations.Nullable;
+
 /** What the controller's leader has observed of the nodes. Unlike the cluster's state, it is not replicated. */
 public interface ObservedHealth {
     /** Whether the node's registered run has answered this leader, and has not gone silent since. */
@@ -21,8 +24,12 @@ public interface ObservedHealth {
     /** By its last report. One that does not answer uses nothing. */
     NodeUtilization usage(String nodeId);
 
-    /** Whether its peers have found it far slower than the others, and it has not been prompt for long enough since. */
-    boolean isSlow(String nodeId);
+    /** The work at which it has fallen far behind the others, unless it has been prompt for long enough since. */
+    Member.@Nullable Work slowAt(String nodeId);
+
+    default boolean isSlow(String nodeId) {
+        return slowAt(nodeId) != null;
+    }
 
     /** Whether, by its last report, it has the mirrors that it is about to own. */
     boolean isPrepared(String nodeId);

@@ -50,8 +50,14 @@ public final class PlacementPlanner {
     }
 
     /** Adds the listed nodes that the ring has places for, and takes out those that are lost or draining while three others remain. */
-    public void maintainRing(Autoscaler autoscaler, Predicate<String> isListed, long nowMillis) {
+    public void maintainRing(Autoscaler autoscaler, WeakNodes weakNodes, Predicate<String> isListed, long nowMillis) {
         logNodeSelector.maintain(autoscaler.resizeRing(nodes, nowMillis), isListed);
+        for (String nodeId : weakNodes.toReplace(nodes, nowMillis)) {
+            if (weakNodes.mayReplaceOneOf(draft.ring().size(), nowMillis)
+                    && logNodeSelector.replaceBySpare(nodeId, isListed)) {
+                weakNodes.noteReplaced(nowMillis);
+            }
+        }
     }
 
     /** Chooses the readers, the hubs and the owners of shards. Unless it {@code isRound}, it only replaces those that have gone. */
@@ -81,7 +87,12 @@ public final class PlacementPlanner {
 
     /** Takes cold and slow members off duty, and gradually brings back those that are neither. */
     public void assignDuties() {
-        new DutyPlanner(draft.members(), nodes.health(), draft.reads().readers().isEmpty()).run();
+        new DutyPlanner(
+                        draft.members(),
+                        nodes.health(),
+                        draft.reads().readers().isEmpty(),
+                        draft.metadata().featureLevel() >= 7)
+                .run();
     }
 
     /** Replaces the leaders and committers that cannot go on. It returns whether some are left to try again. */

@@ -60,12 +60,12 @@ public final class ReadRoles {
         List<String> current = before.readers().isEmpty()
                 ? eligible.stream().map(Member::id).filter(nodes::isRead).toList()
                 : before.readers();
-        NodePool readers =
-                new NodePool(current, eligible, member -> cost(member, ring, committers, before.hubs()::contains));
+        NodePool readers = new NodePool(
+                current, eligible, member -> cost(member, ring, committers, before.hubs()::contains), nodes::isWeak);
         Resize resize = isRound ? autoscaler.resizeReaders(nodes, nowMillis) : Resize.KEEP;
         readers.growTo(Math.max(leastReaders, resize.grown(before.readers().size())));
-        NodePool hubs =
-                new NodePool(before.hubs(), eligible, member -> cost(member, ring, committers, readers::contains));
+        NodePool hubs = new NodePool(
+                before.hubs(), eligible, member -> cost(member, ring, committers, readers::contains), nodes::isWeak);
         hubs.growTo(hubCount);
 
         boolean isSettled = isRound

@@ -3,6 +3,8 @@ package io.tidewater.control.protocol;
 import io.tidewater.control.plan.LeaderLoad;
 import io.tidewater.control.plan.NodeUtilization;
 import io.tidewater.core.PartitionId;
+import io.tidewater.core.Since;
+import io.tidewater.spi.cluster.WorkTimes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,7 +50,8 @@ public record SyncReport(
         List<String> awaited,
         List<Epochs> started,
         List<Epochs> exhausted,
-        @Nullable LeaderLoad load) {
+        @Nullable LeaderLoad load,
+        @Since(7) @Nullable WorkTimes workTimes) {
     /** Partitions of one table that are at one epoch. */
     public record Epochs(long tableId, int epoch, List<Integer> partitions) {
         public static List<Epochs> group(Map<PartitionId, Integer> epochs) {

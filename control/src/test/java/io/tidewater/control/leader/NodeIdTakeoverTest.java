@@ -239,7 +239,8 @@ class NodeIdTakeoverTest {
                 folderId,
                 false,
                 Member.Duty.ON,
-                Build.THIS);
+                Build.THIS,
+                null);
     }
 
     private boolean getsId(Member run, Folder folder) {

@@ -106,13 +106,21 @@ final class Recoveries {
         return leaders.link(nodeId).isAlive(context.now());
     }
 
+    /** Whether the controller has found that the node's messages do not arrive, although its pings may. */
+    boolean isCutOff(String nodeId) {
+        Member member = partitions.state().members().get(nodeId);
+        return member != null && member.state() == Member.State.UP && member.slowAt() == Member.Work.NETWORK;
+    }
+
     boolean seemsAlive(String nodeId) {
-        return stateOf(nodeId).isRunning() && answersPings(nodeId);
+        return stateOf(nodeId).isRunning() && !isCutOff(nodeId) && answersPings(nodeId);
     }
 
     /** For a node that may hold the only copy of accepted rows, and whose link may be full of them. */
     boolean mayBeAliveSince(String nodeId, long sinceMillis) {
-        return stateOf(nodeId).isRunning() && leaders.link(nodeId).mayBeAliveSince(sinceMillis, context.now());
+        return stateOf(nodeId).isRunning()
+                && !isCutOff(nodeId)
+                && leaders.link(nodeId).mayBeAliveSince(sinceMillis, context.now());
     }
 
     private void reportAwaited(long now) {

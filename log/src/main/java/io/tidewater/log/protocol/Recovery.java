@@ -68,6 +68,7 @@ final class Recovery {
     private long stepSinceMillis;
     private long askAtMillis = Long.MIN_VALUE;
     private String source;
+    private boolean isSourceLastResort;
     private LogMark target = LogMark.START;
     private long ticket;
     private long ticketMillis;
@@ -147,7 +148,9 @@ final class Recovery {
         switch (body) {
             case PartitionMessage.Fenced fenced -> {
                 // A run that has lost its ID still takes its log for current. One that is new is asked again.
-                if ((step == Step.HAND_OVER || step == Step.FENCE) && recoveries.isRegistered(from, runId)) {
+                if ((step == Step.HAND_OVER || step == Step.FENCE)
+                        && recoveries.isRegistered(from, runId)
+                        && !prefersOthersTo(from)) {
                     answers.put(from, new Answer(from, runId, fenced, context.now()));
                 }
             }
@@ -223,6 +226,11 @@ final class Recovery {
             takingCatalog = false;
             askAtMillis = context.now() + LogTiming.PING_MILLIS;
         }
+    }
+
+    /** Rows could not be fetched from a node that is cut off, so its answer counts only if the others do not make a quorum in time. */
+    private boolean prefersOthersTo(String nodeId) {
+        return recoveries.isCutOff(nodeId) && context.now() - stepSinceMillis < LogTiming.STRAGGLER_MILLIS;
     }
 
     private void handOver(long now) {
@@ -301,6 +309,7 @@ final class Recovery {
                 .max(Comparator.comparing(answer -> answer.fenced().log(), LogSummary.ORDER))
                 .orElseThrow();
         source = highest.nodeId();
+        isSourceLastResort = recoveries.isCutOff(source) && now - stepSinceMillis >= LogTiming.STRAGGLER_MILLIS;
         target = highest.fenced().log().last();
         enter(Step.FETCH, now);
         if (!highest.fenced().log().hasLog()) {
@@ -315,6 +324,7 @@ final class Recovery {
                     .forEach(answer -> replica.learnDurable(answer.fenced().durable()));
             enter(catalogWanted ? Step.CATALOG : Step.START, now);
         } else if (source.equals(context.nodeId())
+                || (recoveries.isCutOff(source) && !isSourceLastResort)
                 || !(recoveries.answersPings(source) || recoveries.mayBeAliveSince(source, beganMillis))) {
             startOver(now);
         } else if (now >= askAtMillis) {

@@ -265,6 +265,11 @@ public final class ModelController implements ControlPlane {
         }
     }
 
+    void declareSlowAt(String nodeId, Member.Work work) {
+        members.put(nodeId, members.get(nodeId).with(false, Member.Duty.SLOW, work));
+        publish();
+    }
+
     private void setState(String nodeId, Member.State health) {
         members.put(nodeId, new Member(nodeId, members.get(nodeId).runId(), "", "", "", Set.of(), health, false));
         publish();

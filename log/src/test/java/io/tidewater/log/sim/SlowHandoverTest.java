@@ -6,6 +6,7 @@ import io.tidewater.core.Level;
 import io.tidewater.core.Position;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.log.sim.Requests.Reply;
+import io.tidewater.spi.cluster.Member;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -105,6 +106,27 @@ class SlowHandoverTest {
         scene.scheduler.runFor(25_000);
 
         assertThat(scene.isServed(0)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLeaderWhoseRowsDoNotArriveIsNotWaitedFor(boolean isVerdictLate) {
+        Write safe = scene.world.promises.newWrite(0, "", 0, 10);
+        WriteAck ack = scene.write(safe, Level.REPLICATED).value();
+        Write stuck = scene.world.promises.newWrite(0, "", 0, ROWS);
+        slowDown(stuck, 50_000);
+        scene.write(stuck, Level.ACCEPTED);
+        if (isVerdictLate) {
+            scene.controller.elect(0, "n1");
+            scene.scheduler.runFor(500);
+        }
+        scene.controller.declareSlowAt("n0", Member.Work.NETWORK);
+        if (!isVerdictLate) {
+            scene.controller.elect(0, "n1");
+        }
+
+        assertThat(scene.until(() -> scene.isServed(0))).isLessThan(1_500);
+        assertThat(safe.position).isEqualTo(ack.position());
     }
 
     private void slowDown(Write write, int sendingMillis) {

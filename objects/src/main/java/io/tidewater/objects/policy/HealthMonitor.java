@@ -24,6 +24,7 @@ final class HealthMonitor {
     private final Runnable onOutage;
     private final ExecutorService executor;
     private long failedAttempts;
+    private long stalls;
     private long outages;
     private volatile boolean down;
     private volatile String lastFailure = "";
@@ -63,7 +64,12 @@ final class HealthMonitor {
         publish();
     }
 
+    synchronized long setbacks() {
+        return failedAttempts + stalls;
+    }
+
     synchronized void stalled() {
+        stalls++;
         if (!health.isInDoubt()) {
             lastFailure = "it does not answer";
         }

@@ -134,6 +134,10 @@ public final class StorePolicy implements AutoCloseable {
         return health.isDown();
     }
 
+    public long setbacks() {
+        return health.setbacks();
+    }
+
     public boolean isSlow() {
         return health.isSlow() || pace.isNarrow();
     }

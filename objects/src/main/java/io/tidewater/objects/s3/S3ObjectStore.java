@@ -129,6 +129,11 @@ record S3ObjectStore(
     }
 
     @Override
+    public long setbacks() {
+        return policy.setbacks();
+    }
+
+    @Override
     public boolean isKnownDown() {
         return policy.isKnownDown();
     }

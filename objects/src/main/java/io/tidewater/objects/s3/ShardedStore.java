@@ -96,6 +96,11 @@ record ShardedStore(List<ObjectStore> shards) implements ObjectStore {
     }
 
     @Override
+    public long setbacks() {
+        return shards.stream().mapToLong(ObjectStore::setbacks).sum();
+    }
+
+    @Override
     public boolean isKnownDown() {
         return shards.stream().anyMatch(ObjectStore::isKnownDown);
     }

@@ -77,7 +77,8 @@ public final class ClusterTables {
                                 "hub BOOLEAN",
                                 "release TEXT",
                                 "feature_level INTEGER",
-                                "newest_level INTEGER"),
+                                "newest_level INTEGER",
+                                "slow_at TEXT"),
                         (_, deadline) -> nodes(deadline)),
                 new Table(
                         "partitions",
@@ -146,7 +147,8 @@ public final class ClusterTables {
                             state.reads().hubs().contains(member.id()),
                             member.build().release(),
                             cluster.featureLevel(),
-                            member.build().newestLevel());
+                            member.build().newestLevel(),
+                            member.slowAt() == null ? null : lowerCase(member.slowAt()));
                 });
     }
 

@@ -4,8 +4,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Detects that this node is <em>impaired</em>: it runs, but cannot do a leader's work, because its disk is full or
- * hangs, or it alone has lost the store. The controller then moves its leaderships.
+ * Detects that this node is <em>impaired</em>: it refuses a leader's work outright, because its disk is full or hangs, or its store
+ * is not the cluster's. The controller then moves its leaderships. Below feature level 7, where {@link Trials} are not reported, so
+ * is a node that alone has lost the store.
  */
 public final class ImpairmentDetector implements Runnable {
     public static final long PERIOD_MILLIS = 500;

@@ -1,8 +1,10 @@
 package io.tidewater.spi.cluster;
 
 import io.tidewater.core.Build;
+import io.tidewater.core.Since;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node as the controller knows it.
@@ -14,6 +16,7 @@ import java.util.Set;
  * @param place where it runs: no two running processes have the same. It is empty if the system or the release does not say
  * @param folderId the same for all runs from one folder, or from copies of it. It is 0 for a folder that joined before release 0.4.0
  * @param cold whether it is still warming up: its code is not compiled yet
+ * @param slowAt what it is slow at, while its duty is {@link Duty#SLOW}
  */
 public record Member(
         String id,
@@ -28,7 +31,8 @@ public record Member(
         long folderId,
         boolean cold,
         Duty duty,
-        Build build) {
+        Build build,
+        @Since(7) @Nullable Work slowAt) {
     public enum Role {
         CONTROLLER,
         INGEST,
@@ -54,10 +58,20 @@ public record Member(
         ON,
         /** It is cold or down, or waits for its turn to come back. */
         STANDBY,
-        /** It answers its peers far later than the others do. */
+        /** Some kind of its {@link Work} takes far longer than the others' does. */
         SLOW,
         /** It is copying the mirrors that it is about to own. */
         PREPARING
+    }
+
+    /** What a node can be slow at. */
+    public enum Work {
+        /** Answering small messages, as on a starved machine. */
+        ANSWERS,
+        /** Getting whole messages to its peers and back at all. */
+        NETWORK,
+        DISK,
+        STORE
     }
 
     public Member {
@@ -76,7 +90,21 @@ public record Member(
             Set<Role> roles,
             State state,
             boolean caughtUp) {
-        this(id, runId, nativeAddress, httpAddress, zone, roles, state, caughtUp, "", 0, false, Duty.ON, Build.THIS);
+        this(
+                id,
+                runId,
+                nativeAddress,
+                httpAddress,
+                zone,
+                roles,
+                state,
+                caughtUp,
+                "",
+                0,
+                false,
+                Duty.ON,
+                Build.THIS,
+                null);
     }
 
     public Member at(String newPlace) {
@@ -93,7 +121,8 @@ public record Member(
                 folderId,
                 cold,
                 duty,
-                build);
+                build,
+                slowAt);
     }
 
     public Member from(long newFolderId) {
@@ -110,11 +139,16 @@ public record Member(
                 newFolderId,
                 cold,
                 duty,
-                build);
+                build,
+                slowAt);
     }
 
     public Member with(boolean isCold, Duty newDuty) {
-        return cold == isCold && duty == newDuty
+        return with(isCold, newDuty, newDuty == Duty.SLOW ? slowAt : null);
+    }
+
+    public Member with(boolean isCold, Duty newDuty, @Nullable Work newSlowAt) {
+        return cold == isCold && duty == newDuty && slowAt == newSlowAt
                 ? this
                 : new Member(
                         id,
@@ -129,7 +163,8 @@ public record Member(
                         folderId,
                         isCold,
                         newDuty,
-                        build);
+                        build,
+                        newSlowAt);
     }
 
     public boolean isOnDuty() {

@@ -105,6 +105,11 @@ public interface ObjectStore {
     /** Whether recent requests have all failed. It clears by itself when the store is back. */
     boolean isKnownDown();
 
+    /** How often a request has failed or stalled so far. */
+    default long setbacks() {
+        return 0;
+    }
+
     /** Whether it is down, or its last few answers each took over a second. */
     default boolean isSlow() {
         return isKnownDown();
