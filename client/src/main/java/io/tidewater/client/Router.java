@@ -62,6 +62,11 @@ final class Router {
         return Boolean.TRUE.equals(route.takesNames());
     }
 
+    /** That came with the same feature level. */
+    boolean takesPacked() {
+        return takesNames();
+    }
+
     void follow(Follower follower) {
         followers.add(follower);
         watchLevel();

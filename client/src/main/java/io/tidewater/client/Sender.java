@@ -9,6 +9,7 @@ import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.core.batch.BatchPacker;
 import io.tidewater.core.protocol.ClientProtocol;
 import io.tidewater.core.protocol.WaitRequest;
 import io.tidewater.core.protocol.WriteAck;
@@ -218,7 +219,10 @@ final class Sender implements Router.Follower {
                 window.hold().incarnation(),
                 write.level(),
                 ATTEMPT_MILLIS,
-                write.batch().rows(),
+                // Anew for each attempt, since a restore can lower the cluster's level.
+                router.takesPacked()
+                        ? BatchPacker.packToSend(write.batch().rows())
+                        : write.batch().rows(),
                 write.batch().bookmark(),
                 write.batch().columns(),
                 router.takesNames() ? table.name() : null,

@@ -95,7 +95,7 @@ final class QueuedLogs implements PartitionLogs {
             return CompletableFuture.failedFuture(problem.toException());
         }
         PendingCall<WriteAck> call = call(request.timeoutMillis());
-        BatchIdentity sent = request.hasProducer() ? BatchIdentity.of(request.batch()) : BatchIdentity.NONE;
+        BatchIdentity sent = request.hasProducer() ? BatchIdentity.ofArrived(request.batch()) : BatchIdentity.NONE;
         // Here, since the log's one thread is the narrowest part of a node, and the rows are still in this core's
         // cache.
         WriteRequest stored = featureLevel.getAsInt() >= BatchPacker.LEVEL

@@ -27,6 +27,10 @@ public final class BatchCheck {
      * that the table has since dropped or widened are left to {@link AlteredColumns}, since a retry may have them.
      */
     public static void verify(ColumnBatch batch, Schema schema) {
+        verify(batch, schema, false);
+    }
+
+    private static void verify(ColumnBatch batch, Schema schema, boolean mayBePacked) {
         if (batch.sizeBytes() > ColumnBatch.MAX_WRITE_BYTES) {
             throw new TidewaterException(
                     ErrorCode.TOO_LARGE,
@@ -37,7 +41,7 @@ public final class BatchCheck {
                             ColumnBatch.MAX_WRITE_BYTES));
         }
         try {
-            verifyColumns(batch, schema);
+            verifyColumns(batch, schema, mayBePacked);
         } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
             throw new TidewaterException(ErrorCode.INVALID_REQUEST, "The batch is damaged: " + e.getMessage(), e);
         }
@@ -45,8 +49,13 @@ public final class BatchCheck {
 
     /** Like {@link #verify(ColumnBatch, Schema)} under the newest of a table's schemas, and checks dropped columns too. */
     public static void verify(ColumnBatch batch, List<Schema> versions) {
+        verify(batch, versions, false);
+    }
+
+    /** @param mayBePacked whether it goes straight to a log that may hold packed batches */
+    public static void verify(ColumnBatch batch, List<Schema> versions, boolean mayBePacked) {
         Schema newest = versions.getLast();
-        verify(batch, newest);
+        verify(batch, newest, mayBePacked);
         if (newest.columns().size() > newest.lastFieldId() - Column.FIRST_USER_FIELD_ID) {
             return;
         }
@@ -81,8 +90,10 @@ public final class BatchCheck {
                 ErrorCode.INVALID_ROW, "Row %s, column %s: %s".formatted(row + 1, column.name(), cause));
     }
 
-    private static void verifyColumns(ColumnBatch batch, Schema schema) {
-        require(batch.bytes().get(ValueLayout.JAVA_BYTE, 0) == ColumnBatch.VERSION, "its layout version is unknown");
+    private static void verifyColumns(ColumnBatch batch, Schema schema, boolean mayBePacked) {
+        require(
+                batch.bytes().get(ValueLayout.JAVA_BYTE, 0) == ColumnBatch.VERSION || (mayBePacked && batch.isPacked()),
+                "its layout version is unknown");
         if (batch.rowCount() <= 0 || batch.columnCount() == 0) {
             throw new TidewaterException(ErrorCode.INVALID_REQUEST, "The batch has no rows");
         }
@@ -99,6 +110,9 @@ public final class BatchCheck {
             end = endOffset(byField[fieldId]);
             require(end <= batch.sizeBytes(), "a column runs past its end");
         }
+        if (batch.isPacked()) {
+            PackedCheck.verify(batch, end);
+        }
         for (Column column : schema.columns()) {
             ColumnVector vector = byField[column.fieldId()];
             if (vector != null) {
@@ -110,7 +124,7 @@ public final class BatchCheck {
     }
 
     static long endOffset(ColumnVector vector) {
-        if (!vector.type().hasVariableLength()) {
+        if (vector.isPacked() || !vector.type().hasVariableLength()) {
             return vector.endOffset();
         }
         require(vector.intAt(0) == 0, "its text offsets do not start at 0");
@@ -132,9 +146,10 @@ public final class BatchCheck {
         }
         switch (vector.type().kind()) {
             case TIMESTAMP, TIMESTAMPTZ -> {
-                for (int row = 0; row < rows; row++) {
-                    long micros = vector.longAt(row);
-                    if (micros < FIRST_DAY * MICROS_PER_DAY || micros >= END_DAY * MICROS_PER_DAY) {
+                Packing packing = vector.packing();
+                boolean isBounded = packing != null && isTime(packing.least()) && isTime(packing.greatest());
+                for (int row = 0; !isBounded && row < rows; row++) {
+                    if (!isTime(vector.longAt(row))) {
                         throw invalidValue(row, column, "the time is outside the years 1 to 9999");
                     }
                 }
@@ -162,6 +177,10 @@ public final class BatchCheck {
             }
             case INTEGER, BIGINT, REAL, DOUBLE, BLOB, UUID -> {}
         }
+    }
+
+    private static boolean isTime(long micros) {
+        return micros >= FIRST_DAY * MICROS_PER_DAY && micros < END_DAY * MICROS_PER_DAY;
     }
 
     /** The cause of refusing text that is longer than the column allows. */
@@ -207,7 +226,7 @@ public final class BatchCheck {
         }
     }
 
-    private static void require(boolean holds, String otherwise) {
+    static void require(boolean holds, String otherwise) {
         if (!holds) {
             throw new IllegalArgumentException(otherwise);
         }

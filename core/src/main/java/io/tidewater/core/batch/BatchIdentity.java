@@ -19,6 +19,14 @@ public record BatchIdentity(int rows, int checksum) {
         return new BatchIdentity(sent.rowCount(), Checksums.crc32c(sent.bytes().asByteBuffer()));
     }
 
+    /** That of a batch which has just arrived. One that its client has packed states it, and a false one misleads only that client. */
+    public static BatchIdentity ofArrived(ColumnBatch batch) {
+        return batch.isPacked()
+                ? new BatchIdentity(
+                        batch.rowCount(), batch.bytes().get(ColumnBatch.INT, batch.sizeBytes() - Integer.BYTES))
+                : of(batch);
+    }
+
     /** That of a batch, which must have no trailer, with another stamp. It leaves that stamp set. */
     public static BatchIdentity withStamp(ColumnBatch sent, int stamp) {
         sent.stamp(stamp);

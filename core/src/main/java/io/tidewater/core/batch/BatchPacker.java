@@ -55,6 +55,19 @@ public final class BatchPacker {
                 : new BatchPacker(batch).pack();
     }
 
+    /** The same for a client. The result ends with the checksum of the batch, by which a retry in either form is known. */
+    public static ColumnBatch packToSend(ColumnBatch batch) {
+        ColumnBatch packed = pack(batch);
+        if (packed.isPacked()) {
+            packed.bytes()
+                    .set(
+                            ColumnBatch.INT,
+                            packed.sizeBytes() - Integer.BYTES,
+                            BatchIdentity.of(batch).checksum());
+        }
+        return packed;
+    }
+
     private static boolean hasEnoughNumbers(ColumnBatch batch) {
         long rowBytes = 0;
         for (int index = 0; index < batch.columnCount(); index++) {

@@ -22,7 +22,7 @@ import java.util.List;
  *
  * A table's column that a batch leaves out is null. Bytes from outside must pass {@link BatchCheck} before use.
  *
- * <p>Version 2 is made by {@link BatchPacker}, for logs alone. Its bodies are not aligned, and the byte of "has nulls" has in its
+ * <p>Version 2 is made by {@link BatchPacker}, for logs and for the way there. Its bodies are not aligned, and the byte of "has nulls" has in its
  * upper seven bits 0 for a raw column, or one more than the width of {@link PackedValues}. A packed float's exponent is its scale.
  */
 public final class ColumnBatch {

@@ -81,6 +81,10 @@ public final class ColumnVector {
         return packedWidth >= 0;
     }
 
+    int packedWidth() {
+        return packedWidth;
+    }
+
     /** Null for a raw column. It bounds the values that are not null. */
     public @Nullable Packing packing() {
         return isPacked()

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param addresses native addresses of nodes
  * @param leaders for each partition an index into {@code addresses}, or -1 while it has no leader
  * @param version rises with every change in the cluster; a node of release 0.1 gives 0
- * @param takesNames true if every node understands {@link WriteRequest#tableName}, and else null
+ * @param takesNames true if every node understands {@link WriteRequest#tableName} and packed batches, and else null
  */
 public record TableRoute(
         long tableId,

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
@@ -77,7 +78,7 @@ class BatchPackerTest {
     }
 
     @Test
-    void aPackedBatchIsRefusedFromOutsideAndHasNoIdentity() {
+    void aPackedBatchIsRefusedUnlessItIsExpected() {
         ColumnBatch raw = batchOf(ColumnType.BIGINT, 100, row -> (long) row);
         Schema schema = new Schema(1, raw.builtFor(), 4);
         BatchCheck.verify(raw, schema);
@@ -115,35 +116,96 @@ class BatchPackerTest {
         assertThat(packed).startsWith(expected.array()).hasSize(68);
     }
 
-    /** Checksums keep damage from the decoder. If some got through, it must still stay within the batch, and end. */
     @Test
-    void damagedBytesGiveValuesOrAPlainException() {
+    void aClientsPackedBatchPassesAndStatesTheIdentityOfItsRows() {
+        for (int seed = 0; seed < 300; seed++) {
+            ColumnBatch raw = randomBatch(new SplittableRandom(seed));
+            ColumnBatch sent = BatchPacker.packToSend(raw);
+            assertThat(BatchIdentity.ofArrived(sent)).isEqualTo(BatchIdentity.of(raw));
+            assertThat(refusalOf(sent, raw)).as("seed %d", seed).isEqualTo(refusalOf(raw, raw));
+            for (int index = 0; index < raw.columnCount(); index++) {
+                assertThat(valuesOf(sent.column(index))).isEqualTo(valuesOf(raw.column(index)));
+            }
+        }
+    }
+
+    @Test
+    void aFewBytesCannotStandForAnyNumberOfRows() {
+        ColumnBatch raw = batchOf(ColumnType.BIGINT, 100, _ -> 5L);
+        ColumnBatch sent = BatchPacker.packToSend(raw);
+        sent.bytes().set(ColumnBatch.INT, 4, 1_000);
+        assertThat(refusalOf(sent, raw)).endsWith("it lacks its padding");
+        sent.bytes().set(ColumnBatch.INT, 4, Integer.MAX_VALUE);
+        assertThat(refusalOf(sent, raw)).endsWith("it is too large once it is unpacked");
+    }
+
+    @Test
+    void damagedBytesAreRefusedOrAreRowsThatWouldPassUnpacked() {
         int refused = 0;
-        for (int seed = 0; seed < 3_000; seed++) {
+        int passed = 0;
+        for (int seed = 0; seed < 12_000; seed++) {
             SplittableRandom random = new SplittableRandom(seed);
-            ColumnBatch whole = BatchPacker.pack(randomBatch(random));
+            ColumnBatch raw = randomBatch(random);
+            ColumnBatch whole = BatchPacker.packToSend(raw);
+            if (!whole.isPacked() || !refusalOf(whole, raw).isEmpty()) {
+                continue;
+            }
             byte[] bytes = whole.asArray().clone();
-            for (int count = random.nextInt(1, 5); count > 0; count--) {
-                int end = random.nextBoolean() ? bytes.length : (int) ColumnBatch.entry(whole.columnCount());
-                bytes[random.nextInt(end)] = (byte) random.nextInt();
+            long head = whole.column(random.nextInt(whole.columnCount())).valuesOffset();
+            for (int count = random.nextInt(1, 4); count > 0; count--) {
+                long at = switch (random.nextInt(3)) {
+                    case 0 -> random.nextLong(1, ColumnBatch.entry(whole.columnCount()));
+                    case 1 -> Math.min(bytes.length - 1, head + random.nextInt(20));
+                    default -> random.nextInt(1, bytes.length);
+                };
+                bytes[(int) at] ^= (byte) (random.nextBoolean() ? 1 << random.nextInt(8) : random.nextInt());
             }
             ColumnBatch damaged = ColumnBatch.of(bytes);
-            try {
-                for (int index = 0; index < whole.columnCount(); index++) {
-                    readAll(damaged.column(index), whole.rowCount());
-                }
-            } catch (IndexOutOfBoundsException | IllegalArgumentException _) {
+            if (refusalOf(damaged, raw).isEmpty()) {
+                assertThat(refusalOf(unpacked(damaged), raw))
+                        .as("seed %d", seed)
+                        .isEmpty();
+                passed++;
+            } else {
                 refused++;
             }
         }
-        assertThat(refused).isBetween(100, 2_900);
+        assertThat(List.of(refused, passed)).allMatch(count -> count > 500);
     }
 
-    private static void readAll(ColumnVector column, int rows) {
-        if (column.packing() != null) {
-            column.copyWords(0, rows, new long[rows], 0, new int[rows]);
-            column.longAt(rows - 1);
-            column.slice(0, rows);
+    /** It also checks that every value lies within its column's bounds, and reads alike in bulk and alone. */
+    private static ColumnBatch unpacked(ColumnBatch batch) {
+        BatchBuilder builder = new BatchBuilder(IntStream.range(0, batch.columnCount())
+                .mapToObj(index -> new Column(
+                        batch.fieldId(index), "c" + index, batch.column(index).type(), true))
+                .toList());
+        for (int index = 0; index < batch.columnCount(); index++) {
+            ColumnVector column = batch.column(index);
+            builder.column(index).addRows(column, 0, batch.rowCount());
+            Packing packing = column.packing();
+            long[] words = packing == null ? new long[0] : wordsOf(column, 0, batch.rowCount());
+            for (int row = 0; packing != null && row < batch.rowCount(); row++) {
+                long word = column.type().widthBytes() == Long.BYTES ? column.longAt(row) : column.intAt(row);
+                boolean isBounded = column.isNull(row)
+                        || Packing.isFloat(column.type().kind())
+                        || (word >= packing.least() && word <= packing.greatest());
+                if (!isBounded || word != words[row + 1]) {
+                    throw new AssertionError("Row %s of column %s".formatted(row, index));
+                }
+            }
+        }
+        return builder.build();
+    }
+
+    /** Empty if it passes under the columns that the other was built for. */
+    private static String refusalOf(ColumnBatch batch, ColumnBatch raw) {
+        List<Column> columns = raw.builtFor();
+        try {
+            BatchCheck.verify(
+                    batch, List.of(new Schema(1, columns, columns.getLast().fieldId())), true);
+            return "";
+        } catch (TidewaterException e) {
+            return e.getMessage();
         }
     }
 
@@ -194,7 +256,7 @@ class BatchPackerTest {
         for (int index = 0; index < columns.size(); index++) {
             RandomRows.fill(builder.column(index), rows, random);
         }
-        return builder.build();
+        return new ColumnBatch(builder.build().bytes(), columns);
     }
 
     private static ColumnVector packedColumn(ColumnType type, int rows, IntFunction<Object> values) {

@@ -9,6 +9,7 @@ import io.tidewater.core.Problem;
 import io.tidewater.core.ProducerNames;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchCheck;
+import io.tidewater.core.batch.BatchPacker;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
@@ -123,7 +124,7 @@ public final class WriteGateway implements RowWriter {
         if (named == null) {
             return refuseColumns(table, given, access);
         }
-        verify(table, given, access);
+        verify(table, given, access, true);
         String name = Objects.requireNonNullElse(given.tableName(), table.name());
         WriteRequest request = StaleWrites.refusal(given.batch(), name, named, table, cluster.state())
                 .map(given::refusedIfNew)
@@ -146,7 +147,7 @@ public final class WriteGateway implements RowWriter {
      * @param name the writer's name for the table
      */
     public CompletableFuture<WriteAck> write(TableDefinition table, String name, WriteRequest given, Access access) {
-        verify(table, given, access);
+        verify(table, given, access, false);
         WriteRequest request = given.by(access.principal());
         Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
         return times.record(
@@ -418,7 +419,7 @@ public final class WriteGateway implements RowWriter {
     }
 
     /** Rows can have waited long since their request was let in, as in a COPY, so the lease is checked again. */
-    private void verify(TableDefinition table, WriteRequest request, Access access) {
+    private void verify(TableDefinition table, WriteRequest request, Access access, boolean mayBePacked) {
         try {
             cluster.requireLease();
             access.require(Access.Right.WRITE, table);
@@ -432,7 +433,13 @@ public final class WriteGateway implements RowWriter {
                 throw new TidewaterException(
                         ErrorCode.INVALID_REQUEST, "This write does not belong in partition " + request.partition());
             }
-            BatchCheck.verify(request.batch(), table.schemas());
+            BatchCheck.verify(request.batch(), table.schemas(), mayBePacked);
+            if (request.batch().isPacked() && cluster.featureLevel() < BatchPacker.LEVEL) {
+                // The client heard of a raise first, or a restore has undone one. This code makes it ask for the route
+                // again.
+                throw new TidewaterException(
+                        ErrorCode.NOT_LEADER, "Node %s does not take packed batches yet".formatted(node.nodeId()));
+            }
         } catch (TidewaterException e) {
             throw e.problem().withOutcome(Outcome.NOT_WRITTEN).toException();
         }
