@@ -17,6 +17,9 @@ final class TaskMemory implements AutoCloseable {
     /** A larger one is at once decoded, packed, in a page and in a message. */
     private static final int COPIES = 4;
 
+    /** A lookup that needs no more waits in a line of its own. */
+    static final long LOOKUP_BYTES = 2 << 20;
+
     /** A task that reads more rows is long. */
     static final long SHORT_ROWS = 32_768;
 
@@ -25,15 +28,23 @@ final class TaskMemory implements AutoCloseable {
     /**
      * Tasks that wait would fill the node's pool to the brim, and writes, which do not wait, would be refused. So they have a part of it.
      * Long tasks may take only two thirds of that, and wait in a line of their own. Those of long queries may take two thirds
-     * of theirs in turn, so a dashboard's aggregate does not wait for an analyst's scan.
+     * of theirs in turn, so a dashboard's aggregate does not wait for an analyst's scan. Small lookups have a part beside
+     * all those, since on a small node a single scan fills them.
      *
      * @param aside lends to tasks that have stood still, and so may again
      */
-    record Pools(MemoryPool node, MemoryPool part, MemoryPool longTasks, MemoryPool longQueries, SpareMemory aside) {
+    record Pools(
+            MemoryPool node,
+            MemoryPool lookups,
+            MemoryPool part,
+            MemoryPool longTasks,
+            MemoryPool longQueries,
+            SpareMemory aside) {
         static Pools of(MemoryPool node) {
             // Requests may take two thirds of a pool, which makes three quarters of what the node's are sure of.
             return new Pools(
                     node,
+                    new MemoryPool(node.stepBytes() * 3 / 8),
                     new MemoryPool(node.stepBytes() * 9 / 8),
                     new MemoryPool(node.stepBytes() * 3 / 4),
                     new MemoryPool(node.stepBytes() / 2),
@@ -51,6 +62,7 @@ final class TaskMemory implements AutoCloseable {
     private MemoryPool.@Nullable Reservation ofNode;
     private long heldBytes;
     private boolean isAside;
+    private boolean isLookup;
 
     TaskMemory(Pools pools, Deadline deadline, Runnable check) {
         this(pools, false, deadline, check);
@@ -81,12 +93,25 @@ final class TaskMemory implements AutoCloseable {
         }
     }
 
+    /** The same for a lookup that cannot need more than these bytes, which are at most {@link #LOOKUP_BYTES}. */
+    void awaitForLookup(long bytes) {
+        if (bytes > heldBytes) {
+            close();
+            Deadline patience = deadline.atMostMillis(MAX_WAIT_MILLIS);
+            ofPart = pools.lookups().forRequest(bytes, patience, check);
+            ofNode = pools.node().forRequest(bytes, patience, check);
+            heldBytes = bytes;
+            isLookup = true;
+        }
+    }
+
     /** Whether others wait for what it holds. */
     boolean isAwaited() {
         return (ofLongQueries != null && pools.longQueries().hasWaitingRequests())
                 || (ofLongTasks != null && pools.longTasks().hasWaitingRequests())
                 || (ofNode != null
-                        && (pools.part().hasWaitingRequests() || pools.node().hasWaitingRequests()));
+                        && ((isLookup ? pools.lookups() : pools.part()).hasWaitingRequests()
+                                || pools.node().hasWaitingRequests()));
     }
 
     /** For a task that is stalled. If others wait for what it holds, it borrows that instead. True if it cannot. */
@@ -106,7 +131,7 @@ final class TaskMemory implements AutoCloseable {
 
     /** Counts a batch that has turned out larger than was expected, or fails with OVERLOADED. */
     void grow(long largestBytes) {
-        long wanted = bytesFor(largestBytes);
+        long wanted = isLookup ? 0 : bytesFor(largestBytes);
         if (ofPart != null && ofNode != null && wanted > heldBytes) {
             ofPart.resize(wanted);
             ofNode.resize(wanted);
@@ -131,6 +156,7 @@ final class TaskMemory implements AutoCloseable {
             pools.aside().giveBack(heldBytes);
         }
         isAside = false;
+        isLookup = false;
         heldBytes = 0;
         if (ofPart != null) {
             ofPart.close();

@@ -66,6 +66,9 @@ final class TaskRun {
     /** A lookup decodes little but the keys of its pages, and must not wait among long tasks for having met a few more. */
     private static final int LOOKUP_DISCOUNT = 32;
 
+    /** For each row of the pages that a lookup decodes: the keys, one more column, and the row's number. */
+    private static final int DECODED_ROW_BYTES = 32;
+
     /**
      * What a node's tasks work with.
      *
@@ -337,8 +340,34 @@ final class TaskRun {
     }
 
     private void awaitMemory(long rows, long largestBytes) {
-        memory.await(job.isUrgent() ? 0 : job.key() == null ? rows : rows / LOOKUP_DISCOUNT, largestBytes);
+        long lookupBytes = lookupBytes(rows);
+        if (lookupBytes <= TaskMemory.LOOKUP_BYTES) {
+            memory.awaitForLookup(lookupBytes);
+        } else {
+            memory.await(job.isUrgent() ? 0 : job.key() == null ? rows : rows / LOOKUP_DISCOUNT, largestBytes);
+        }
         exchange.check();
+    }
+
+    /** The most that it needs to give any of so many rows. It is unbounded unless it only picks values of a fixed width. */
+    private long lookupBytes(long rows) {
+        if ((job.key() == null && sought == null)
+                || job.sql() != null
+                || job.rollup() != null
+                || job.mask() != null
+                || rows > TaskMemory.SHORT_ROWS) {
+            return Long.MAX_VALUE;
+        }
+        long rowBytes = DECODED_ROW_BYTES;
+        for (List<Column> columns : List.of(job.columns(), job.filtered())) {
+            for (Column column : columns) {
+                if (column.type().hasVariableLength()) {
+                    return Long.MAX_VALUE;
+                }
+                rowBytes += column.type().widthBytes() + 1;
+            }
+        }
+        return FEW_BYTES + rows * rowBytes;
     }
 
     private void send(ColumnBatch batch) {

@@ -15,6 +15,7 @@ import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
+import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.node.MemoryPool;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -51,6 +52,22 @@ class ScanMemoryTest extends ScanFixture {
         taken.forEach(MemoryPool.Reservation::close);
         assertThat(sorted(waiting)).isEqualTo(expected(table.cut(), null));
         await(() -> pools.stream().allMatch(pool -> pool.reservedBytes() == 0));
+    }
+
+    @Test
+    void aLookupOfAFewPagesNeedsLessMemoryThanAScan() {
+        write(20, 3_000);
+        table.seal("n1");
+        MemoryPool pool = nodes.get(1).network.context().memory();
+        ColumnFilter key = new ColumnFilter(KEY.fieldId(), 7L, 7L, List.of());
+        ScanRequest lookup = new ScanRequest(table.cut(), null, COLUMNS.subList(0, 4), List.of(key), null);
+        try (MemoryPool.Reservation _ = pool.forRequest(2 * pool.stepBytes() - TaskMemory.LOOKUP_BYTES)) {
+            assertThat(nodes.getFirst()
+                            .scans
+                            .scan(lookup, Deadline.afterMillis(20_000))
+                            .drain())
+                    .isNotEmpty();
+        }
     }
 
     /** They are open cursors, or the subqueries of one query. */

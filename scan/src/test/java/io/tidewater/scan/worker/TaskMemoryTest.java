@@ -52,6 +52,17 @@ class TaskMemoryTest {
     }
 
     @Test
+    void aLookupDoesNotWaitForTheScanThatFillsASmallNodesPart() {
+        TaskMemory.Pools small = TaskMemory.Pools.of(MemoryPool.ofNode(384L << 20));
+        new TaskMemory(small, Deadline.afterMillis(50), () -> {}).await(1_000, 0);
+        TaskMemory lookup = new TaskMemory(small, Deadline.afterMillis(50), () -> {});
+        assertThatThrownBy(() -> lookup.await(1_000, 0)).hasMessageContaining("retry later");
+        lookup.awaitForLookup(1 << 20);
+        lookup.grow(1_000);
+        assertThat(small.lookups().reservedBytes()).isEqualTo(1 << 20);
+    }
+
+    @Test
     void longQueriesLeaveRoomForALargeTaskOfAShortOne() {
         assertThatThrownBy(() -> {
                     while (true) {
