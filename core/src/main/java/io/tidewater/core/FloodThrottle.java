@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * Limits the open reads of one statement that the nodes are shedding, to those that they answer in a moment. The rest are refused
- * early, by the Java client and by nodes, since a queue's refusal costs a tenth of a lookup. It reads no clock. See {@code
+ * early, by the Java client, since a queue's refusal costs a tenth of a lookup. It reads no clock. See {@code
  * journal/overloaded-reads.md}.
  */
 public final class FloodThrottle {
@@ -40,20 +40,13 @@ public final class FloodThrottle {
             refusedNanos = nowNanos;
             return false;
         }
-        admitAnyway(nowNanos);
-        return true;
-    }
 
-    public void admitAnyway(long nowNanos) {
         double kept = keptAt(nowNanos);
         recentAnswers *= kept;
         recentIdleNanos = recentIdleNanos * kept + (open == 0 ? nowNanos - endedNanos : 0);
         fadedNanos = nowNanos;
         open++;
-    }
-
-    public int openReads() {
-        return open;
+        return true;
     }
 
     public void ended(boolean isAnswered, long nowNanos) {

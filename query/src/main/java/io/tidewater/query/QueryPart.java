@@ -7,6 +7,7 @@ import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.reads.MirroredReads;
 import io.tidewater.reads.mirror.MirrorDependencies;
+import io.tidewater.scan.ReadAdmission;
 import io.tidewater.scan.batch.BatchScheduler;
 import io.tidewater.scan.batch.BatchWorker;
 import io.tidewater.scan.coordinator.RepeatedRollups;
@@ -138,10 +139,11 @@ public final class QueryPart implements AutoCloseable {
                 cuts, catalog, remembering, derived.views(), derived.searches(), splits, derived.deadLists());
         Coordinator coordinator = new Coordinator(node, engine, cluster, readers, writer, systemTables);
         ScanSource scanSource = new ScanSource(node.nodeId(), cluster, catalog, remembering, worker);
-        BatchScheduler batches = new BatchScheduler(node, cluster, cuts);
+        ReadAdmission admission = coordinator.readAdmission();
+        BatchScheduler batches = new BatchScheduler(node, cluster, cuts, admission);
         Finishers finishers = new Finishers(node, engine);
-        MirroredReads mirrored =
-                new MirroredReads(new MirrorDependencies(node, cluster, logs, hotTier, readers, views), finishers);
+        MirroredReads mirrored = new MirroredReads(
+                new MirrorDependencies(node, cluster, logs, hotTier, readers, views), admission, finishers);
         BatchedReads batched = new BatchedReads(node.metrics(), readers, scanSource, batches, finishers);
         return new QueryPart(
                 worker,

@@ -7,10 +7,9 @@ import io.tidewater.reads.mirror.LookupResult;
 import io.tidewater.reads.mirror.MirrorDependencies;
 import io.tidewater.reads.mirror.MirrorService;
 import io.tidewater.reads.statement.MirrorStatement;
-import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.scan.ReadAdmission;
+import io.tidewater.scan.ReadQueue;
 import io.tidewater.spi.lake.Catalog;
-import io.tidewater.spi.node.HeapBudget;
-import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.sql.plan.Arguments;
 import io.tidewater.sql.run.CachedPlan;
@@ -19,29 +18,22 @@ import io.tidewater.sql.run.ShortReadPath;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Answers lookups and reads of views from mirrors. It declines whatever is unusual, and fails only with OVERLOADED. */
 public final class MirroredReads implements ShortReadPath, AutoCloseable {
-    private static final long READ_BYTES = 1 << 10;
+    /** A round costs as much for one read as for so many. */
+    private static final ReadQueue.Limits LIMITS = new ReadQueue.Limits(64, ReadAdmission.MAX_READS);
 
-    /** Memory is claimed for this many open reads at a time, so that most take no lock. */
-    private static final int CLAIMED_READS = 256;
-
+    private final ReadAdmission admission;
     private final Finishers finishers;
     private final MirrorService mirrors;
     private final Catalog catalog;
     private final Counters counters;
-    private final AtomicInteger open = new AtomicInteger();
-    private final HeapBudget.Claim memory;
 
-    public MirroredReads(MirrorDependencies sources, Finishers finishers) {
+    public MirroredReads(MirrorDependencies sources, ReadAdmission admission, Finishers finishers) {
         this.finishers = finishers;
-        this.memory = sources.node()
-                .memory()
-                .newCrowdBudget(sources.node().bytesFor(MemoryShare.READS_AT_MIRRORS))
-                .newClaim();
+        this.admission = admission;
         this.mirrors = new MirrorService(sources);
         this.catalog = sources.readers().catalog();
         Metrics metrics = sources.node().metrics();
@@ -59,10 +51,14 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
                 .filter(_ -> sql.stripLeading().regionMatches(true, 0, "select", 0, 6))
                 .flatMap(MirrorStatement::of)
                 .map(shape -> new Prepared() {
+                    private final ReadQueue queue =
+                            admission.queue(shape.subject(), "reads of this table or view", LIMITS);
+
                     @Override
                     public @Nullable CompletableFuture<Optional<Answer>> run(
                             List<@Nullable Object> params, Arguments arguments, Object caller, int timeoutMillis) {
-                        return MirroredReads.this.run(shape, params, arguments, timeoutMillis);
+                        return MirroredReads.this.run(
+                                shape.bind(params, arguments, catalog), queue, caller, timeoutMillis);
                     }
 
                     @Override
@@ -90,59 +86,47 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
     }
 
     private @Nullable CompletableFuture<Optional<Answer>> run(
-            MirrorStatement shape, List<@Nullable Object> params, Arguments arguments, int timeoutMillis) {
-        int count = open.get() + 1;
-        if (count > MirrorService.MAX_OPEN_READS || (count % CLAIMED_READS == 0 && !claimFor(count))) {
-            return CompletableFuture.failedFuture(QueryErrors.overloaded("Too many reads are waiting for mirrors"));
-        }
-        MirrorStatement.Bound bound = shape.bind(params, arguments, catalog);
+            MirrorStatement.@Nullable Bound bound, ReadQueue queue, Object caller, int timeoutMillis) {
         if (bound == null) {
             return null;
         }
-        Read read = new Read(bound, timeoutMillis);
-        open.incrementAndGet();
+        // A round answers all its reads at once, so refusing one that already waits would save nothing.
+        Read read =
+                new Read(bound, queue.enter(caller, ReadAdmission.READ_BYTES, timeoutMillis / 2, null), timeoutMillis);
         mirrors.find(bound.wanted(), timeoutMillis, read);
         return read.answer;
-    }
-
-    private boolean claimFor(int reads) {
-        try {
-            memory.resize(reads * READ_BYTES);
-            return true;
-        } catch (TidewaterException _) {
-            return false;
-        }
     }
 
     private final class Read implements LookupResult.Listener {
         final CompletableFuture<Optional<Answer>> answer = new CompletableFuture<>();
 
         private final MirrorStatement.Bound bound;
+        private final ReadQueue.Pass pass;
         private final int timeoutMillis;
 
-        Read(MirrorStatement.Bound bound, int timeoutMillis) {
+        Read(MirrorStatement.Bound bound, ReadQueue.Pass pass, int timeoutMillis) {
+            this.pass = pass;
             this.bound = bound;
             this.timeoutMillis = timeoutMillis;
         }
 
         @Override
         public void accept(@Nullable LookupResult found) {
-            int count = open.decrementAndGet();
-            if (count % CLAIMED_READS == CLAIMED_READS / 2) {
-                claimFor(count - CLAIMED_READS / 2);
-            }
             if (found == null) {
+                pass.leave();
                 answer.complete(Optional.empty());
                 return;
             }
             if (found.sizeBytes() <= LookupResult.FEW_BYTES && !bound.needsEngine()) {
                 finish(found);
             } else if (!finishers.tryExecute(found.sizeBytes(), () -> finish(found))) {
+                pass.leave();
                 answer.complete(Optional.empty());
             }
         }
 
         private void finish(LookupResult found) {
+            pass.serve();
             try {
                 QueryPage page = bound.finish(found, finishers, timeoutMillis);
                 if (page == null) {

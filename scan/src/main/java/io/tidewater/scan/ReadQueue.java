@@ -1,203 +1,262 @@
 package io.tidewater.scan;
 
+import io.tidewater.core.TidewaterException;
+import io.tidewater.scan.engine.QueryErrors;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SequencedMap;
-import java.util.SequencedSet;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads of about one cost that wait for their turn, on any path. Like CoDel, it tells a burst from an overload by how long the
- * queue has been standing. It reads no clock and takes no lock, and its owner bounds its size. See {@code
- * journal/overloaded-reads.md}.
+ * The one rule by which a node refuses reads. A queue knows all reads of about one cost that wait for the same thing: a mirror's
+ * round, a batch, or a place among the short or long queries. Whoever serves them chooses their order. Like CoDel, it tells a burst
+ * from an overload by how long it has been standing.
  *
  * <pre>
  * take all --(it has stood and grown for 3 s)--> shed: take only what can start in 200 ms --(none refused for 0.5 s)--> take all
  * </pre>
  *
  * A queue that stands without growing is one of callers who wait for their answers. One that does not move waits for a failover,
- * and wastes no work. Neither is shed.
+ * and wastes no work. Neither is shed, and a read is then refused only if it could not start in its own time, or finds no memory.
+ * As in FQ-CoDel, only callers with their share of the room or more are refused.
  *
- * <p>As in FQ-CoDel, callers take turns, and one who had nothing waiting goes first. So a flood hardly delays a quiet caller, and
- * only callers with their share of the room or more are refused.
+ * <p>Any thread may call, and no call blocks. See {@code journal/one-rule-for-reads.md}.
  */
-public final class ReadQueue<R> {
+public final class ReadQueue {
     /** A queue whose oldest read has waited this long is standing. */
     public static final long TARGET_MILLIS = 200;
 
-    static final long INTERVAL_MILLIS = 500;
-
+    private static final long INTERVAL_MILLIS = 500;
     /** The backlog of a failover or a pause has begun to shrink by then. */
-    static final int GROWING_INTERVALS = 6;
-
+    private static final int GROWING_INTERVALS = 6;
     /** A calm interval makes up for this many, so an overload that only paused is soon shed again. */
     private static final int FORGETTING = 2;
-
-    /** A queue of no more is never taken for an overload. */
-    private static final int FEW = 8;
-
-    /** However slow the reads are, so many may wait, to keep their server busy. */
-    private static final int LEAST_ROOM = 2;
-
+    /** A queue of no more is never taken for an overload, and a caller with fewer is quiet. */
+    static final int FEW = 8;
     /** Growth of under a tenth of the reads that were served is chance. */
     private static final int GROWTH_DIVISOR = 10;
-
-    private static final int TURNS_FOR_ONE_OLDEST = 4;
-
     /** Only the refusals of a queue that sheds have so long a hint. */
     public static final long LEAST_BACKOFF_MILLIS = GROWING_INTERVALS * INTERVAL_MILLIS;
 
-    public static final long MAX_BACKOFF_MILLIS = 30_000;
+    private static final long MAX_BACKOFF_MILLIS = 30_000;
 
-    private record Arrival(Object caller, long millis) {}
+    /**
+     * @param leastRoom however slow the reads are, so many may wait, to keep their server busy
+     * @param maxWaiting quiet callers may take as many again
+     */
+    public record Limits(int leastRoom, int maxWaiting) {}
 
-    /** The oldest first. */
-    private final SequencedMap<R, Arrival> waiting = new LinkedHashMap<>();
+    /** One read, from its arrival until it {@linkplain #leave leaves}. */
+    public final class Pass {
+        private final Object caller;
+        private final long cameMillis;
+        private final @Nullable Consumer<TidewaterException> whenShed;
+        private long bytes;
+        private boolean isWaiting = true;
+        private @Nullable Pass older;
+        private @Nullable Pass newer;
 
-    /** The same reads. The caller whose turn is next comes first. */
-    private final SequencedMap<Object, SequencedSet<R>> byCaller = new LinkedHashMap<>();
+        private Pass(Object caller, long bytes, long cameMillis, @Nullable Consumer<TidewaterException> whenShed) {
+            this.caller = caller;
+            this.bytes = bytes;
+            this.cameMillis = cameMillis;
+            this.whenShed = whenShed;
+        }
 
+        /** It leaves because its turn has come. False if it has been shed, or has left before. */
+        public boolean serve() {
+            return end(this, true);
+        }
+
+        /** It leaves because it has waited for too long, and this is its error. */
+        public TidewaterException expire() {
+            leave();
+            synchronized (ReadQueue.this) {
+                return refuse("This read's time ran out while it waited for others", clockMillis.getAsLong());
+            }
+        }
+
+        /** It is no longer held, whatever has become of it. Only the first call counts. */
+        public void leave() {
+            end(this, false);
+        }
+    }
+
+    private final String tooMany;
+    private final Limits limits;
+    private final ReadAdmission node;
+    private final LongSupplier clockMillis;
+    private volatile boolean isShedding;
+
+    // Guarded by this.
+    private final Map<Object, Integer> countsByCaller = new HashMap<>();
+    private final ServiceRate rate = new ServiceRate();
+    private @Nullable Pass oldest;
+    private @Nullable Pass newest;
+    private int size;
     private long intervalMillis;
-    private int lengthAtStart;
+    private int sizeAtStart;
     private int served;
     private boolean hasRefused;
     private int growingIntervals;
     private long calmMillis;
-
     /** How many may wait while it sheds. */
     private long room;
 
-    private int turns;
-
-    public ReadQueue(long nowMillis) {
-        intervalMillis = nowMillis;
-        calmMillis = nowMillis;
-    }
-
-    /** Whether a new read should be added. One that is not counts as refused. */
-    public boolean admits(Object caller, long nowMillis) {
-        review(nowMillis);
-        boolean isRefused = isShedding() && waiting.size() >= room && countOf(caller) >= room / (byCaller.size() + 1);
-        hasRefused |= isRefused;
-        return !isRefused;
-    }
-
-    public void add(R read, Object caller, long nowMillis) {
-        waiting.putLast(read, new Arrival(caller, nowMillis));
-        SequencedSet<R> own = byCaller.get(caller);
-        if (own == null) {
-            own = new LinkedHashSet<>();
-            byCaller.putFirst(caller, own);
-        }
-        own.add(read);
+    ReadQueue(String what, Limits limits, ReadAdmission node, LongSupplier clockMillis) {
+        this.tooMany = "Too many %s are waiting on this node".formatted(what);
+        this.limits = limits;
+        this.node = node;
+        this.clockMillis = clockMillis;
+        intervalMillis = clockMillis.getAsLong();
+        calmMillis = intervalMillis;
     }
 
     /**
-     * Takes the read whose turn it is. While a backlog stands the newest go first, since in their order of arrival all would be
-     * late. Some turns still go to the oldest, whom callers that send a read for each answer would otherwise starve.
+     * Adds a read, or throws OVERLOADED.
+     *
+     * @param caller equal for the reads of one client
+     * @param patienceMillis for how long it would wait
+     * @param whenShed refuses the read later, on another read's thread. It is null if that would save no work
      */
-    public R take(long nowMillis) {
-        review(nowMillis);
-        served++;
-        boolean hasBacklog = isStanding(nowMillis) && !(isShedding() && waiting.size() <= 2 * room);
-        turns = (turns + 1) % TURNS_FOR_ONE_OLDEST;
-        R read = waiting.firstEntry().getKey();
-        if (turns != 0 && (hasBacklog || isShedding() || waiting.size() > FEW * byCaller.size())) {
-            Map.Entry<Object, SequencedSet<R>> next = byCaller.firstEntry();
-            byCaller.putLast(next.getKey(), next.getValue());
-            read = hasBacklog ? next.getValue().getLast() : next.getValue().getFirst();
-        } else {
-            turns = 0;
+    public Pass enter(Object caller, long bytes, long patienceMillis, @Nullable Consumer<TidewaterException> whenShed) {
+        long nowMillis = clockMillis.getAsLong();
+        List<Runnable> refusals = List.of();
+        try {
+            synchronized (this) {
+                review(nowMillis);
+                refusals = isShedding ? shed(nowMillis) : refusals;
+                boolean isQuiet = requireRoom(caller, patienceMillis, nowMillis);
+                if (!node.take(bytes, isQuiet)) {
+                    throw refuse("This node has no memory for more waiting reads", nowMillis);
+                }
+                return append(new Pass(caller, bytes, nowMillis, whenShed));
+            }
+        } finally {
+            refusals.forEach(Runnable::run);
         }
-        remove(read);
-        return read;
     }
 
-    /** Takes those that can share another's turn. */
-    public List<R> takeAll(Predicate<R> which) {
-        List<R> taken = removeAll(which);
-        served += taken.size();
-        return taken;
-    }
-
-    /** Removes, for their owner to refuse, the oldest reads for which there is no room since it began to shed. */
-    public List<R> shed(long nowMillis) {
+    /** Throws as {@link #enter} would, for a read that would cost work before it came here. */
+    public synchronized void check(Object caller, long patienceMillis) {
+        long nowMillis = clockMillis.getAsLong();
         review(nowMillis);
-        List<R> dropped = new ArrayList<>(0);
-        while (isShedding() && waiting.size() > room && isStanding(nowMillis)) {
-            dropped.add(removeOldest());
+        // A backlog is shed only as reads enter, so those must not be kept away.
+        if (!hasBacklogToShed(nowMillis)) {
+            requireRoom(caller, patienceMillis, nowMillis);
         }
-        return dropped;
     }
 
-    /** For a queue that has reached its owner's bound. */
-    public R removeOldest() {
+    /** As of the last read that came. */
+    public boolean isShedding() {
+        return isShedding;
+    }
+
+    public synchronized int size() {
+        return size;
+    }
+
+    /** Returns whether the caller is quiet. */
+    private boolean requireRoom(Object caller, long patienceMillis, long nowMillis) {
+        int own = countsByCaller.getOrDefault(caller, 0);
+        int callers = countsByCaller.size() + (own == 0 ? 1 : 0);
+        boolean isQuiet = own < Math.min(FEW, Math.ceilDiv(limits.maxWaiting(), 4));
+        // Callers take turns, so each other one is ahead with at most as many.
+        long ahead = Math.min(size + 1L, (own + 1L) * callers);
+        if ((isShedding && size >= room && own >= Math.max(1, room / (callers + 1)))
+                || size >= limits.maxWaiting() * (isQuiet ? 2L : 1L)
+                || (ahead > limits.leastRoom() && rate.millisFor(ahead) > patienceMillis)) {
+            throw refuse(tooMany, nowMillis);
+        }
+        return isQuiet;
+    }
+
+    /**
+     * A read that is shed should stay away for as long as the overload has lasted. So a flood's reads are soon past retrying, while
+     * those of a burst thin out until there is room for them.
+     */
+    private TidewaterException refuse(String message, long nowMillis) {
         hasRefused = true;
-        R oldest = waiting.firstEntry().getKey();
-        remove(oldest);
-        return oldest;
+        if (!isShedding) {
+            return QueryErrors.overloaded(message);
+        }
+        node.noteShedding(nowMillis);
+        return QueryErrors.overloaded(
+                message, Math.clamp(nowMillis - calmMillis, LEAST_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS));
     }
 
-    public void remove(R read) {
-        Arrival arrival = waiting.remove(read);
-        if (arrival != null) {
-            SequencedSet<R> own = Objects.requireNonNull(byCaller.get(arrival.caller()));
-            own.remove(read);
-            if (own.isEmpty()) {
-                byCaller.remove(arrival.caller());
+    /** Takes out the oldest reads, for which there is no room since it began to shed. They are counted until they leave. */
+    private List<Runnable> shed(long nowMillis) {
+        List<Runnable> refusals = new ArrayList<>(0);
+        while (hasBacklogToShed(nowMillis) && oldest != null && oldest.whenShed != null) {
+            Consumer<TidewaterException> whenShed = oldest.whenShed;
+            unlink(oldest);
+            TidewaterException refusal = refuse(tooMany, nowMillis);
+            refusals.add(() -> whenShed.accept(refusal));
+        }
+        return refusals;
+    }
+
+    private boolean hasBacklogToShed(long nowMillis) {
+        return isShedding && size > room && isStanding(nowMillis) && oldest != null && oldest.whenShed != null;
+    }
+
+    private synchronized boolean end(Pass pass, boolean isServed) {
+        boolean wasWaiting = pass.isWaiting;
+        if (wasWaiting) {
+            unlink(pass);
+            if (isServed) {
+                served++;
+                if (size > limits.leastRoom()) {
+                    rate.noteServed(clockMillis.getAsLong());
+                }
             }
         }
+        node.giveBack(pass.bytes);
+        pass.bytes = 0;
+        return wasWaiting;
     }
 
-    public List<R> removeAll(Predicate<R> which) {
-        List<R> removed = waiting.keySet().stream().filter(which).toList();
-        removed.forEach(this::remove);
-        return removed;
+    private Pass append(Pass pass) {
+        pass.older = newest;
+        if (newest == null) {
+            oldest = pass;
+        } else {
+            newest.newer = pass;
+        }
+        newest = pass;
+        size++;
+        countsByCaller.merge(pass.caller, 1, Integer::sum);
+        return pass;
     }
 
-    /** For a read that its owner's bound has kept out. */
-    public void noteRefusal(long nowMillis) {
-        review(nowMillis);
-        hasRefused = true;
-    }
-
-    public int size() {
-        return waiting.size();
-    }
-
-    public int countOf(Object caller) {
-        SequencedSet<R> own = byCaller.get(caller);
-        return own == null ? 0 : own.size();
-    }
-
-    public boolean isEmpty() {
-        return waiting.isEmpty();
-    }
-
-    /** Whether it is empty and remembers no overload, so that its owner may forget it. A flood has gaps. */
-    public boolean isIdle(long nowMillis) {
-        review(nowMillis);
-        return waiting.isEmpty() && growingIntervals == 0;
-    }
-
-    public boolean isShedding() {
-        return growingIntervals >= GROWING_INTERVALS;
-    }
-
-    /**
-     * How long a read that it sheds should stay away, or 0 if it does not shed. That is as long as the overload has lasted. So a
-     * flood's reads are soon past retrying, while those of a burst thin out until there is room for them.
-     */
-    public long backoffMillis(long nowMillis) {
-        return isShedding() ? Math.clamp(nowMillis - calmMillis, LEAST_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS) : 0;
+    private void unlink(Pass pass) {
+        if (pass.older == null) {
+            oldest = pass.newer;
+        } else {
+            pass.older.newer = pass.newer;
+        }
+        if (pass.newer == null) {
+            newest = pass.older;
+        } else {
+            pass.newer.older = pass.older;
+        }
+        pass.older = null;
+        pass.newer = null;
+        pass.isWaiting = false;
+        countsByCaller.computeIfPresent(pass.caller, (_, own) -> own == 1 ? null : own - 1);
+        if (--size == 0) {
+            rate.forget();
+        } else if (size <= limits.leastRoom()) {
+            rate.pause();
+        }
     }
 
     private boolean isStanding(long nowMillis) {
-        return !waiting.isEmpty() && nowMillis - waiting.firstEntry().getValue().millis() >= TARGET_MILLIS;
+        return oldest != null && nowMillis - oldest.cameMillis >= TARGET_MILLIS;
     }
 
     private void review(long nowMillis) {
@@ -205,22 +264,23 @@ public final class ReadQueue<R> {
         if (elapsedMillis < INTERVAL_MILLIS) {
             return;
         }
-        boolean hasGrown = waiting.size() > FEW
-                && waiting.size() - lengthAtStart > served / GROWTH_DIVISOR
+        boolean hasGrown = size > Math.max(FEW, limits.leastRoom())
+                && size - sizeAtStart > served / GROWTH_DIVISOR
                 && isStanding(nowMillis);
-        // Nobody looks at an empty queue, so its last refusal can be long past.
-        boolean isCalm = !hasRefused || (waiting.isEmpty() && elapsedMillis >= 2 * INTERVAL_MILLIS);
-        if (isCalm && (isShedding() || !hasGrown)) {
+        // Nobody looks at a queue that no read comes to, so its last refusal can be long past.
+        boolean isCalm = !hasRefused || (size == 0 && elapsedMillis >= 2 * INTERVAL_MILLIS);
+        if (isCalm && (isShedding || !hasGrown)) {
             growingIntervals = (int) Math.max(0, growingIntervals - FORGETTING * elapsedMillis / INTERVAL_MILLIS);
             calmMillis = nowMillis;
         } else if (served == 0) {
             calmMillis = nowMillis;
-        } else if (!isShedding()) {
+        } else if (!isShedding) {
             growingIntervals++;
         }
-        room = Math.max(LEAST_ROOM, served * TARGET_MILLIS / elapsedMillis);
+        isShedding = growingIntervals >= GROWING_INTERVALS;
+        room = Math.max(limits.leastRoom(), served * TARGET_MILLIS / elapsedMillis);
         intervalMillis = nowMillis;
-        lengthAtStart = waiting.size();
+        sizeAtStart = size;
         served = 0;
         hasRefused = false;
     }

@@ -27,8 +27,10 @@ class ReadAdmissionTest {
     private Path directory;
 
     @Test
-    void aQueryIsLongByWhatItsStartTimeLeavesToRead() throws IOException {
-        try (InProcessCluster cluster = new InProcessCluster(directory, Map.of("query.long_bytes", "100KiB"));
+    void aQueryIsLongByWhatItsStartTimeLeavesToReadUnlessItHasFoundItsValuesQuickly() throws IOException {
+        Map<String, String> settings =
+                Map.of("query.long_bytes", "100KiB", "query.long_concurrency", "1", "query.short_time", "1h");
+        try (InProcessCluster cluster = new InProcessCluster(directory, settings);
                 TidewaterClient client = cluster.client().build()) {
             fill(client);
             String scan = "EXPLAIN SELECT median(wh) FROM t WHERE ";
@@ -38,6 +40,29 @@ class ReadAdmissionTest {
                     .contains("as a short query");
             InProcessCluster.eventually(
                     () -> cluster.sql(0, scan + "ts >= '2026-06-01'").toString().contains("as a short query"));
+
+            // The parameter keeps batches from taking it.
+            String panel = "SELECT median(id) + $1::BIGINT FROM t WHERE wh = 7 AND ts >= '2020-01-01'";
+            Map<String, ?> explained = Map.of("sql", "EXPLAIN " + panel, "params", List.of(1));
+            assertThat(cluster.post(0, "/v1/sql", explained).text()).contains("as a long query");
+            send(cluster, panel, 1).join().ok();
+            CompletableFuture<Answer> endless =
+                    send(cluster, "SELECT sum(i + wh) FROM t, range($1::BIGINT) r(i)", 1L << 50);
+            String running = "SELECT query_id FROM system.queries WHERE state = 'running' AND sql LIKE 'SELECT sum%'";
+            InProcessCluster.eventually(
+                    () -> !cluster.sql(1, running).get("rows").isEmpty());
+            assertThat(send(cluster, panel, 1).join().ok().get("rows").toString())
+                    .contains("8");
+            assertThat(endless).isNotDone();
+            cluster.sql(
+                    1,
+                    "CANCEL QUERY '%s'"
+                            .formatted(cluster.sql(1, running)
+                                    .get("rows")
+                                    .get(0)
+                                    .get(0)
+                                    .asText()));
+            endless.join();
         }
     }
 

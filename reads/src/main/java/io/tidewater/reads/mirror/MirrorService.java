@@ -24,8 +24,7 @@ import java.util.stream.IntStream;
  * work is done on one thread, which also has the sockets for it.
  */
 public final class MirrorService implements AutoCloseable {
-    /** Of the reads that a node coordinates. More would wait for over half a second even at its peak. */
-    public static final int MAX_OPEN_READS = 1 << 15;
+    
 
     /** A request for a copy counts as this many reads, so that the owner builds a mirror at once. */
     private static final int COPY_WEIGHT = 1_000;

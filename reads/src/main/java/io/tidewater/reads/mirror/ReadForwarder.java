@@ -1,5 +1,7 @@
 package io.tidewater.reads.mirror;
 
+import io.tidewater.scan.ReadAdmission;
+
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.reads.mirror.MirrorProtocol.Prospect;
 import io.tidewater.reads.rows.Subject;
@@ -27,7 +29,7 @@ final class ReadForwarder {
     /** Owners are probed after half of this, and left if that has no answer in the other half. */
     private static final long SILENT_MILLIS = 2_500;
 
-    private static final int MAX_PARKED = MirrorService.MAX_OPEN_READS;
+    private static final int MAX_PARKED = ReadAdmission.MAX_READS;
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** In a cluster too small for second owners the general path is cheap, and a read takes it after this much more. */

@@ -1,5 +1,6 @@
 package io.tidewater.reads.mirror;
 
+import io.tidewater.scan.ReadAdmission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -7,7 +8,7 @@ import java.util.function.Predicate;
 /** A mirror's reads. Each waits for a round that begins after it has come. The mirrors' thread owns it. */
 final class WaitingReads {
     /** Above what a node lets in, so that its own reads are refused there and do not overflow into a dearer path. */
-    private static final int MAX_WAITING = 2 * MirrorService.MAX_OPEN_READS;
+    private static final int MAX_WAITING = 2 * ReadAdmission.MAX_READS;
 
     record Read(LookupKeys wanted, LookupResult.Listener listener, long untilNanos) {}
 

@@ -138,6 +138,11 @@ public final class MirrorStatement {
         };
     }
 
+    /** Equal for the statements that one mirror answers. */
+    public Subject subject() {
+        return subject;
+    }
+
     /** Null if a value is in any doubt. It throws if the values do not fit the statement. */
     public @Nullable Bound bind(List<@Nullable Object> params, Arguments arguments, Catalog catalog) {
         EditLog edits = table.isEdited() ? catalog.edits().known(table.id()).log() : EditLog.EMPTY;

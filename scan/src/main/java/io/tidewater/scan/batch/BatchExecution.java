@@ -363,7 +363,8 @@ final class BatchExecution<S, P> {
             ErrorCode code =
                     TidewaterException.from(Objects.requireNonNull(failure)).code();
             if (code == ErrorCode.OVERLOADED) {
-                end(read -> read.refuse(0));
+                end(read ->
+                        read.answer.completeExceptionally(QueryErrors.overloaded("A node has too many reads waiting")));
             } else if (code == ErrorCode.TIMEOUT || !code.isTransient()) {
                 end(PendingRead::decline);
             } else {

@@ -4,6 +4,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.wire.Method;
+import io.tidewater.scan.ReadAdmission;
+import io.tidewater.scan.ReadQueue;
 import io.tidewater.scan.batch.ReadBatcher.Batch;
 import io.tidewater.scan.batch.ReadSource.BaseSnapshot;
 import io.tidewater.scan.cache.Caches;
@@ -44,7 +46,11 @@ public final class BatchScheduler implements AutoCloseable {
     private static final int MAX_FETCHING_READS = 2 * ReadBatcher.MAX_BATCH_SIZE;
     private static final int REMEMBERED_QUEUES = 256;
 
+    /** However slow the reads are, a batch that ends finds the next. */
+    private static final ReadQueue.Limits QUEUE_LIMITS = new ReadQueue.Limits(4, ReadAdmission.MAX_READS);
+
     private final NodeContext node;
+    private final ReadAdmission admission;
     private final Cluster cluster;
     private final EventExecutor loop;
     private final BatchExecution.Dependencies dependencies;
@@ -58,7 +64,8 @@ public final class BatchScheduler implements AutoCloseable {
     private boolean starting;
 
     /** @param cuts is asked only once the node serves reads, and must not block then */
-    public BatchScheduler(NodeContext node, Cluster cluster, Supplier<Cuts> cuts) {
+    public BatchScheduler(NodeContext node, Cluster cluster, Supplier<Cuts> cuts, ReadAdmission admission) {
+        this.admission = admission;
         this.node = node;
         this.cluster = cluster;
         this.loop = node.peers().loopOf(Method.Lane.TRIPS);
@@ -77,19 +84,28 @@ public final class BatchScheduler implements AutoCloseable {
                                 "Further rounds that batched reads needed, for a late node or a missing file"));
     }
 
+    /** The same for all reads that the nodes do on the same threads, whatever their shapes. */
+    public <S> ReadQueue queueFor(ReadRequest<S, ?> request) {
+        return admission.queue(
+                List.of(
+                        request.source(),
+                        request.open().tableId(),
+                        request.source().scans(request.shape())),
+                "reads of this table",
+                QUEUE_LIMITS);
+    }
+
     /**
      * Reads at a cut with all that was replicated before this call. The result is empty if the read is to be run by itself. It fails
-     * with OVERLOADED, or with UNAVAILABLE if this node is cut off. Any thread may call, and what follows must be short.
+     * with OVERLOADED, which it may also throw, or with UNAVAILABLE if this node is cut off. Any thread may call, and what follows must be short.
      */
-    public CompletableFuture<Optional<ReadResult>> submit(ReadRequest<?, ?> request, Object caller, int timeoutMillis) {
-        PendingRead<?, ?> read = new PendingRead<>(request, caller, timeoutMillis);
+    public CompletableFuture<Optional<ReadResult>> submit(
+            ReadRequest<?, ?> request, ReadQueue queue, Object caller, int timeoutMillis) {
+        PendingRead<?, ?> read = new PendingRead<>(request, queue, caller, timeoutMillis);
         Object queueKey = request.queueKey();
         long tableId = request.open().tableId();
         loop.execute(() -> {
-            batchers.computeIfAbsent(
-                            tableId,
-                            _ -> new ReadBatcher<>(node.bytesFor(MemoryShare.WAITING_READS), batchers.values()))
-                    .add(queueKey, read, Deadline.nowMillis());
+            batchers.computeIfAbsent(tableId, _ -> new ReadBatcher<>()).add(queueKey, read, Deadline.nowMillis());
             startBatches(tableId);
         });
         return read.answer;
@@ -110,7 +126,7 @@ public final class BatchScheduler implements AutoCloseable {
         for (Batch<PendingRead<?, ?>> next; (next = batcher.next(limits, Deadline.nowMillis())) != null; ) {
             Batch<PendingRead<?, ?>> batch = next;
             start(batch.reads.getFirst().request, batch).thenRun(() -> {
-                batcher.ended(batch, Deadline.nowMillis());
+                batcher.ended(batch);
                 startBatches(tableId);
             });
         }

@@ -1,7 +1,8 @@
 package io.tidewater.scan.batch;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.scan.ReadAdmission;
+import io.tidewater.scan.ReadQueue;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -10,9 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A read from its arrival to its answer. */
 final class PendingRead<S, P> implements ReadBatcher.Read {
-    /** About what a read holds with its request, and what each of its values adds. */
-    private static final int HEAP_BYTES = 2 << 10;
-
+    /** What each of a read's values adds to its memory. */
     private static final int VALUE_BYTES = 128;
 
     final ReadRequest<S, P> request;
@@ -22,20 +21,23 @@ final class PendingRead<S, P> implements ReadBatcher.Read {
 
     private final Object caller;
     private final long untilMillis;
-    private final long heapBytes;
+    private final ReadQueue queue;
+    private final ReadQueue.Pass pass;
 
-    PendingRead(ReadRequest<S, P> request, Object caller, int timeoutMillis) {
+    /** It throws if the queue refuses it. */
+    PendingRead(ReadRequest<S, P> request, ReadQueue queue, Object caller, int timeoutMillis) {
+        this.queue = queue;
         this.caller = caller;
         this.request = request;
         // The other half is kept for running it by itself.
         untilMillis = Deadline.nowMillis() + timeoutMillis / 2;
-        long bytes = HEAP_BYTES + 4L * request.parameters().text().length();
+        long bytes = ReadAdmission.READ_BYTES + 4L * request.parameters().text().length();
         for (ColumnFilter filter : request.parameters().filters()) {
             for (Object value : filter.anyOf()) {
                 bytes += VALUE_BYTES + (value instanceof String text ? 4L * text.length() : 0);
             }
         }
-        heapBytes = bytes;
+        pass = queue.enter(caller, bytes, timeoutMillis / 2, answer::completeExceptionally);
     }
 
     @Override
@@ -54,12 +56,28 @@ final class PendingRead<S, P> implements ReadBatcher.Read {
     }
 
     @Override
-    public long heapBytes() {
-        return heapBytes;
+    public boolean isOverloaded() {
+        return queue.isShedding();
+    }
+
+    @Override
+    public boolean isShed() {
+        return answer.isDone();
+    }
+
+    @Override
+    public boolean begin() {
+        return pass.serve();
+    }
+
+    @Override
+    public void drop() {
+        pass.leave();
     }
 
     @Override
     public void decline() {
+        pass.leave();
         answer.complete(Optional.empty());
     }
 
@@ -70,7 +88,7 @@ final class PendingRead<S, P> implements ReadBatcher.Read {
 
     /** Running it by itself would cost the cluster more, so a read for which batches have no room fails. */
     @Override
-    public void refuse(long backoffMillis) {
-        answer.completeExceptionally(QueryErrors.overloaded("Too many reads of this table are waiting", backoffMillis));
+    public void refuse() {
+        answer.completeExceptionally(pass.expire());
     }
 }

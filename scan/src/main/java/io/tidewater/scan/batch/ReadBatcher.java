@@ -1,10 +1,8 @@
 package io.tidewater.scan.batch;
 
 import io.tidewater.scan.ReadQueue;
+import io.tidewater.scan.Turns;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,13 +33,23 @@ final class ReadBatcher<R extends ReadBatcher.Read> {
         /** After this, the read is no longer worth starting. */
         long untilMillis();
 
-        long heapBytes();
+        /** Whether its {@link ReadQueue} sheds. */
+        boolean isOverloaded();
+
+        /** Whether that has refused it meanwhile. */
+        boolean isShed();
+
+        /** Tells that queue that its turn has come. False if it has been shed. */
+        boolean begin();
+
+        /** For one that has been shed, and is no longer held. */
+        void drop();
 
         /** Has it run by itself. */
         void decline();
 
-        /** Fails it with OVERLOADED, and asks that it stay away for at least so long. */
-        void refuse(long backoffMillis);
+        /** Fails it with OVERLOADED, since its time has run out. */
+        void refuse();
     }
 
     /** How many batches may run at once, for one queue and for all. */
@@ -61,81 +69,46 @@ final class ReadBatcher<R extends ReadBatcher.Read> {
     }
 
     private static final class Queue<R> {
-        final ReadQueue<R> waiting;
+        final Turns<R> waiting = new Turns<>();
         int running;
 
         /** Whether different reads share its batches. Those that cannot are large, and more at once would only slow each. */
         boolean isShared;
 
-        Queue(long nowMillis) {
-            waiting = new ReadQueue<>(nowMillis);
-        }
+        /** As the last read that came said. */
+        boolean isOverloaded;
 
         boolean mayStart(Limits limits) {
             boolean hasBacklog = isShared && waiting.size() >= MAX_BATCH_SIZE;
             return running < limits.ofQueue() * (hasBacklog ? BACKLOG_FACTOR : 1);
         }
 
-        void refuse(Read read, long nowMillis) {
-            read.refuse(waiting.backoffMillis(nowMillis));
-        }
-
-        boolean isIdle(long nowMillis) {
-            return running == 0 && waiting.isIdle(nowMillis);
+        boolean isIdle() {
+            return running == 0 && waiting.isEmpty();
         }
     }
-
-    private final long maxBytes;
-    private final Collection<ReadBatcher<R>> all;
 
     /** The one that has gone longest without a batch comes first. */
     private final SequencedMap<Object, Queue<R>> queues = new LinkedHashMap<>();
 
     private final List<Batch<R>> running = new ArrayList<>();
-    private long waitingBytes;
-
-    /** @param maxBytes for the reads that wait in all of a node's batchers, of which this is one */
-    ReadBatcher(long maxBytes, Collection<ReadBatcher<R>> all) {
-        this.all = all;
-        this.maxBytes = maxBytes;
-    }
 
     void add(Object queueKey, R read, long nowMillis) {
-        Queue<R> queue = queues.computeIfAbsent(queueKey, _ -> new Queue<>(nowMillis));
-        if (queue.waiting.admits(read.caller(), nowMillis)) {
-            queue.waiting.add(read, read.caller(), nowMillis);
-            waitingBytes += read.heapBytes();
-        } else {
-            queue.refuse(read, nowMillis);
-        }
-        while (allWaitingBytes() > maxBytes) {
-            Collections.max(all, Comparator.comparingLong(some -> some.waitingBytes))
-                    .refuseOne(nowMillis);
-        }
-    }
-
-    private long allWaitingBytes() {
-        long bytes = 0;
-        for (ReadBatcher<R> batcher : all) {
-            bytes += batcher.waitingBytes;
-        }
-        return bytes;
-    }
-
-    private void refuseOne(long nowMillis) {
-        Queue<R> longest = Collections.max(queues.values(), Comparator.comparingInt(some -> some.waiting.size()));
-        longest.refuse(dequeued(longest.waiting.removeOldest()), nowMillis);
+        Queue<R> queue = queues.computeIfAbsent(queueKey, _ -> new Queue<>());
+        queue.waiting.add(read, read.caller(), nowMillis);
+        queue.isOverloaded = read.isOverloaded();
     }
 
     /** Null if no batch may start now. Each that does must be {@link #ended}. */
     @Nullable
     Batch<R> next(Limits limits, long nowMillis) {
-        if (waitingBytes == 0 || running.size() >= limits.ofTable()) {
+        if (running.size() >= limits.ofTable()) {
             return null;
         }
         for (Map.Entry<Object, Queue<R>> entry : queues.entrySet()) {
             Queue<R> queue = entry.getValue();
-            List<R> reads = queue.mayStart(limits) ? take(queue, limits, nowMillis) : List.of();
+            List<R> reads =
+                    !queue.waiting.isEmpty() && queue.mayStart(limits) ? take(queue, limits, nowMillis) : List.of();
             if (!reads.isEmpty()) {
                 Batch<R> batch = new Batch<>(entry.getKey(), reads);
                 queue.isShared = reads.getFirst().exclusiveKey() == null;
@@ -153,17 +126,20 @@ final class ReadBatcher<R extends ReadBatcher.Read> {
         int count = Math.min(MAX_BATCH_SIZE, Math.ceilDiv(queue.waiting.size(), limits.ofQueue()));
         List<R> reads = new ArrayList<>(count);
         while (reads.size() < count && !queue.waiting.isEmpty()) {
-            R next = dequeued(queue.waiting.take(nowMillis));
+            R next = queue.waiting.take(queue.isOverloaded, nowMillis);
             if (nowMillis > next.untilMillis()) {
-                giveUp(queue, next, nowMillis);
+                giveUp(next);
+                continue;
+            }
+            if (!next.begin()) {
                 continue;
             }
             reads.add(next);
             Object key = next.exclusiveKey();
             if (key != null) {
-                queue.waiting
-                        .takeAll(other -> key.equals(other.exclusiveKey()))
-                        .forEach(other -> reads.add(dequeued(other)));
+                queue.waiting.removeAll(other -> key.equals(other.exclusiveKey())).stream()
+                        .filter(Read::begin)
+                        .forEach(reads::add);
                 break;
             }
         }
@@ -171,24 +147,23 @@ final class ReadBatcher<R extends ReadBatcher.Read> {
     }
 
     /** Frees a batch's place. */
-    void ended(Batch<R> batch, long nowMillis) {
+    void ended(Batch<R> batch) {
         Queue<R> queue = Objects.requireNonNull(queues.get(batch.queueKey));
         queue.running--;
         running.remove(batch);
-        if (queue.isIdle(nowMillis)) {
+        if (queue.isIdle()) {
             queues.remove(batch.queueKey);
         }
     }
 
-    /** Gives up the reads whose time has run out, and the backlog of a queue that has begun to shed. */
+    /** Gives up the reads whose time has run out, and those that have been shed. */
     void expire(long nowMillis) {
         for (Queue<R> queue : queues.values()) {
-            queue.waiting.shed(nowMillis).forEach(read -> queue.refuse(dequeued(read), nowMillis));
             queue.waiting
-                    .removeAll(read -> nowMillis > read.untilMillis())
-                    .forEach(read -> giveUp(queue, dequeued(read), nowMillis));
+                    .removeAll(read -> read.isShed() || nowMillis > read.untilMillis())
+                    .forEach(this::giveUp);
         }
-        queues.values().removeIf(queue -> queue.isIdle(nowMillis));
+        queues.values().removeIf(Queue::isIdle);
     }
 
     boolean isIdle() {
@@ -196,17 +171,13 @@ final class ReadBatcher<R extends ReadBatcher.Read> {
     }
 
     /** A missing leader is no overload. By itself the read waits for the rest of its time, and then names the partition. */
-    private void giveUp(Queue<R> queue, R read, long nowMillis) {
-        if (running.stream().anyMatch(batch -> batch.lacksLeader)) {
+    private void giveUp(R read) {
+        if (read.isShed()) {
+            read.drop();
+        } else if (running.stream().anyMatch(batch -> batch.lacksLeader)) {
             read.decline();
         } else {
-            queue.waiting.noteRefusal(nowMillis);
-            queue.refuse(read, nowMillis);
+            read.refuse();
         }
-    }
-
-    private R dequeued(R read) {
-        waitingBytes -= read.heapBytes();
-        return read;
     }
 }

@@ -15,12 +15,12 @@ import org.junit.jupiter.api.Test;
 class ReadBatcherTest {
     private static final ReadBatcher.Limits LIMITS = new ReadBatcher.Limits(2, 3);
     private static final long NEVER = Long.MAX_VALUE;
-    private static final int MAX_WAITING = 2_048;
 
     private final List<Integer> refused = new ArrayList<>();
     private final List<Integer> declined = new ArrayList<>();
-    private final List<ReadBatcher<Read>> batchers = new ArrayList<>();
-    private final ReadBatcher<Read> batcher = newBatcher();
+    private final List<Integer> shed = new ArrayList<>();
+    private final List<Integer> dropped = new ArrayList<>();
+    private final ReadBatcher<Read> batcher = new ReadBatcher<>();
 
     private final class Read implements ReadBatcher.Read {
         final int number;
@@ -51,8 +51,23 @@ class ReadBatcherTest {
         }
 
         @Override
-        public long heapBytes() {
-            return 1_000;
+        public boolean isOverloaded() {
+            return false;
+        }
+
+        @Override
+        public boolean isShed() {
+            return shed.contains(number);
+        }
+
+        @Override
+        public boolean begin() {
+            return !isShed();
+        }
+
+        @Override
+        public void drop() {
+            dropped.add(number);
         }
 
         @Override
@@ -61,7 +76,7 @@ class ReadBatcherTest {
         }
 
         @Override
-        public void refuse(long backoffMillis) {
+        public void refuse() {
             refused.add(number);
         }
     }
@@ -75,7 +90,7 @@ class ReadBatcherTest {
         assertThat(numbers(start("b", 8, 0))).containsExactly(8);
         assertThat(start("c", 9, 0)).isNull();
 
-        batcher.ended(first, 0);
+        batcher.ended(first);
         assertThat(numbers(batcher.next(LIMITS, 0))).containsExactly(2, 3, 4);
         assertThat(refused).isEmpty();
     }
@@ -101,20 +116,13 @@ class ReadBatcherTest {
     }
 
     @Test
-    void aFullQueueRefusesTheOldestReadOfTheLongestLine() {
-        add("rare", -1, 0);
-        IntStream.range(0, MAX_WAITING + 1).forEach(read -> add("flood", read, 0));
-
-        assertThat(refused).containsExactly(0, 1);
-    }
-
-    @Test
-    void allTablesShareTheRoomAndTheFloodedOneGivesWay() {
-        IntStream.range(0, MAX_WAITING).forEach(read -> add("flood", read, 0));
-
-        newBatcher().add("quiet", new Read(-1, null, Long.MAX_VALUE), 0);
-
-        assertThat(refused).containsExactly(0);
+    void aReadThatHasBeenShedNeverStartsAndIsNotKept() {
+        IntStream.range(0, 6).forEach(read -> add("a", read, 0));
+        shed.addAll(List.of(0, 5));
+        assertThat(numbers(batcher.next(LIMITS, 0))).containsExactly(1, 2, 3);
+        batcher.expire(0);
+        assertThat(dropped).containsExactly(5);
+        assertThat(refused).isEmpty();
     }
 
     @Test
@@ -134,7 +142,7 @@ class ReadBatcherTest {
         List<Integer> answered = new ArrayList<>();
         while (!running.isEmpty()) {
             answered.addAll(numbers(running.getFirst()));
-            batcher.ended(running.removeFirst(), nowMillis);
+            batcher.ended(running.removeFirst());
             Optional.ofNullable(batcher.next(LIMITS, nowMillis)).ifPresent(running::add);
         }
         assertThat(answered).hasSize(110).doesNotHaveDuplicates();
@@ -165,10 +173,5 @@ class ReadBatcherTest {
 
     private static List<Integer> numbers(ReadBatcher.Batch<Read> batch) {
         return batch.reads.stream().map(read -> read.number).toList();
-    }
-
-    private ReadBatcher<Read> newBatcher() {
-        batchers.add(new ReadBatcher<>(MAX_WAITING * 1_000, batchers));
-        return batchers.getLast();
     }
 }

@@ -42,7 +42,8 @@ public enum MemoryShare {
     /** The producers' states in seals that wait for their commit. */
     WAITING_SEALS(512, Place.POOL),
     READS_AT_TOKEN_CHECKS(1024, Place.POOL),
-    READS_AT_MIRRORS(512, Place.POOL),
+    /** Those for which {@link #WAITING_READS} has no room. */
+    CROWDS_OF_READS(512, Place.POOL),
     QUESTIONS_AT_HUB(1024, Place.POOL),
     /** New entries, for nodes that are copying a mirror. */
     MIRROR_COPIES(1024, Place.POOL),
@@ -53,7 +54,7 @@ public enum MemoryShare {
     DEAD_ROWS_OF_SCANS(128, Place.POOL),
     /** A quarter of a third. See {@link RequestMemory}. */
     SMALL_REQUESTS(128, Place.HEAP),
-    /** Those that wait for batches. */
+    /** Those that wait for a mirror, a batch or a place. */
     WAITING_READS(128, Place.HEAP),
     HOT_KEYS(64, Place.HEAP),
     MIRRORS(16, Place.HEAP),

@@ -57,8 +57,12 @@ public sealed interface Read {
 
         /** Whether it gives the rows that have given values in some column, from a start time on. Those are usually few. */
         public boolean picksRecentRows() {
-            return fragment == null
-                    && Conditions.hasStartTime(conditions, table)
+            return fragment == null && namesRecentValues();
+        }
+
+        /** The same, whatever it makes of those rows. */
+        public boolean namesRecentValues() {
+            return Conditions.hasStartTime(conditions, table)
                     && conditions.stream().anyMatch(condition -> condition.kind() == Conditions.Kind.ONE_OF);
         }
 

@@ -8,6 +8,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.scan.ReadQueue;
 import io.tidewater.scan.batch.BatchScheduler;
 import io.tidewater.scan.batch.ReadRequest;
 import io.tidewater.scan.batch.ReadResult;
@@ -104,6 +105,9 @@ public final class BatchedReads implements ShortReadPath {
         private final AtomicInteger declinedInARow = new AtomicInteger();
         private final AtomicInteger open = new AtomicInteger();
         private final AtomicInteger toSkip = new AtomicInteger();
+        /** Null until a read has come. */
+        private volatile @Nullable ReadQueue queue;
+
         private volatile long answeredMillis = Deadline.nowMillis();
 
         Statement(TableDefinition table, Plan plan, boolean hasDates) {
@@ -132,16 +136,28 @@ public final class BatchedReads implements ShortReadPath {
                 return null;
             }
             long beganMillis = Deadline.nowMillis();
+            ReadQueue own = queue;
+            if (own == null) {
+                own = scheduler.queueFor(request.read());
+                queue = own;
+            }
+            CompletableFuture<Optional<ReadResult>> rows = scheduler.submit(request.read(), own, caller, timeoutMillis);
             open.incrementAndGet();
-            return scheduler
-                    .submit(request.read(), caller, timeoutMillis)
-                    .whenComplete((_, _) -> open.decrementAndGet())
+            return rows.whenComplete((_, _) -> open.decrementAndGet())
                     .thenCompose(found -> found.map(result -> finish(result, request, steps, arguments, timeoutMillis))
                             .orElse(DECLINED))
                     .thenApply(answer -> {
                         adjustSkipping(answer.isPresent(), beganMillis);
                         return answer;
                     });
+        }
+
+        @Override
+        public void checkRoom(Object caller, int timeoutMillis) {
+            ReadQueue own = queue;
+            if (own != null && own.isShedding()) {
+                own.check(caller, timeoutMillis / 2);
+            }
         }
 
         private @Nullable Batched requestOf(Pruning pruning, ReadRequests requests) {

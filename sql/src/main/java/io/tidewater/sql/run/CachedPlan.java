@@ -30,8 +30,8 @@ public final class CachedPlan {
     /** What the router's paths have made of it. Two threads may both set it, to no harm. */
     volatile @Nullable List<ShortReadRouter.Route> routes;
 
-    /** Null unless the statement is flooding this node. Two threads may both set it, to no harm. */
-    volatile @Nullable FloodGate floodGate;
+    /** The route that last answered or refused it. */
+    volatile ShortReadRouter.@Nullable Route usualRoute;
 
     CachedPlan(
             TableDefinition table,

@@ -12,6 +12,7 @@ import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.QueryWait;
+import io.tidewater.scan.ReadAdmission;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.spi.cluster.Cluster;
@@ -338,6 +339,11 @@ public final class Coordinator implements SqlService, AutoCloseable {
     public void close() {
         selects.planCache().close();
         log.close();
+    }
+
+    /** All ways of answering reads on this node share it. */
+    public ReadAdmission readAdmission() {
+        return selects.admission().reads();
     }
 
     QueryLog log() {

@@ -6,6 +6,8 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.scan.QueryWait;
+import io.tidewater.scan.ReadAdmission;
+import io.tidewater.scan.ReadQueue;
 import io.tidewater.scan.batch.BatchScheduler;
 import io.tidewater.scan.cache.Caches;
 import io.tidewater.scan.cache.Droppable;
@@ -30,9 +32,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes queries wait their turn on this coordinator, as {@link QueryLanes} decides. A query's cost is known only once it has a cut and a
+ * Makes queries wait their turn on this coordinator, as {@link QueryLanes} decides, unless a {@link ReadQueue} refuses them. A query's cost is known only once it has a cut and a
  * plan, which are much of a short one's work. So a statement that was short last time takes its turn before all that, and holds no
- * thread while it waits. Any thread may call.
+ * thread while it waits. One that was long is refused before all that, if it would be afterwards. Any thread may call.
  */
 final class QueryAdmission {
     private static final Setting<Integer> SHORT_PLACES = Setting.count(
@@ -55,6 +57,7 @@ final class QueryAdmission {
     /** Places also come free by overstaying, which no event announces. */
     private static final long RECHECK_MILLIS = 100;
 
+    private static final int LEAST_SHORT_ROOM = 4;
     private static final int MAX_SHAPES = 4_096;
     private static final int MAX_SHAPE_CHARS = 8 << 10;
 
@@ -66,6 +69,14 @@ final class QueryAdmission {
         /** Set once the query has been planned. Until then it may only be waiting, and is not ended for overstaying. */
         volatile @Nullable RunningQuery running;
 
+        final ReadQueue.Pass pass;
+
+        /** It throws if the queue refuses it. */
+        Ticket(ReadQueue queue, Object caller, QueryRequest request, long patienceMillis) {
+            long bytes = ReadAdmission.READ_BYTES + 2L * Math.min(request.sql().length(), MAX_SHAPE_CHARS);
+            pass = queue.enter(caller, bytes, patienceMillis, admitted::completeExceptionally);
+        }
+
         boolean isOf(Object connection) {
             RunningQuery query = running;
             return query != null
@@ -75,13 +86,22 @@ final class QueryAdmission {
         }
     }
 
-    /** By a statement's text without its literals, the tables that it read if it was short. */
-    private final Droppable<Cache<String, List<Long>>> shortShapes = new Droppable<>(() -> Caches.ofCount(MAX_SHAPES));
+    /** What a statement read when it last ran, and in which lane. */
+    private record LastRun(List<Long> tableIds, boolean wasLong) {}
+
+    /** By a statement's text without its literals, like the next. */
+    private final Droppable<Cache<String, Boolean>> wereQuick = new Droppable<>(() -> Caches.ofCount(MAX_SHAPES));
+
+    private final Droppable<Cache<String, LastRun>> lastRuns = new Droppable<>(() -> Caches.ofCount(MAX_SHAPES));
 
     /** Of the queries that have taken their turn and are still being planned. */
     private final Map<RunningQuery, Ticket> early = new ConcurrentHashMap<>();
 
     private final ScanCosts costs;
+    private final ReadAdmission reads;
+    private final ReadQueue shortQueue;
+    private final ReadQueue longQueue;
+    private final long quickMicros;
     private final QueryLanes<Ticket> lanes;
     private final LongAdder refusals;
     private final Task recheck;
@@ -90,13 +110,18 @@ final class QueryAdmission {
         costs = new ScanCosts(node.settings(), cluster);
         int shortPlaces = node.settings().get(SHORT_PLACES);
         int longPlaces = node.settings().get(LONG_PLACES);
+        int queueLength = Math.max(1, node.settings().get(QUEUE_LENGTH));
         QueryLanes.Limits limits = new QueryLanes.Limits(
                 shortPlaces == 0 ? Math.clamp(node.cores() * 4L, 16, 64) : shortPlaces,
                 longPlaces == 0 ? Math.clamp(node.cores() / 2, 2, 8) : longPlaces,
-                Math.max(1, node.settings().get(QUEUE_LENGTH)),
+                queueLength,
                 node.settings().get(SHORT_MILLIS),
                 true);
         lanes = new QueryLanes<>(limits);
+        quickMicros = limits.shortMillis() * 1_000 / 2;
+        reads = new ReadAdmission(node);
+        shortQueue = reads.queue("short", "short queries", new ReadQueue.Limits(LEAST_SHORT_ROOM, queueLength));
+        longQueue = reads.queue("long", "long queries", new ReadQueue.Limits(limits.longPlaces(), queueLength));
         if (shortPlaces == 0) {
             cluster.subscribe(
                     state -> resize(limits.sharedBy(BatchScheduler.coordinatorsBeside(node.nodeId(), state))));
@@ -113,6 +138,28 @@ final class QueryAdmission {
         return costs;
     }
 
+    ReadAdmission reads() {
+        return reads;
+    }
+
+    /** Whether the statement's last {@linkplain #time timed} run took under half of a short query's time. */
+    boolean wasQuick(QueryRequest request) {
+        String shape = shapeOf(request);
+        return shape != null && Boolean.TRUE.equals(wereQuick.get().getIfPresent(shape));
+    }
+
+    /** For a query that has just got its turn, and may read far less than its files' sizes say. */
+    void time(RunningQuery query) {
+        String shape = shapeOf(query.request());
+        if (shape != null) {
+            query.hold(
+                    query.elapsedMicros(),
+                    began -> wereQuick
+                            .get()
+                            .put(shape, query.failure() == null && query.elapsedMicros() - began < quickMicros));
+        }
+    }
+
     /**
      * Begins a statement, and completes when it may be planned. It never blocks, and what follows must be short.
      *
@@ -120,14 +167,21 @@ final class QueryAdmission {
      */
     CompletableFuture<RunningQuery> enter(QueryRequest request, Access access, Supplier<RunningQuery> begin) {
         String shape = shapeOf(request);
-        List<Long> tableIds = shape == null ? null : shortShapes.get().getIfPresent(shape);
-        if (tableIds == null) {
-            return CompletableFuture.completedFuture(begin.get());
+        LastRun last = shape == null ? null : lastRuns.get().getIfPresent(shape);
+        Ticket ticket = null;
+        try {
+            if (last != null && !last.wasLong()) {
+                ticket = addShort(last.tableIds(), request, access, request.timeoutMillis());
+            } else if (last != null && !wasQuick(request)) {
+                longQueue.check(access.principal(), request.timeoutMillis());
+            }
+        } catch (TidewaterException refusal) {
+            return CompletableFuture.failedFuture(counted(refusal));
         }
-        Ticket ticket = new Ticket();
-        if (!offerShort(ticket, tableIds, access)) {
-            return CompletableFuture.failedFuture(refusal("Too many short queries are waiting on this node"));
-        }
+        return ticket == null ? CompletableFuture.completedFuture(begin.get()) : enterEarly(ticket, begin);
+    }
+
+    private CompletableFuture<RunningQuery> enterEarly(Ticket ticket, Supplier<RunningQuery> begin) {
         RunningQuery query;
         try {
             query = begin.get();
@@ -166,15 +220,12 @@ final class QueryAdmission {
             query.hold(query.access().quota().takePlace(), Runnable::run);
         }
         Ticket held = early.remove(query);
-        Ticket ticket = held == null || isLong ? new Ticket() : held;
+        if (held != null && isLong) {
+            leave(held);
+        }
+        Ticket ticket = held == null || isLong ? add(query, tableIds, isLong) : held;
         ticket.running = query;
         if (!ticket.equals(held)) {
-            if (held != null) {
-                leave(held);
-            }
-            if (!(isLong ? offerLong(ticket, query.access()) : offerShort(ticket, tableIds, query.access()))) {
-                throw refusal("Too many %s queries are waiting on this node".formatted(isLong ? "long" : "short"));
-            }
             query.hold(ticket, this::leave);
             Deadline.awaitWithoutLimit(awaitTurn(query, ticket, isLong));
         }
@@ -200,10 +251,10 @@ final class QueryAdmission {
         if (shape == null || !(CommandParser.parse(request.sql()) instanceof ParsedCommand.Select)) {
             return;
         }
-        if (isLong || tableIds.isEmpty()) {
-            shortShapes.get().invalidate(shape);
+        if (tableIds.isEmpty()) {
+            lastRuns.get().invalidate(shape);
         } else {
-            shortShapes.get().put(shape, tableIds);
+            lastRuns.get().put(shape, new LastRun(tableIds, isLong));
         }
     }
 
@@ -212,20 +263,16 @@ final class QueryAdmission {
         decide();
         if (!ticket.admitted.isDone()) {
             recheck.wakeAfter(RECHECK_MILLIS);
-            // With less time than this, a short query would probably keep all nodes busy and still fail.
-            int leftMillis = query.deadline().remainingMillis();
+
             ticket.admitted.completeOnTimeout(
-                    false, isLong ? leftMillis : leftMillis - leftMillis / 4, TimeUnit.MILLISECONDS);
+                    false, patienceMillis(query.deadline().remainingMillis(), isLong), TimeUnit.MILLISECONDS);
         }
         return ticket.admitted.handle((isAdmitted, shed) -> {
             if (shed == null && isAdmitted) {
                 return null;
             }
             if (query.failure() == null) {
-                query.end(
-                        shed == null
-                                ? refusal("The query's time ran out while it waited for others to end")
-                                : TidewaterException.from(shed));
+                query.end(counted(shed == null ? ticket.pass.expire() : TidewaterException.from(shed)));
             }
             throw query.reasonOr(RunningQuery.cancelled());
         });
@@ -235,18 +282,50 @@ final class QueryAdmission {
         lanes.resize(limits);
     }
 
-    private synchronized boolean offerShort(Ticket ticket, List<Long> tableIds, Access access) {
-        return lanes.offerShort(ticket, List.of(tableIds, access.principal()), access.caller(), Deadline.nowMillis());
+    /** With less than a quarter of its time, a short query would probably keep all nodes busy and still fail. */
+    private static int patienceMillis(int leftMillis, boolean isLong) {
+        return isLong ? leftMillis : leftMillis - leftMillis / 4;
     }
 
-    private synchronized boolean offerLong(Ticket ticket, Access access) {
-        Object connection = access.connection();
+    private Ticket add(RunningQuery query, List<Long> tableIds, boolean isLong) {
+        int leftMillis = query.deadline().remainingMillis();
+        if (isLong) {
+            requireLongPlace(query.access().connection());
+        }
+        try {
+            return isLong
+                    ? addLong(query, leftMillis)
+                    : addShort(tableIds, query.request(), query.access(), leftMillis);
+        } catch (TidewaterException refusal) {
+            throw counted(refusal);
+        }
+    }
+
+    /** A caller has a share for each set of tables, so that trouble with one is not felt by its other reads. */
+    private Ticket addShort(List<Long> tableIds, QueryRequest request, Access access, int leftMillis) {
+        Ticket ticket =
+                new Ticket(shortQueue, List.of(tableIds, access.caller()), request, patienceMillis(leftMillis, false));
+        synchronized (this) {
+            lanes.addShort(ticket, List.of(tableIds, access.principal()), access.caller(), Deadline.nowMillis());
+        }
+        return ticket;
+    }
+
+    private Ticket addLong(RunningQuery query, int leftMillis) {
+        Ticket ticket = new Ticket(longQueue, query.access().principal(), query.request(), leftMillis);
+        ticket.running = query;
+        synchronized (this) {
+            lanes.addLong(ticket, query.access().principal());
+        }
+        return ticket;
+    }
+
+    private synchronized void requireLongPlace(@Nullable Object connection) {
         if (connection != null && lanes.areLongPlacesHeldBy(other -> other.isOf(connection))) {
             throw new TidewaterException(
                     ErrorCode.TOO_LARGE,
                     "This connection's open cursors hold all places for long queries. Close one, or raise query.long_concurrency");
         }
-        return lanes.offerLong(ticket, access.principal());
     }
 
     private synchronized int waitingCount() {
@@ -257,6 +336,7 @@ final class QueryAdmission {
         synchronized (this) {
             lanes.remove(ticket, Deadline.nowMillis());
         }
+        ticket.pass.leave();
         ticket.admitted.complete(false);
         decide();
     }
@@ -264,11 +344,13 @@ final class QueryAdmission {
     private void decide() {
         QueryLanes.Decisions<Ticket> decisions;
         synchronized (this) {
-            decisions = lanes.decide(Deadline.nowMillis());
+            decisions = lanes.decide(shortQueue.isShedding(), Deadline.nowMillis());
         }
-        decisions.started().forEach(ticket -> ticket.admitted.complete(true));
-        for (Ticket ticket : decisions.shed()) {
-            ticket.admitted.completeExceptionally(refusal("Too many short queries are waiting on this node"));
+        for (Ticket ticket : decisions.started()) {
+            // One that has been shed meanwhile is failing, and then gives up its place.
+            if (ticket.pass.serve()) {
+                ticket.admitted.complete(true);
+            }
         }
         for (Ticket ticket : decisions.evicted()) {
             RunningQuery query = ticket.running;
@@ -276,14 +358,14 @@ final class QueryAdmission {
                 early.values().remove(ticket);
             } else {
                 // Ending it may wait for DuckDB, and this may be a network thread.
-                Thread.startVirtualThread(
-                        () -> query.end(refusal("The query ran long while this node was full of others that did")));
+                Thread.startVirtualThread(() -> query.end(counted(
+                        QueryErrors.overloaded("The query ran long while this node was full of others that did"))));
             }
         }
     }
 
-    private TidewaterException refusal(String message) {
+    private TidewaterException counted(TidewaterException refusal) {
         refusals.increment();
-        return QueryErrors.overloaded(message);
+        return refusal;
     }
 }

@@ -1,6 +1,7 @@
 package io.tidewater.sql.run;
 
 import io.tidewater.scan.ReadQueue;
+import io.tidewater.scan.Turns;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,7 +20,7 @@ import java.util.function.Predicate;
  * soon as another needs it, and runs on among a bounded few. Tables share the short places evenly, and each has a few
  * in reserve, so trouble with one is not felt by the others. Callers share the long places in the same way.
  *
- * <p>It reads no clock and takes no lock.
+ * <p>It refuses none, which is the {@link ReadQueue}s' job. It reads no clock and takes no lock.
  */
 final class QueryLanes<Q> {
     private static final int RESERVE_DIVISOR = 4;
@@ -27,11 +28,11 @@ final class QueryLanes<Q> {
     /**
      * The lanes' sizes.
      *
-     * @param queueLength for each lane
+     * @param maxFetching how many short queries may wait for the store without a place
      * @param shortMillis how long a query may hold a short place that another is waiting for
      * @param evicts whether one that overstays among too many others is ended
      */
-    record Limits(int shortPlaces, int longPlaces, int queueLength, long shortMillis, boolean evicts) {
+    record Limits(int shortPlaces, int longPlaces, int maxFetching, long shortMillis, boolean evicts) {
         private static final int SMALL_CLUSTER_NODES = 24;
         private static final int MAX_SLOWNESS = 5;
 
@@ -44,7 +45,7 @@ final class QueryLanes<Q> {
             return new Limits(
                     Math.max(Math.min(2, shortPlaces), shortPlaces * SMALL_CLUSTER_NODES / nodes),
                     longPlaces,
-                    queueLength,
+                    maxFetching,
                     Math.min(shortMillis * nodes / SMALL_CLUSTER_NODES, shortMillis * MAX_SLOWNESS),
                     evicts && nodeCount <= SMALL_CLUSTER_NODES);
         }
@@ -54,18 +55,16 @@ final class QueryLanes<Q> {
      * What becomes of some queries.
      *
      * @param evicted overstayed in the short lane when too many others had done so, and must end
-     * @param shed waited in a queue that is overloaded, and must be refused
      */
-    record Decisions<Q>(List<Q> started, List<Q> evicted, List<Q> shed) {}
+    record Decisions<Q>(List<Q> started, List<Q> evicted) {}
 
     /** The short queries that read the same tables. */
     private final class Party {
         final Object tables;
-        final ReadQueue<Q> waiting;
+        final Turns<Q> waiting = new Turns<>();
         int running;
 
-        Party(Object tables, long nowMillis) {
-            this.waiting = new ReadQueue<>(nowMillis);
+        Party(Object tables) {
             this.tables = tables;
         }
     }
@@ -103,45 +102,19 @@ final class QueryLanes<Q> {
         return runningLong.keySet().stream().filter(such).count() >= limits.longPlaces();
     }
 
-    /** False if the queue is full. One that others have filled still takes a few of this caller's. */
-    boolean offerLong(Q query, Object caller) {
-        boolean hasRoom = hasRoom(waitingLong.size(), Collections.frequency(waitingLong.values(), caller));
-        if (hasRoom) {
-            waitingLong.put(query, caller);
-        }
-        return hasRoom;
+    void addLong(Q query, Object caller) {
+        waitingLong.put(query, caller);
     }
 
-    /** False if the queue is full or overloaded. One that others have filled still takes a few for these tables, and of a quiet caller. */
-    boolean offerShort(Q query, Object tables, Object caller, long nowMillis) {
-        Party party = parties.get(tables);
-        // Quiet callers get only part of the reserve, since there can be any number of them.
-        boolean isQuiet = party != null
-                && party.waiting.countOf(caller) < limits.shortPlaces()
-                && waitingShort() < limits.queueLength() + (long) limits.queueLength() / RESERVE_DIVISOR;
-        if (!isQuiet && !hasRoom(waitingShort(), party == null ? 0 : party.waiting.size())) {
-            if (party != null) {
-                party.waiting.noteRefusal(nowMillis);
-            }
-            return false;
-        }
-        party = parties.computeIfAbsent(tables, _ -> new Party(tables, nowMillis));
-        if (!party.waiting.admits(caller, nowMillis)) {
-            return false;
-        }
+    void addShort(Q query, Object tables, Object caller, long nowMillis) {
+        Party party = parties.computeIfAbsent(tables, Party::new);
         partyOf.put(query, party);
         party.waiting.add(query, caller, nowMillis);
-        return true;
     }
 
-    private boolean hasRoom(int waiting, int ownWaiting) {
-        boolean few = ownWaiting < Math.ceilDiv(limits.queueLength(), RESERVE_DIVISOR);
-        return waiting < limits.queueLength() * (few ? 2L : 1L);
-    }
-
-    /** A short query that waits for the store gives up its place, unless as many as may queue have done so. */
+    /** A short query that waits for the store gives up its place, unless too many have done so. */
     void noteFetching(Q query) {
-        if (shortSinceMillis.containsKey(query) && fetching.size() < limits.queueLength()) {
+        if (shortSinceMillis.containsKey(query) && fetching.size() < limits.maxFetching()) {
             leaveShortLane(query);
             fetching.add(query);
         }
@@ -163,20 +136,19 @@ final class QueryLanes<Q> {
         return waitingShort() + waitingLong.size();
     }
 
-    Decisions<Q> decide(long nowMillis) {
-        Decisions<Q> decisions = new Decisions<>(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-        parties.values().forEach(party -> decisions.shed().addAll(party.waiting.shed(nowMillis)));
-        decisions.shed().forEach(partyOf::remove);
-        parties.values().removeIf(party -> party.running == 0 && party.waiting.isIdle(nowMillis));
+    /** @param isShedding whether the short queries' queue is */
+    Decisions<Q> decide(boolean isShedding, long nowMillis) {
+        Decisions<Q> decisions = new Decisions<>(new ArrayList<>(), new ArrayList<>());
+        parties.values().removeIf(party -> party.running == 0 && party.waiting.isEmpty());
         while (waitingShort() > 0) {
             Party party = parties.values().stream()
-                    .filter(some -> wantsPlace(some, nowMillis))
+                    .filter(some -> wantsPlace(some, isShedding, nowMillis))
                     .min(Comparator.comparingInt(some -> some.running))
                     .orElse(null);
             if (party == null || (!hasReserve(party) && !makeShortPlace(nowMillis, decisions.evicted()))) {
                 break;
             }
-            Q query = party.waiting.take(nowMillis);
+            Q query = party.waiting.take(isShedding, nowMillis);
             party.running++;
             parties.putLast(party.tables, party);
             shortSinceMillis.put(query, nowMillis);
@@ -209,9 +181,9 @@ final class QueryLanes<Q> {
      * In an overload the CPU is what is short. More queries at once would then only leave less of it for the log, so half of the
      * places do, unless some are held for long.
      */
-    private boolean wantsPlace(Party party, long nowMillis) {
+    private boolean wantsPlace(Party party, boolean isShedding, long nowMillis) {
         return !party.waiting.isEmpty()
-                && (!party.waiting.isShedding()
+                && (!isShedding
                         || party.running < Math.ceilDiv(limits.shortPlaces(), 2)
                         || nowMillis - shortSinceMillis.firstEntry().getValue() >= limits.shortMillis());
     }

@@ -253,8 +253,17 @@ final class Selects {
         }
 
         boolean isLong() {
-            return inputs.makeLong(plan, admission.costs())
+            return (!(mayReadLittle() && admission.wasQuick(query.request()))
+                            && inputs.makeLong(plan, admission.costs()))
                     || plan.reads().stream().anyMatch(this::resolvesManyRows);
+        }
+
+        /** Only the nodes know whether they have indexes and sorted copies by its columns, so its last run tells more than sizes do. */
+        private boolean mayReadLittle() {
+            return plan.splits().isEmpty()
+                    && plan.reads().stream()
+                            .allMatch(read ->
+                                    read instanceof Read.Scan scan && scan.namesRecentValues() && !scan.wantsFewRows());
         }
 
         /** Neither pieces nor a limit make such a read short. */
@@ -330,6 +339,9 @@ final class Selects {
         private void prepare() {
             boolean isLong = isLong();
             awaitTurn(isLong);
+            if (mayReadLittle()) {
+                admission.time(query);
+            }
             query.beginStep(QueryWait.Cause.CUT);
             query.access().requireValid();
             snapshot.renewIfOld();

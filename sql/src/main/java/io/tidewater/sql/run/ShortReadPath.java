@@ -14,7 +14,8 @@ public interface ShortReadPath {
     /** One statement, made ready for this path. Any thread may run it. */
     interface Prepared {
         /**
-         * Reads at a cut with all that was replicated before this call. It gives null, or throws, if these values do not suit the path.
+         * Reads at a cut with all that was replicated before this call. It gives null, or throws, if these values do not suit the path,
+         * and throws OVERLOADED if its queue refuses the read.
          * The result is empty if the path declines the statement after all.
          *
          * @param caller equal for the reads of one client, so that a queue can be fair to each
@@ -22,6 +23,9 @@ public interface ShortReadPath {
         @Nullable
         CompletableFuture<Optional<Answer>> run(
                 List<@Nullable Object> params, Arguments arguments, Object caller, int timeoutMillis);
+
+        /** Throws OVERLOADED if {@link #run} would, and costs next to nothing. */
+        default void checkRoom(Object caller, int timeoutMillis) {}
 
         /** It may throw as {@link #run} does. */
         default KeyOwners owners(List<@Nullable Object> params, Arguments arguments) {

@@ -9,7 +9,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.KeyOwners;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
-import io.tidewater.core.wire.Method;
+import io.tidewater.scan.ReadAdmission;
 import io.tidewater.scan.ReadQueue;
 import io.tidewater.scan.batch.BatchScheduler;
 import io.tidewater.scan.engine.QueryErrors;
@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,22 +48,25 @@ public final class ShortReadRouter implements ShortReads {
     /** A failover is over sooner. */
     private static final long LATE_MILLIS = 3_000;
 
-    private static final long SWEEP_MILLIS = 250;
+    /** More open reads are a crowd, whose last few still belong to it for a while. */
+    private static final int FEW = 8;
 
-    record Route(ShortReadPath.Prepared statement, ShortReadPath.Counters counters, boolean isDear) {}
+    private static final long CROWD_MILLIS = 5_000;
+
+    record Route(ShortReadPath.Prepared statement, ShortReadPath.Counters counters) {}
 
     private final PlanCache plans;
     private final QueryLog log;
     private final TokenChecks tokenChecks;
     private final Supplier<Cuts> cuts;
-    private final StarvationGate starvation;
+    private final ReadAdmission admission;
+    private final LongAdder open = new LongAdder();
     private final List<ShortReadPath> paths;
-    private volatile Deadline nextSweep = Deadline.afterMillis(0);
+    private volatile Deadline crowded = Deadline.afterMillis(0);
 
     /** @param paths the cheapest first */
     public ShortReadRouter(Coordinator coordinator, Supplier<Cuts> cuts, List<ShortReadPath> paths) {
-        this.starvation =
-                new StarvationGate(coordinator.log().node().peers().loopOf(Method.Lane.CONTROL), Deadline::nowMillis);
+        this.admission = coordinator.readAdmission();
         this.plans = coordinator.planCache();
         this.log = coordinator.log();
         this.tokenChecks = new TokenChecks(
@@ -110,7 +114,6 @@ public final class ShortReadRouter implements ShortReads {
         private int offeredMillis;
 
         private boolean isLate;
-        private StarvationGate.Pass admitted = _ -> {};
 
         Attempt(QueryRequest request, Access access) {
             this.offeredMillis = request.timeoutMillis();
@@ -146,46 +149,17 @@ public final class ShortReadRouter implements ShortReads {
             if (plan == null || !request.readsFreshly() || !access.allows(Access.Right.READ, plan.table)) {
                 return DECLINED;
             }
-            FloodGate gate = plan.floodGate;
-            if (gate == null) {
-                return route(plan, statement);
+            // On its way to a later route, a read would cost the mirrors' thread as much as one that is answered.
+            Route usual = plan.usualRoute;
+            if (usual != null) {
+                try {
+                    usual.statement().checkRoom(access.caller(), offeredMillis);
+                } catch (TidewaterException refusal) {
+                    usual.counters().refused().increment();
+                    return CompletableFuture.failedFuture(refusal);
+                }
             }
-            long nowNanos = System.nanoTime();
-            if (gate.isOver(nowNanos)) {
-                plan.floodGate = null;
-                return route(plan, statement);
-            }
-            if (!gate.admits(access.caller(), leftMillis(), nowNanos)) {
-                routesOf(plan, statement.sql()).getLast().counters().refused().increment();
-                return CompletableFuture.failedFuture(QueryErrors.overloaded(
-                        "This statement comes far more often than it can be answered", gate.backoffMillis(nowNanos)));
-            }
-            return DECLINED.thenCompose(_ -> route(plan, statement))
-                    .whenComplete((page, _) ->
-                            gate.ended(access.caller(), page != null && page.isPresent(), System.nanoTime()));
-        }
-
-        private CompletableFuture<Optional<QueryPage>> route(CachedPlan plan, Literals statement) {
-            List<Route> routes = routesOf(plan, statement.sql());
-            if (routes.isEmpty()) {
-                // By itself it costs as much as dozens of the reads that are being refused.
-                return starvation.isFlooding(access.caller())
-                        ? CompletableFuture.failedFuture(tooBusy(paths.getLast().counters()))
-                        : offerToAll(plan, statement);
-            }
-            StarvationGate.Pass pass = starvation.admit(access.caller());
-            if (pass == null) {
-                return CompletableFuture.failedFuture(tooBusy(routes.getFirst().counters()));
-            }
-            admitted = pass;
-            return DECLINED.thenCompose(_ -> offerToAll(plan, statement))
-                    .whenComplete((_, failure) -> pass.end(failure == null))
-                    .thenApply(page -> {
-                        if (page.isEmpty() && starvation.isFlooding(access.caller())) {
-                            throw tooBusy(routes.getLast().counters());
-                        }
-                        return page;
-                    });
+            return offerToAll(plan, statement);
         }
 
         private CompletableFuture<Optional<QueryPage>> offerToAll(CachedPlan plan, Literals statement) {
@@ -203,17 +177,16 @@ public final class ShortReadRouter implements ShortReads {
                 CachedPlan plan, Literals statement, Iterator<Route> routes) {
             while (routes.hasNext()) {
                 Route route = routes.next();
-                if (route.isDear() && !admitted.mayTakeDearPath()) {
-                    return CompletableFuture.failedFuture(tooBusy(route.counters()));
-                }
                 CompletableFuture<Optional<Answer>> running = begin(route, plan, statement.params());
                 if (running != null) {
-                    return running.whenComplete((_, failure) -> noteRefusal(plan, route, failure))
+                    open.increment();
+                    return running.whenComplete((answer, failure) ->
+                                    noteEnd(plan, route, answer != null && answer.isPresent(), failure))
                             .thenCompose(answer -> {
                                 if (answer.isPresent() && mayHaveTokens(cutOf(answer.get()), request.after())) {
                                     return finish(route, plan.table, answer.get());
                                 }
-                                if (offeredMillis - leftMillis() >= offeredMillis / 4 && starvation.isOverloaded()) {
+                                if (offeredMillis - leftMillis() >= offeredMillis / 4 && admission.isOverloaded()) {
                                     throw tooBusy(route.counters());
                                 }
                                 route.counters().declined().increment();
@@ -231,7 +204,7 @@ public final class ShortReadRouter implements ShortReads {
          */
         private CompletableFuture<Optional<QueryPage>> leave(CachedPlan plan, Literals statement, Route last) {
             int waitedMillis = offeredMillis - leftMillis();
-            isLate = isLate || (waitedMillis >= LATE_MILLIS && starvation.isCrowded());
+            isLate = isLate || (waitedMillis >= LATE_MILLIS && isCrowded());
             if (!isLate || waitedMillis < offeredMillis / 4) {
                 return DECLINED;
             }
@@ -255,8 +228,8 @@ public final class ShortReadRouter implements ShortReads {
                                 new Arguments(params, plan.parameterCount, Instant.now()),
                                 access.caller(),
                                 leftMillis());
-            } catch (TidewaterException _) {
-                return null;
+            } catch (TidewaterException e) {
+                return e.code() == ErrorCode.OVERLOADED ? CompletableFuture.failedFuture(e) : null;
             }
         }
 
@@ -301,10 +274,7 @@ public final class ShortReadRouter implements ShortReads {
             // Every path gives rows as they are stored, also those that an ERASE has not removed yet.
             routes = paths.stream()
                     .filter(_ -> !plan.table.isErasing())
-                    .flatMap(path -> path
-                            .prepare(sql, plan)
-                            .map(ready -> new Route(ready, path.counters(), !path.equals(paths.getFirst())))
-                            .stream())
+                    .flatMap(path -> path.prepare(sql, plan).map(ready -> new Route(ready, path.counters())).stream())
                     .toList();
             plan.routes = routes;
         }
@@ -319,40 +289,28 @@ public final class ShortReadRouter implements ShortReads {
         }
     }
 
-    /** The flood's reads that got in before the refusals began would time out, without a hint. */
-    private void refuseLateReads() {
-        for (RunningQuery query : log.running()) {
-            if (isLateRead(query) && starvation.isFlooding(query.access().caller())) {
-                query.end(tooBusy(paths.getLast().counters()));
-            }
+    private boolean isCrowded() {
+        if (open.sum() > FEW) {
+            crowded = Deadline.afterMillis(CROWD_MILLIS);
         }
+        return !crowded.hasPassed();
     }
 
-    static boolean isLateRead(RunningQuery query) {
-        return query.elapsedMicros() / 1_000 >= query.request().timeoutMillis() * 2L / 3
-                && query.request().readsFreshly()
-                && query.sql().stripLeading().regionMatches(true, 0, "select", 0, 6)
-                && !query.isLong()
-                && query.rows() == 0;
-    }
-
-    private TidewaterException tooBusy(ShortReadPath.Counters counters) {
-        if (nextSweep.hasPassed()) {
-            nextSweep = Deadline.afterMillis(SWEEP_MILLIS);
-            Thread.startVirtualThread(this::refuseLateReads);
-        }
+    private static TidewaterException tooBusy(ShortReadPath.Counters counters) {
         counters.refused().increment();
         return QueryErrors.overloaded(
                 "The nodes are too busy to answer this read in time", ReadQueue.LEAST_BACKOFF_MILLIS);
     }
 
-    private static void noteRefusal(CachedPlan plan, Route route, @Nullable Throwable failure) {
-        if (failure != null && TidewaterException.from(failure).code() == ErrorCode.OVERLOADED) {
+    @SuppressWarnings("ReferenceEquality") // A plan makes each of its routes once.
+    private void noteEnd(CachedPlan plan, Route route, boolean isAnswered, @Nullable Throwable failure) {
+        open.decrement();
+        boolean isRefused = failure != null && TidewaterException.from(failure).code() == ErrorCode.OVERLOADED;
+        if (isRefused) {
             route.counters().refused().increment();
-            Long hintMillis = TidewaterException.from(failure).problem().retryAfterMillis();
-            if (plan.floodGate == null && hintMillis != null && hintMillis >= ReadQueue.LEAST_BACKOFF_MILLIS) {
-                plan.floodGate = new FloodGate(System.nanoTime());
-            }
+        }
+        if ((isAnswered || isRefused) && plan.usualRoute != route) {
+            plan.usualRoute = route;
         }
     }
 

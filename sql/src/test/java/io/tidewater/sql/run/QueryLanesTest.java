@@ -19,53 +19,39 @@ class QueryLanesTest {
     }
 
     @Test
-    void longQueriesQueueInOrderAndAreThenRefusedWhileShortOnesPass() {
+    void longQueriesQueueInOrderWhileShortOnesPass() {
         assertThat(start("long 1", true, 0)).containsExactly("long 1");
         assertThat(start("long 2", true, 0)).isEmpty();
         assertThat(start("long 3", true, 0)).isEmpty();
-        assertThat(lanes.offerLong("long 4", "ann")).isFalse();
 
         assertThat(start("short", false, 0)).containsExactly("short");
 
         lanes.remove("long 1", 0);
-        assertThat(lanes.decide(0).started()).containsExactly("long 2");
+        assertThat(lanes.decide(false, 0).started()).containsExactly("long 2");
     }
 
     @Test
     void callersShareTheLongPlacesHoweverManyQueriesEachSends() {
         lanes.resize(new QueryLanes.Limits(1, 2, 4, 1_000, true));
         IntStream.range(0, 6).forEach(query -> start("ann " + query, true, 0));
-        assertThat(lanes.offerLong("ann 6", "ann")).isFalse();
 
-        assertThat(lanes.offerLong("bob 0", "bob")).isTrue();
-        assertThat(lanes.decide(0).started()).containsExactly("bob 0");
-        assertThat(lanes.offerLong("bob 1", "bob")).isTrue();
+        lanes.addLong("bob 0", "bob");
+        assertThat(lanes.decide(false, 0).started()).containsExactly("bob 0");
+        lanes.addLong("bob 1", "bob");
         lanes.remove("ann 0", 0);
-        assertThat(lanes.decide(0).started()).isEmpty();
+        assertThat(lanes.decide(false, 0).started()).isEmpty();
         lanes.remove("bob 0", 0);
-        assertThat(lanes.decide(0).started()).containsExactly("bob 1");
+        assertThat(lanes.decide(false, 0).started()).containsExactly("bob 1");
         lanes.remove("ann 1", 0);
-        assertThat(lanes.decide(0).started()).containsExactly("ann 2");
+        assertThat(lanes.decide(false, 0).started()).containsExactly("ann 2");
     }
 
     @Test
-    void aLastingOverloadOfOneTableIsRefusedLongBeforeTheQueueIsFull() {
-        QueryLanes<Integer> busy = new QueryLanes<>(new QueryLanes.Limits(1, 1, 10_000, 1_000, true));
-        List<Integer> running = List.of();
-        int refused = 0;
-        for (int millis = 0; millis < 5_000; millis += 10) {
-            for (int query = millis; query < millis + 3; query++) {
-                refused += busy.offerShort(query, "t", "ann", millis) ? 0 : 1;
-            }
-            for (int query : running) {
-                busy.remove(query, millis);
-            }
-            running = busy.decide(millis).started();
-        }
-
-        assertThat(refused).isGreaterThan(300);
-        assertThat(busy.waitingCount()).isLessThan(30);
-        assertThat(busy.offerShort(-1, "other table", "ann", 5_000)).isTrue();
+    void anOverloadUsesHalfOfThePlaces() {
+        lanes.resize(new QueryLanes.Limits(4, 1, 2, 1_000, true));
+        IntStream.range(0, 9).forEach(query -> lanes.addShort("query " + query, "t", "ann", 0));
+        assertThat(lanes.decide(true, 0).started()).hasSize(2);
+        assertThat(lanes.decide(false, 0).started()).hasSize(2);
     }
 
     @Test
@@ -73,26 +59,27 @@ class QueryLanesTest {
         start("slow", false, 0);
         assertThat(start("quick", false, 999)).isEmpty();
 
-        assertThat(lanes.decide(1_000)).isEqualTo(new QueryLanes.Decisions<>(List.of("quick"), List.of(), List.of()));
+        assertThat(lanes.decide(false, 1_000)).isEqualTo(new QueryLanes.Decisions<>(List.of("quick"), List.of()));
     }
 
     @Test
     void onlyABoundedNumberMayOverstay() {
         start("slow 1", false, 0);
         start("slow 2", false, 1_000);
-        lanes.offerShort("quick", "t", "ann", 0);
+        lanes.addShort("quick", "t", "ann", 0);
 
-        assertThat(lanes.decide(2_000))
-                .isEqualTo(new QueryLanes.Decisions<>(List.of("quick"), List.of("slow 2"), List.of()));
+        assertThat(lanes.decide(false, 2_000))
+                .isEqualTo(new QueryLanes.Decisions<>(List.of("quick"), List.of("slow 2")));
     }
 
     @Test
     void whenNoQueryIsQuickFewAreEndedForTheNext() {
         QueryLanes<Integer> busy = new QueryLanes<>(new QueryLanes.Limits(4, 1, 100, 1_000, true));
-        IntStream.range(0, 100).forEach(query -> busy.offerShort(query, "t", "ann", 0));
+        IntStream.range(0, 100).forEach(query -> busy.addShort(query, "t", "ann", 0));
 
         assertThat(IntStream.range(0, 6)
-                        .map(second -> busy.decide(1_000L * second).evicted().size()))
+                        .map(second ->
+                                busy.decide(false, 1_000L * second).evicted().size()))
                 .containsExactly(0, 0, 4, 1, 1, 1);
     }
 
@@ -101,9 +88,9 @@ class QueryLanesTest {
         lanes.resize(new QueryLanes.Limits(1, 1, 2, 1_000, false));
         start("slow 1", false, 0);
         start("slow 2", false, 1_000);
-        lanes.offerShort("next", "t", "ann", 2_000);
+        lanes.addShort("next", "t", "ann", 2_000);
 
-        assertThat(lanes.decide(9_000)).isEqualTo(new QueryLanes.Decisions<>(List.of(), List.of(), List.of()));
+        assertThat(lanes.decide(false, 9_000)).isEqualTo(new QueryLanes.Decisions<>(List.of(), List.of()));
     }
 
     @Test
@@ -113,7 +100,7 @@ class QueryLanesTest {
         List<String> order = new ArrayList<>(List.of("0"));
         for (long nowMillis : List.of(199L, 200L, 200L, 200L, 200L)) {
             lanes.remove(order.getLast(), 0);
-            order.addAll(lanes.decide(nowMillis).started());
+            order.addAll(lanes.decide(false, nowMillis).started());
         }
 
         assertThat(order).containsExactly("0", "1", "6", "5", "4", "2");
@@ -126,21 +113,20 @@ class QueryLanesTest {
         lanes.remove("impatient", 0);
         lanes.remove("running", 0);
 
-        assertThat(lanes.decide(0).started()).isEmpty();
+        assertThat(lanes.decide(false, 0).started()).isEmpty();
         assertThat(lanes.waitingCount()).isZero();
     }
 
     @Test
-    void aTableThatFillsThePlacesAndTheQueueDoesNotHoldUpAnother() {
+    void aTableThatFillsThePlacesDoesNotHoldUpAnother() {
         List.of("stuck", "waiting 1", "waiting 2").forEach(query -> start(query, false, 0));
-        assertThat(lanes.offerShort("waiting 3", "t", "ann", 0)).isFalse();
 
-        assertThat(lanes.offerShort("other 1", "other table", "ann", 0)).isTrue();
-        assertThat(lanes.decide(0).started()).containsExactly("other 1");
-        assertThat(lanes.offerShort("other 2", "other table", "ann", 0)).isTrue();
-        assertThat(lanes.decide(0).started()).isEmpty();
+        lanes.addShort("other 1", "other table", "ann", 0);
+        assertThat(lanes.decide(false, 0).started()).containsExactly("other 1");
+        lanes.addShort("other 2", "other table", "ann", 0);
+        assertThat(lanes.decide(false, 0).started()).isEmpty();
         lanes.remove("other 1", 0);
-        assertThat(lanes.decide(0).started()).containsExactly("other 2");
+        assertThat(lanes.decide(false, 0).started()).containsExactly("other 2");
     }
 
     @Test
@@ -151,12 +137,15 @@ class QueryLanesTest {
         }
         assertThat(start("warm", false, 0)).isEmpty();
         lanes.remove("cold 3", 0);
-        assertThat(lanes.decide(0).started()).containsExactly("warm");
+        assertThat(lanes.decide(false, 0).started()).containsExactly("warm");
     }
 
     private List<String> start(String query, boolean isLong, long nowMillis) {
-        assertThat(isLong ? lanes.offerLong(query, "ann") : lanes.offerShort(query, "t", "ann", nowMillis))
-                .isTrue();
-        return lanes.decide(nowMillis).started();
+        if (isLong) {
+            lanes.addLong(query, "ann");
+        } else {
+            lanes.addShort(query, "t", "ann", nowMillis);
+        }
+        return lanes.decide(false, nowMillis).started();
     }
 }
