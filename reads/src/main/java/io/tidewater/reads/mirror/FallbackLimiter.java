@@ -12,12 +12,17 @@ final class FallbackLimiter {
     /** For the whole cluster, since the general path carries no more reads on more nodes. */
     private static final int READS_PER_SECOND = 30;
 
+    /** A read costs a smaller cluster less than one of this size, and it passes more in proportion. */
+    private static final int LARGE_CLUSTER_NODES = 24;
+
     private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private final IntSupplier readerCount;
     private final IntSupplier nodeCount;
     private long dueNanos;
 
-    FallbackLimiter(IntSupplier nodeCount, long nowNanos) {
+    FallbackLimiter(IntSupplier readerCount, IntSupplier nodeCount, long nowNanos) {
+        this.readerCount = readerCount;
         this.nodeCount = nodeCount;
         this.dueNanos = nowNanos;
     }
@@ -27,7 +32,9 @@ final class FallbackLimiter {
         if (aheadNanos > BURST_NANOS) {
             return false;
         }
-        dueNanos = nowNanos + aheadNanos + TimeUnit.SECONDS.toNanos(nodeCount.getAsInt()) / READS_PER_SECOND;
+        int nodes = nodeCount.getAsInt();
+        long gapNanos = TimeUnit.SECONDS.toNanos(readerCount.getAsInt()) / READS_PER_SECOND;
+        dueNanos = nowNanos + aheadNanos + gapNanos * Math.min(nodes, LARGE_CLUSTER_NODES) / LARGE_CLUSTER_NODES;
         return true;
     }
 }

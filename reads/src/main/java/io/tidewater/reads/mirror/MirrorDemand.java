@@ -128,6 +128,11 @@ final class MirrorDemand {
         restUntilMillis = nowMillis + CANCELLED_REST_MILLIS;
     }
 
+    /** Whether its last mirror did not fit, so that the next probably will not either. */
+    boolean wasTooLarge() {
+        return tooLarge;
+    }
+
     /** For how long no attempt will be made. */
     int restMillis(long nowMillis) {
         return (int) Math.max(0, restUntilMillis - nowMillis);

@@ -24,7 +24,6 @@ import java.util.stream.IntStream;
  * work is done on one thread, which also has the sockets for it.
  */
 public final class MirrorService implements AutoCloseable {
-    
 
     /** A request for a copy counts as this many reads, so that the owner builds a mirror at once. */
     private static final int COPY_WEIGHT = 1_000;
@@ -157,7 +156,7 @@ public final class MirrorService implements AutoCloseable {
         if (mirror == null) {
             // A mirror that starts too late for this read may still serve others.
             int restMillis = mirrors.serving(encodedSubject) == null ? mirrors.restMillis(encodedSubject) : 0;
-            Prospect prospect = mirrors.isComing(encodedSubject) ? Prospect.BUILDING : Prospect.NONE;
+            Prospect prospect = mirrors.isWorthAwaiting(encodedSubject) ? Prospect.BUILDING : Prospect.NONE;
             return CompletableFuture.completedFuture(new MirrorProtocol.Reply(null, restMillis, prospect));
         }
         CompletableFuture<MirrorProtocol.Reply> reply = new CompletableFuture<>();

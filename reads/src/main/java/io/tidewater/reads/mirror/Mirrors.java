@@ -174,6 +174,12 @@ final class Mirrors {
                 && (slot.building != null || (slot.demand.wantsMirror(Threads.nowMillis()) && hasPlaceFor(slot)));
     }
 
+    /** Whether reads should wait for that. Those of a subject that has not fitted are on the general path already, and stay there. */
+    boolean isWorthAwaiting(EncodedSubject encodedSubject) {
+        Slot slot = slots.get(encodedSubject);
+        return slot != null && !slot.demand.wasTooLarge() && isComing(encodedSubject);
+    }
+
     /** For how long no further mirror of the subject will be made here. */
     int restMillis(EncodedSubject encodedSubject) {
         Slot slot = slots.get(encodedSubject);

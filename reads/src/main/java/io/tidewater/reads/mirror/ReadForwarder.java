@@ -1,10 +1,9 @@
 package io.tidewater.reads.mirror;
 
-import io.tidewater.scan.ReadAdmission;
-
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.reads.mirror.MirrorProtocol.Prospect;
 import io.tidewater.reads.rows.Subject;
+import io.tidewater.scan.ReadAdmission;
 import io.tidewater.spi.node.HedgeDelay;
 import io.tidewater.spi.node.Peers;
 import java.util.ArrayDeque;
@@ -81,8 +80,10 @@ final class ReadForwarder {
 
     ReadForwarder(MirrorDependencies sources, EventExecutor loop, Consumer<WaitingReads.Read> startAgain) {
         this.startAgain = startAgain;
-        this.fallbackLimiter =
-                new FallbackLimiter(() -> sources.cluster().state().readers().size(), System.nanoTime());
+        this.fallbackLimiter = new FallbackLimiter(
+                () -> sources.cluster().state().readers().size(),
+                () -> sources.cluster().state().members().size(),
+                System.nanoTime());
         this.peers = sources.node().peers();
         this.loop = loop;
         this.self = sources.node().nodeId();
