@@ -45,6 +45,10 @@ final class ReadPlanner {
     /** A healthy node takes well under this, plus the time to fetch its files at this rate. */
     private static final long PATIENCE_MILLIS = 500;
 
+    /** Beyond a few files a lookup is of history, and each takes several requests to the store. */
+    private static final int QUICK_LOOKUP_FILES = 32;
+
+    private static final long LOOKUP_MILLIS_PER_FILE = 20;
     private static final long SLOW_BYTES_PER_MILLI = 50_000;
 
     /**
@@ -93,7 +97,7 @@ final class ReadPlanner {
     /** How long a task may take before it is also given to a stand-in. A lookup reads little of its files. */
     static long patienceMillis(Task task) {
         long bytes = task.files().stream().mapToLong(StoredFile::wantedBytes).sum();
-        return PATIENCE_MILLIS + (task.job().key() == null ? bytes / SLOW_BYTES_PER_MILLI : 0);
+        return PATIENCE_MILLIS + (task.job().key() == null ? bytes / SLOW_BYTES_PER_MILLI : LOOKUP_MILLIS_PER_FILE * Math.max(0, task.files().size() - QUICK_LOOKUP_FILES));
     }
 
     /** Whether it is small enough to be run twice at once. */
