@@ -35,7 +35,8 @@ class WaiversTest extends ClusterFixture {
             new PrimaryKey(List.of(READINGS.schema().columns().getFirst().fieldId()), TableDefinition.NO_FIELD),
             List.of(),
             Erasures.NONE.withHolds(List.of(HOLD)),
-            0);
+            0,
+            null);
     private static final TableDefinition DUE = KEYED.withFloors(0, true);
     private static final TableDefinition ENFORCED = DUE.withFloors(1, false);
 

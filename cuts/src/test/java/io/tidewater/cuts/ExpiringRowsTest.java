@@ -49,7 +49,8 @@ class ExpiringRowsTest {
             new PrimaryKey(List.of(DAY), TableDefinition.NO_FIELD),
             List.of(),
             Erasures.NONE,
-            0);
+            0,
+            null);
     private static final TableDefinition DUE = TABLE.withFloors(0, true);
 
     private final Map<String, Object> cluster = new ConcurrentHashMap<>();

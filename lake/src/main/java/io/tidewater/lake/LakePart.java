@@ -31,6 +31,7 @@ import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.lake.upkeep.ClusterClock;
 import io.tidewater.lake.upkeep.DroppedTableCleaner;
 import io.tidewater.lake.upkeep.ErasingMerge;
+import io.tidewater.lake.upkeep.KeyProbe;
 import io.tidewater.lake.upkeep.MergeWorker;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
@@ -142,7 +143,8 @@ public final class LakePart implements AutoCloseable {
                 threads,
                 sealWriter::isBehind);
         this.roles = new TableRoles(
-                new TableSealer.Services(node, cluster, versions, source, sealWriter, settings, threads));
+                new TableSealer.Services(node, cluster, versions, source, sealWriter, settings, threads),
+                new KeyProbe(parquet, cache.at(ObjectStore.Priority.BACKGROUND)));
         this.cleaner = new DroppedTableCleaner(node, cluster, store, settings, threads);
         this.catalog = new LakeCatalog(
                 versions, roles, threads, () -> ClusterClock.nowMillis(node.peers(), cluster), cluster, node.peers());

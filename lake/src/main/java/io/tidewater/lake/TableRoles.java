@@ -15,6 +15,7 @@ import io.tidewater.lake.seal.TableSealer;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.lake.upkeep.CommitterTerm;
 import io.tidewater.lake.upkeep.Garbage;
+import io.tidewater.lake.upkeep.KeyProbe;
 import io.tidewater.lake.upkeep.ReadSamples;
 import io.tidewater.lake.upkeep.TableMaintenance;
 import io.tidewater.spi.cluster.ClusterState;
@@ -53,13 +54,15 @@ final class TableRoles implements AutoCloseable {
 
     private final TableSealer.Services services;
     private final NodeContext node;
+    private final KeyProbe keys;
     private final HeapBudget waitingSeals;
     private final Map<Long, FollowerRole> tables = new ConcurrentHashMap<>();
     private final Map<Long, CommitterRole> committerRoles = new ConcurrentHashMap<>();
     private final CompletableFuture<Cuts> cuts = new CompletableFuture<>();
     private boolean closed;
 
-    TableRoles(TableSealer.Services services) {
+    TableRoles(TableSealer.Services services, KeyProbe keys) {
+        this.keys = keys;
         this.services = services;
         this.node = services.node();
         this.waitingSeals = node.memory().newBudget(node.bytesFor(MemoryShare.WAITING_SEALS));
@@ -243,7 +246,15 @@ final class TableRoles implements AutoCloseable {
                 settings,
                 services.threads());
         CommitterTerm duty = new CommitterTerm(
-                tableId, node, services.cluster(), services.catalog(), cuts, committer, settings, services.threads());
+                tableId,
+                node,
+                services.cluster(),
+                services.catalog(),
+                cuts,
+                committer,
+                keys,
+                settings,
+                services.threads());
         return new CommitterRole(placement.committerTerm(), committer, new TableMaintenance(duty, garbage));
     }
 

@@ -49,7 +49,8 @@ class KeyedFloorsTest {
             new PrimaryKey(List.of(Tables.KEY.fieldId(), Tables.TIME.fieldId()), TableDefinition.NO_FIELD),
             List.of(),
             Erasures.NONE,
-            0);
+            0,
+            null);
 
     @Test
     void aDueFloorIsWithdrawnWhileAPartitionIsStoppedAndEnforcedOnceItIsBack(@TempDir Path directory) {

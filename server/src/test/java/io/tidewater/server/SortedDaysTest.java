@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -64,7 +65,10 @@ class SortedDaysTest {
                 "hot.max_bytes", "64MiB");
         try (InProcessCluster started = new InProcessCluster(directory.resolve("cluster"), settings)) {
             cluster = started;
-            List<Table> tables = List.of(new Table("plain", false, ""), new Table("corrected", true, ""));
+            List<Table> tables = List.of(
+                    new Table("plain", "UUID", ""),
+                    new Table("corrected", "TEXT", ""),
+                    new Table("clustered", "BIGINT", ", cluster_by = 'feeder, meter'"));
             for (Table table : tables) {
                 IntStream.range(0, 16).forEach(_ -> table.write(BATCH_ROWS));
                 table.save();
@@ -92,6 +96,7 @@ class SortedDaysTest {
             for (Table table : tables) {
                 table.awaitSorted();
                 table.check();
+                table.checkThatLookupsSkipFiles();
                 table.eraseMeter();
                 table.checkFromOutside(directory);
             }
@@ -100,7 +105,8 @@ class SortedDaysTest {
 
     private final class Table {
         private final String name;
-        /** Such a table has a text key. */
+        private final String keyType;
+        /** The table with a text key has one. */
         private final boolean hasPrimaryKey;
 
         private final Map<Long, Reading> live = new HashMap<>();
@@ -108,15 +114,16 @@ class SortedDaysTest {
         private long lastId;
         private int batches;
 
-        Table(String name, boolean hasPrimaryKey, String options) {
+        Table(String name, String keyType, String options) {
             this.name = name;
-            this.hasPrimaryKey = hasPrimaryKey;
+            this.keyType = keyType;
+            this.hasPrimaryKey = keyType.equals("TEXT");
             cluster.createTable(
                     0,
                     name + " (id BIGINT, ts TIMESTAMP, feeder INTEGER, meter "
                             + (hasPrimaryKey
                                     ? "TEXT, PRIMARY KEY (meter, ts)) WITH (version = 'id', "
-                                    : "BIGINT) WITH (")
+                                    : keyType + ") WITH (")
                             + "partitions = 4, key = 'meter', time = 'ts'" + options + ")");
         }
 
@@ -215,9 +222,19 @@ class SortedDaysTest {
             }
         }
 
+        void checkThatLookupsSkipFiles() {
+            long before = total("scan_rows_total");
+            sql(Map.of("sql", "FROM " + name + " WHERE meter = " + meter(METERS / 3)));
+            assertThat(total("scan_rows_total") - before).as(name).isLessThan(lastId / 5);
+        }
+
         /** In each day, its rows are in one or two of the sorted files, and as many of the late ones. */
         void eraseMeter() {
-            int meter = METERS / 2;
+            int meter = live.values().stream()
+                    .mapToInt(Reading::meter)
+                    .filter(any -> any > METERS / 2)
+                    .min()
+                    .orElseThrow();
             String files = "SELECT path FROM system.files WHERE sorted AND table_name = '" + name + "'";
             List<String> before = column(sql(Map.of("sql", files)));
             await(
@@ -235,7 +252,11 @@ class SortedDaysTest {
         }
 
         private String meter(int number) {
-            return hasPrimaryKey ? "'meter-" + number + "'" : Integer.toString(number);
+            return switch (keyType) {
+                case "TEXT" -> "'meter-" + number + "'";
+                case "UUID" -> "'" + new UUID(number * 0x9E3779B97F4A7C15L, number) + "'";
+                default -> Integer.toString(number);
+            };
         }
 
         private List<Long> totals(String sign, String condition, String option, String cut, boolean changes) {

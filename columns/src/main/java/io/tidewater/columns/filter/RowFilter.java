@@ -238,7 +238,7 @@ public final class RowFilter {
                 .orElse(null);
     }
 
-    long[] hashesOf(int fieldId) {
+    public long[] hashesOf(int fieldId) {
         for (Condition condition : conditions) {
             if (condition.column().fieldId() == fieldId) {
                 return condition.hashes();

@@ -61,7 +61,7 @@ record FileColumns(TableDefinition table, List<Column> all, BitSet filled, BitSe
 
     /** Whether a field's pages always get bounds. */
     static boolean isIndexed(TableDefinition table, int fieldId) {
-        return fieldId == table.keyFieldId() || fieldId == table.timeFieldId();
+        return fieldId == table.keyFieldId() || fieldId == table.timeFieldId() || table.isClusteredBy(fieldId);
     }
 
     private static String unused(String name, Set<String> taken) {

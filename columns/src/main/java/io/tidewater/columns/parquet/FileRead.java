@@ -51,7 +51,7 @@ public final class FileRead {
         this.rowBytes = footer.rowBytes();
         List<Footer.Group> groups = new ArrayList<>();
         List<Piece> indexes = new ArrayList<>();
-        for (Footer.Group group : footer.groups) {
+        for (Footer.Group group : footer.mayHaveKeysOf(filter) ? footer.groups : List.<Footer.Group>of()) {
             if (footer.mayMatch(
                     filter, group, column -> group.chunks.get(column).extent())) {
                 groups.add(group);

@@ -33,6 +33,9 @@ public final class FileStatistics {
 
     /** The rows in the pages that a {@link FileRead} would decode. */
     public static long rowsInPages(FileSource file, Footer footer, RowFilter filter) throws IOException {
+        if (!footer.mayHaveKeysOf(filter)) {
+            return 0;
+        }
         long rows = 0;
         for (PageRun group : pagesOf(
                 file,

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnMetaData;
@@ -37,8 +38,13 @@ public final class Footer {
     /** Lists, for each row group, the checksum of each chunk and then that of its page index. */
     static final String CHECKSUMS_KEY = "tidewater.crc32";
 
-    /** One fetch of this many bytes nearly always brings the footer and the page indexes. */
-    private static final int TAIL_BYTES = 256 << 10;
+    /** Holds the {@link FileKeys}, if the file has any. */
+    static final String KEYS_KEY = "tidewater.keys";
+
+    /** One fetch of this many bytes nearly always brings the footer. */
+    private static final int MAX_TAIL_BYTES = 256 << 10;
+    /** A footer and its page indexes mostly take under a hundredth of their file. */
+    private static final int TAIL_DIVISOR = 32;
 
     /** One column of one row group. */
     record Chunk(
@@ -99,6 +105,8 @@ public final class Footer {
     private final long firstRow;
 
     private final boolean whole;
+    private final int keyFieldId;
+    private final @Nullable FileKeys keys;
 
     private Footer(Footer all, int fromGroup, int toGroup) {
         columns = all.columns;
@@ -106,12 +114,20 @@ public final class Footer {
         sizeBytes = all.sizeBytes;
         firstRow = rowsIn(all.groups.subList(0, fromGroup));
         whole = false;
+        keyFieldId = all.keyFieldId;
+        keys = all.keys;
     }
 
     private Footer(FileMetaData metadata, long sizeBytes) {
         this.sizeBytes = sizeBytes;
         firstRow = 0;
         whole = true;
+        List<String> keyText = metadata.getKey_value_metadata().stream()
+                .filter(entry -> entry.getKey().equals(KEYS_KEY))
+                .flatMap(entry -> Stream.of(entry.getValue().split(" ", -1)))
+                .toList();
+        keyFieldId = keyText.isEmpty() ? 0 : Integer.parseInt(keyText.getFirst());
+        keys = keyText.isEmpty() ? null : FileKeys.parse(keyText.getLast());
         columns = metadata.getSchema().stream()
                 .skip(1)
                 .map(PhysicalType::columnOf)
@@ -126,12 +142,22 @@ public final class Footer {
 
     public static Footer read(FileSource file) throws IOException {
         long size = file.sizeBytes();
-        file.fetch(List.of(new Piece(Math.max(0, size - TAIL_BYTES), Math.min(size, TAIL_BYTES))));
+        file.fetch(List.of(new Piece(size - tailBytes(size), tailBytes(size))));
         FileMetaData metadata = Util.readFileMetaData(readVerified(file, true));
         if (!WRITER.equals(metadata.getCreated_by())) {
             throw new IOException("The file was written by %s, and not %s".formatted(metadata.getCreated_by(), WRITER));
         }
         return new Footer(metadata, size);
+    }
+
+    /** A small file comes whole, since its pages would otherwise take a second round trip. */
+    private static long tailBytes(long sizeBytes) {
+        return sizeBytes <= 2 * MAX_TAIL_BYTES ? sizeBytes : Math.min(MAX_TAIL_BYTES, sizeBytes / TAIL_DIVISOR);
+    }
+
+    /** False if the filter names keys, and the file is known to have none of them. */
+    public boolean mayHaveKeysOf(RowFilter filter) {
+        return keys == null || !filter.namesValuesOf(keyFieldId) || keys.mayHaveAny(filter.hashesOf(keyFieldId));
     }
 
     /** The same file with only the row groups that start in this range of its bytes. */
@@ -179,7 +205,7 @@ public final class Footer {
         int length = bytes.readInt();
         PageDecoder.verify(bytes.readInt() == MAGIC && length >= 0 && length <= size - 16);
         Piece footer = new Piece(size - 12 - length, length + 4L);
-        if (fetchRest && length + 12 > TAIL_BYTES) {
+        if (fetchRest && length + 12 > tailBytes(size)) {
             file.fetch(List.of(footer));
         }
         PageDecoder.verify(file.read(footer, bytes).readInt() == Bytes.checksum(bytes.array, 4, length));
@@ -249,7 +275,7 @@ public final class Footer {
 
     /** About how much heap this takes once every page index has been read. */
     public int weightBytes() {
-        return 1_000 + groups.size() * (columns.size() * 700 + 5_000);
+        return 1_000 + (keys == null ? 0 : keys.sizeBytes()) + groups.size() * (columns.size() * 700 + 5_000);
     }
 
     /** Whether rows of the group whose columns have these extents may meet a filter. A field that the file lacks is all null. */

@@ -70,6 +70,7 @@ final class OutputFile {
     private final BlockChecksums blockChecksums = new BlockChecksums();
     private long sizeBytes;
     private long rowCount;
+    private @Nullable FileKeys keys;
 
     OutputFile(Path path, FileColumns stored) throws IOException {
         this.path = path;
@@ -87,6 +88,12 @@ final class OutputFile {
 
     long sizeBytes() {
         return sizeBytes;
+    }
+
+    /** Once this has been called, it must be given the keys of all rows. */
+    FileKeys keys() {
+        keys = keys == null ? new FileKeys() : keys;
+        return keys;
     }
 
     boolean hasRoom() {
@@ -134,12 +141,17 @@ final class OutputFile {
         schema.add(new SchemaElement("table").setNum_children(columns.size()));
         columns.forEach(column -> schema.add(PhysicalType.elementOf(column)));
         String listed = Base64.getEncoder().encodeToString(Arrays.copyOf(checksums.array, checksums.at));
+        List<KeyValue> notes = new ArrayList<>(List.of(new KeyValue(Footer.CHECKSUMS_KEY).setValue(listed)));
+        String keyText = keys == null ? null : keys.toText();
+        if (keyText != null) {
+            notes.add(new KeyValue(Footer.KEYS_KEY).setValue(table.keyFieldId() + " " + keyText));
+        }
         indexes.writeInt(0);
         int footerStart = indexes.at;
         Util.writeFileMetaData(
                 new FileMetaData(2, schema, rowCount, groups)
                         .setCreated_by(Footer.WRITER)
-                        .setKey_value_metadata(List.of(new KeyValue(Footer.CHECKSUMS_KEY).setValue(listed)))
+                        .setKey_value_metadata(notes)
                         .setColumn_orders(
                                 Collections.nCopies(columns.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder()))),
                 indexes);

@@ -38,13 +38,28 @@ final class OutputFiles implements AutoCloseable {
         this.pacer = pacer;
     }
 
-    void add(RowGroupLayout.Group group, List<Chunk> chunks) throws IOException {
+    /** Those of the file that will take the group. A sorting writes one file after another, so this ends any other. */
+    FileKeys keysOf(RowGroupLayout.Group group) throws IOException {
+        for (long day : List.copyOf(openByDay.keySet())) {
+            if (day != group.day()) {
+                finish(day);
+            }
+        }
+        return fileFor(group).keys();
+    }
+
+    private OutputFile fileFor(RowGroupLayout.Group group) throws IOException {
         OutputFile file = openByDay.get(group.day());
         if (file == null) {
             unclaimed.add(newPath.get());
             file = new OutputFile(unclaimed.getLast(), columns);
             openByDay.put(group.day(), file);
         }
+        return file;
+    }
+
+    void add(RowGroupLayout.Group group, List<Chunk> chunks) throws IOException {
+        OutputFile file = fileFor(group);
         long bytes = chunks.stream().mapToLong(Chunk::length).sum();
         if (pacer != null) {
             pacer.awaitTurn(bytes);

@@ -7,6 +7,7 @@ import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
+import io.tidewater.spi.lake.Sorting;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
@@ -109,8 +110,13 @@ final class SortingWriter implements AutoCloseable {
         days.forEach(day -> left.addAll(layout.groups(day.day(), day.from(), day.to())));
         for (int wanted = left.size(); !left.isEmpty(); ) {
             List<List<Chunk>> encoded = encode(left.subList(0, Math.min(wanted, left.size())));
+            ColumnValues keys = encoded.isEmpty() ? null : keysToNote();
             for (List<Chunk> chunks : encoded) {
-                outputs.add(left.removeFirst(), chunks);
+                Group group = left.removeFirst();
+                if (keys != null) {
+                    outputs.keysOf(group).add(keys, space.order, group.from(), group.to());
+                }
+                outputs.add(group, chunks);
             }
             if (encoded.isEmpty()) {
                 Group large = left.removeFirst();
@@ -120,6 +126,17 @@ final class SortingWriter implements AutoCloseable {
             }
             wanted = Math.max(1, 2 * encoded.size());
         }
+    }
+
+    /** Null unless the files need {@link FileKeys}. */
+    private @Nullable ColumnValues keysToNote() throws IOException {
+        TableDefinition table = plan.columns().table();
+        Column key = table.keyColumn().orElse(null);
+        if (plan.cutter() == null || key == null || !Sorting.leavesKeyOrder(table) || !Sorting.canOrder(key.type())) {
+            return null;
+        }
+        space.staging.load(loader, key.fieldId(), emptyColumn(key));
+        return space.values;
     }
 
     /** The chunks of as many of the first groups as have room, which is none if the first is too large. */

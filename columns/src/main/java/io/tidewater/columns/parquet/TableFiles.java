@@ -1,20 +1,28 @@
 package io.tidewater.columns.parquet;
 
+import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.parquet.SortingWriter.Plan;
+import io.tidewater.columns.vector.ValueRange;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.lake.Sorting;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.node.MemoryPool;
+import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.BulkPacer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -133,6 +141,19 @@ public final class TableFiles implements ParquetFiles {
     }
 
     @Override
+    public boolean mayHaveKeys(
+            TableDefinition table, DataFile file, List<ColumnFilter> filters, FileCache cache, Deadline deadline) {
+        RowFilter filter = new RowFilter(table.keyColumn().stream().toList(), filters, List.of(), _ -> {});
+        try (FileSource source = new FileSource(cache, file.key(), file.sizeBytes(), deadline)) {
+            return !filter.namesValuesOf(table.keyFieldId())
+                    || Footer.read(source).mayHaveKeysOf(filter);
+        } catch (IOException e) {
+            // The merge that follows fetches the file afresh.
+            return true;
+        }
+    }
+
+    @Override
     public List<Written> merge(TableDefinition table, List<Path> inputs, Merge how) {
         try (Merging merging = new Merging(table, how.targetFileBytes(), how.erased())) {
             Sorting sorting = how.sorting();
@@ -201,8 +222,11 @@ public final class TableFiles implements ParquetFiles {
                         FileCutter cutter =
                                 new FileCutter(cutColumn, how, inputs.rowCount(), inputs.sizeBytes(), targetBytes);
                         List<Written> written = pass(plan.cutBy(cutter), exact, true);
+                        for (Written file : written) {
+                            results.add(file.asSorted(uuidRanksOf(file)));
+                        }
                         written.forEach(file -> unclaimed.remove(file.path()));
-                        return written.stream().map(Written::asSorted).toList();
+                        return results;
                     }
                     current = pass(plan, ordered.rough(), false).stream()
                             .map(Written::path)
@@ -213,6 +237,22 @@ public final class TableFiles implements ParquetFiles {
                 }
             }
             throw new TidewaterException(ErrorCode.TOO_LARGE, "The files' rows are too large to sort in one merge");
+        }
+
+        private byte[] uuidRanksOf(Written file) throws IOException {
+            Column first = Sorting.order(table).getFirst();
+            if (!first.type().equals(ColumnType.UUID)) {
+                return new byte[0];
+            }
+            try (FileSource source = new FileSource(file.path())) {
+                return Footer.read(source).extentOf(first.fieldId())
+                                instanceof ValueRange.Strings(byte[] lower, byte[] upper)
+                        ? ByteBuffer.allocate(2 * Sorting.UUID_RANK_BYTES)
+                                .put(Sorting.rankOf(first.type(), lower))
+                                .put(Sorting.rankOf(first.type(), upper))
+                                .array()
+                        : new byte[0];
+            }
         }
 
         private @Nullable Days firstPass(List<Path> paths, Merge how) throws IOException {

@@ -165,7 +165,8 @@ class ClusterCapacityTest {
                 null,
                 table.deletions(),
                 table.erasures(),
-                0);
+                0,
+                null);
     }
 
     @Test

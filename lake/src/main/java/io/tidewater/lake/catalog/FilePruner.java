@@ -9,18 +9,26 @@ import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.lake.Sorting;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells from statistics alone which manifests and files cannot hold a wanted row. */
 public final class FilePruner {
     private record Check(int fieldId, Predicate<ColumnBounds> mayMatch) {}
+
+    private static final Pattern UUID_START = Pattern.compile("\\p{XDigit}{8}-");
+
+    /** For each filter that names UUIDs by which the table is sorted, their ranks. */
+    private final List<List<byte[]>> uuidRanks = new ArrayList<>();
 
     private final List<Check> checks = new ArrayList<>();
     private final List<Integer> nullFieldIds;
@@ -55,7 +63,18 @@ public final class FilePruner {
                         addText(filter);
                     }
                 }
-                case BOOLEAN, REAL, DOUBLE, DECIMAL, BLOB, UUID -> {}
+                case UUID -> {
+                    if (filter.namesValues()
+                            && Sorting.order(table).indexOf(column) == 0
+                            && values.stream()
+                                    .allMatch(value -> value instanceof String text
+                                            && UUID_START.matcher(text).lookingAt())) {
+                        uuidRanks.add(values.stream()
+                                .map(value -> HexFormat.of().parseHex((String) value, 0, 2 * Sorting.UUID_RANK_BYTES))
+                                .toList());
+                    }
+                }
+                case BOOLEAN, REAL, DOUBLE, DECIMAL, BLOB -> {}
             }
         }
     }
@@ -74,6 +93,13 @@ public final class FilePruner {
             if (bounds != null && bounds.nullCount() == 0) {
                 return false;
             }
+        }
+        FileBounds.UuidRanks own = uuidRanks.isEmpty() ? null : FileBounds.uuidRanks(entry.file());
+        if (own != null
+                && !uuidRanks.stream()
+                        .allMatch(ranks -> ranks.stream()
+                                .anyMatch(rank -> inOrder(own.lower(), rank) && inOrder(rank, own.upper())))) {
+            return false;
         }
         for (Check check : checks) {
             ColumnBounds bounds = FileBounds.of(entry.file(), check.fieldId());

@@ -105,7 +105,7 @@ public final class Uploader {
                 ThreadLocalRandom.current().nextLong(),
                 level,
                 written.isFull(),
-                written.isSorted(),
+                written.sortedRanks(),
                 nodeId);
         DataFile file = ObjectKeys.describe(key, written.sizeBytes(), written.rowCount(), written.bounds());
         onStart.accept(file);

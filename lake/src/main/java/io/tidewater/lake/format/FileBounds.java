@@ -5,6 +5,7 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ public final class FileBounds {
                     Math.min(lower, other.lower), Math.max(upper, other.upper), mayHaveNulls || other.mayHaveNulls);
         }
     }
+
+    /** Both are inclusive. */
+    public record UuidRanks(byte[] lower, byte[] upper) {}
 
     private FileBounds() {}
 
@@ -65,6 +69,13 @@ public final class FileBounds {
                 .columns()
                 .forEach(column -> fields.set(column.fieldId(), column.type().kind() == kind));
         return fields;
+    }
+
+    /** The ranks between which a file's values lie in the UUID that begins its table's order. Null if it is not sorted, or has only nulls there. */
+    public static @Nullable UuidRanks uuidRanks(DataFile file) {
+        byte[] both = ObjectKeys.sortedRanks(file);
+        int half = both.length / 2;
+        return half == 0 ? null : new UuidRanks(Arrays.copyOf(both, half), Arrays.copyOfRange(both, half, both.length));
     }
 
     public static Times times(DataFile file, Column time) {

@@ -5,6 +5,7 @@ import io.tidewater.spi.lake.DataFile;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The names of a table's objects. Apart from the pointer and the reader leases, each name is used once and starts with a version number, by
@@ -24,6 +25,7 @@ public final class ObjectKeys {
     private static final int VERSION_DIGITS = 12;
     private static final String PARQUET = ".parquet";
     private static final String SORTED = "00";
+    private static final char RANKS = 'x';
     private static final String CHECKPOINT = ".checkpoint";
 
     /** Stands before a data file's level. Releases before 0.4.0 put a hyphen there. */
@@ -125,26 +127,46 @@ public final class ObjectKeys {
      * range of keys, and names that only rise would all fall in the last, so files are spread over 256 folders.
      */
     public static String dataFile(long tableId, long basis, long nonce, int level, String writer) {
-        return dataFile(tableId, basis, nonce, level, false, false, writer);
+        return dataFile(tableId, basis, nonce, level, false, null, writer);
     }
 
-    /** The level of a merged file whose footer is full has a leading zero, and that of a sorted one has two. */
+    /** The level of a merged file whose footer is full has a leading zero, and that of a sorted one has two, and may be followed by its ranks. */
     public static String dataFile(
-            long tableId, long basis, long nonce, int level, boolean isFull, boolean isSorted, String writer) {
+            long tableId,
+            long basis,
+            long nonce,
+            int level,
+            boolean isFull,
+            byte @Nullable [] sortedRanks,
+            String writer) {
         String plainWriter = PLAIN_NAME.matcher(writer).matches() ? writer : "";
+        String ranks = sortedRanks == null || sortedRanks.length == 0 ? "" : RANKS + HEX.formatHex(sortedRanks);
         return table(tableId) + "data/" + HEX.toHexDigits((byte) nonce) + "/" + stem(basis, nonce) + ESCAPES_DOTS
-                + (isSorted ? SORTED : isFull && level > 0 ? "0" : "") + level + "-" + plainWriter + PARQUET;
+                + (sortedRanks != null ? SORTED : isFull && level > 0 ? "0" : "") + level + ranks + "-" + plainWriter
+                + PARQUET;
     }
 
     public static DataFile describe(String key, long sizeBytes, long rowCount, List<ColumnBounds> bounds) {
         int levelStart = levelStart(key);
         int levelEnd = key.indexOf('-', levelStart);
-        int level = Integer.parseInt(key, levelStart, levelEnd, 10);
+        int level = Integer.parseInt(key, levelStart, ranksStart(key, levelStart, levelEnd), 10);
         String writer = key.substring(levelEnd + 1, key.length() - PARQUET.length());
         return new DataFile(key, sizeBytes, rowCount, level, writer, bounds);
     }
 
-    /** See {@link io.tidewater.spi.lake.ParquetFiles.Written#isSorted}. */
+    private static int ranksStart(String key, int levelStart, int levelEnd) {
+        int found = key.indexOf(RANKS, levelStart, levelEnd);
+        return found < 0 ? levelEnd : found;
+    }
+
+    /** See {@link io.tidewater.spi.lake.ParquetFiles.Written#sortedRanks}. They are empty if it is not sorted. */
+    public static byte[] sortedRanks(DataFile file) {
+        int levelStart = levelStart(file.key());
+        int levelEnd = file.key().indexOf('-', levelStart);
+        return HEX.parseHex(file.key(), Math.min(levelEnd, ranksStart(file.key(), levelStart, levelEnd) + 1), levelEnd);
+    }
+
+    /** Whether a merge with a {@link io.tidewater.spi.lake.Sorting} wrote it. */
     public static boolean isSorted(DataFile file) {
         return file.key().startsWith(SORTED, levelStart(file.key()));
     }

@@ -49,8 +49,8 @@ public record LakeSettings(
             "1h",
             "How long an outside reader can use a table that it has loaded from the Iceberg catalog."
                     + " Set it above the time of the longest job.");
-    private static final Setting<Boolean> COMPACTION_ENABLED =
-            Setting.flag("compaction.enabled", true, "Whether small files are merged into large, ordered ones.");
+    private static final Setting<Boolean> COMPACTION_ENABLED = Setting.flag(
+            "compaction.enabled", true, "Whether small files are merged into large ones, and past days are sorted.");
     private static final Setting<Integer> FAN_IN = Setting.count(
             "compaction.fan_in",
             8,
@@ -59,8 +59,8 @@ public record LakeSettings(
     private static final Setting<Long> TARGET_FILE_BYTES = Setting.bytes(
             "compaction.target_bytes",
             "512MiB",
-            "The most that one merge reads, unless it sorts. At most an eighth of the file cache."
-                    + " A merged file of a quarter of this size is not merged again.");
+            "The most that a sorted file takes, and that any other merge reads. At most an eighth of the file cache."
+                    + " A merged file of a quarter of this size waits for its day to be sorted.");
     private static final Setting<Long> GRACE = Setting.millis(
             "gc.grace", "60s", "How long a replaced file stays when no query or outside reader is known to need it.");
     private static final Setting<Long> SWEEP_INTERVAL = Setting.millis(
@@ -125,7 +125,7 @@ public record LakeSettings(
         return Math.max(1, sealIntervalMillis * 5 / 3);
     }
 
-    /** A merged file of this size is left alone for good. */
+    /** A merged file of this size is left alone until its day is sorted. */
     public long settledBytes() {
         return targetFileBytes / 4;
     }

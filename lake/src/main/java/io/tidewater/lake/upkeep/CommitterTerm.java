@@ -22,6 +22,7 @@ public record CommitterTerm(
         NodeCatalog catalog,
         CompletableFuture<Cuts> cuts,
         Committer committer,
+        KeyProbe keys,
         LakeSettings settings,
         Threads threads) {
     /** For a request of background work to the store. */

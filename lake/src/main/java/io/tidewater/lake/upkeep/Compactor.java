@@ -97,7 +97,7 @@ final class Compactor implements AutoCloseable {
         this.duty = duty;
         this.outdated = new OutdatedFiles(duty.committer()::commit);
         this.expirer = new Expirer(duty);
-        this.erased = new ErasedFiles(duty.catalog().erasureConditions());
+        this.erased = new ErasedFiles(duty.catalog().erasureConditions(), duty.keys());
         this.erasing = duty.node().background().failureTracker("Finding files with erased rows", duty.tableId());
         this.policy = new FileMergePolicy(duty.settings());
         this.sorts = new SortPolicy(duty.settings(), policy.pauseMillis());

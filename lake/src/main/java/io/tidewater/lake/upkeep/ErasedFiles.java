@@ -7,9 +7,12 @@ import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.ObjectKeys;
+import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Threads;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,8 +26,21 @@ final class ErasedFiles {
     /** A round reads no more manifests than this. */
     private static final int MAX_MANIFESTS = 16;
 
-    /** @param clean the keys of the files and manifests that are known to have no such row */
-    private record Rewrite(int erasure, long firstVersion, List<FilePruner> pruners, Set<String> clean) {
+    /** And no more footers. */
+    private static final int MAX_PROBES = 256;
+
+    /**
+     * @param filters those of each ERASE
+     * @param clean the keys of the files and manifests that are known to have no such row
+     * @param probed those of the files whose footers have not ruled them out
+     */
+    private record Rewrite(
+            int erasure,
+            long firstVersion,
+            List<List<ColumnFilter>> filters,
+            List<FilePruner> pruners,
+            Set<String> clean,
+            Set<String> probed) {
         boolean suspects(ManifestRef ref) {
             return !clean.contains(ref.key()) && pruners.stream().anyMatch(pruner -> pruner.mayMatch(ref));
         }
@@ -37,11 +53,13 @@ final class ErasedFiles {
     }
 
     private final ErasureConditions conditions;
+    private final KeyProbe probe;
     private volatile @Nullable Rewrite rewrite;
     private volatile int rewritten;
     private volatile int doubted;
 
-    ErasedFiles(ErasureConditions conditions) {
+    ErasedFiles(ErasureConditions conditions, KeyProbe probe) {
+        this.probe = probe;
         this.conditions = conditions;
     }
 
@@ -79,32 +97,39 @@ final class ErasedFiles {
         Deadline deadline = Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS);
         Rewrite current = rewrite;
         if (current == null || current.erasure != erasures.rewriting()) {
-            List<FilePruner> pruners = erasures.inRewrite().stream()
-                    .filter(table::mayStoreRowsOf)
-                    .map(erasure -> new FilePruner(
-                            table, conditions.get(erasure, deadline).filters(), 0))
-                    .toList();
+            List<List<ColumnFilter>> filters = doubted == erasures.rewriting()
+                    ? List.of(List.of())
+                    : erasures.inRewrite().stream()
+                            .filter(table::mayStoreRowsOf)
+                            .map(erasure -> conditions.get(erasure, deadline).filters())
+                            .toList();
             current = new Rewrite(
                     erasures.rewriting(),
                     version.version(),
-                    doubted == erasures.rewriting() ? List.of(new FilePruner(table, List.of(), 0)) : pruners,
-                    ConcurrentHashMap.newKeySet());
+                    filters,
+                    filters.stream().map(own -> new FilePruner(table, own, 0)).toList(),
+                    ConcurrentHashMap.newKeySet(),
+                    new HashSet<>());
             rewrite = current;
         }
         List<ManifestRef> manifests = version.root().manifests();
         List<FileEntry> found = new ArrayList<>();
+        int probesLeft = MAX_PROBES;
         for (ManifestRef ref : manifests.stream()
                 .filter(current::suspects)
                 .limit(MAX_MANIFESTS)
                 .toList()) {
-            List<FileEntry> suspects = version.entries(ref, deadline).stream()
-                    .filter(current::suspects)
-                    .toList();
+            List<FileEntry> entries = version.entries(ref, deadline);
+            probesLeft -= probe(table, current, entries, probesLeft, deadline);
+            List<FileEntry> suspects =
+                    entries.stream().filter(current::suspects).toList();
+            Set<String> probed = current.probed;
             if (suspects.isEmpty()) {
                 current.clean.add(ref.key());
             }
             suspects.stream()
                     .filter(entry -> !busy.contains(entry.key()))
+                    .filter(entry -> !KeyProbe.helps(table, entry) || probed.contains(entry.key()))
                     .limit((long) count - found.size())
                     .forEach(found::add);
             if (found.size() == count) {
@@ -116,5 +141,22 @@ final class ErasedFiles {
             rewritten = current.erasure;
         }
         return found;
+    }
+
+    /** Rules out some of the files by their footers, which is far cheaper than a worker's look. Returns how many it has read. */
+    private int probe(TableDefinition table, Rewrite current, List<FileEntry> entries, int count, Deadline deadline) {
+        List<FileEntry> unread = entries.stream()
+                .filter(entry -> KeyProbe.helps(table, entry)
+                        && current.suspects(entry)
+                        && !current.probed.contains(entry.key()))
+                .limit(count)
+                .toList();
+        List<Boolean> matches =
+                Threads.inParallel(unread, entry -> probe.mayMatchAny(table, entry, current.filters, deadline));
+        for (int at = 0; at < unread.size(); at++) {
+            (matches.get(at) ? current.probed : current.clean)
+                    .add(unread.get(at).key());
+        }
+        return unread.size();
     }
 }

@@ -1,8 +1,10 @@
 package io.tidewater.lake.upkeep;
 
 import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.lake.format.FileBounds;
 import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.Sorting;
 import java.util.ArrayList;
@@ -20,8 +22,11 @@ import org.jspecify.annotations.Nullable;
 record KeyRange(FileEntry entry, byte[] lower, byte[] upper, boolean isOneValue) {
     static final Comparator<KeyRange> BY_LOWER = Comparator.comparing(KeyRange::lower, Arrays::compareUnsigned);
 
-    /** Null if the file has no bounds there. */
+    /** Null if the file has no bounds there. A UUID must begin the order. */
     static @Nullable KeyRange of(FileEntry entry, Column column) {
+        if (column.type().equals(ColumnType.UUID)) {
+            return ofUuids(entry);
+        }
         ColumnBounds bounds = FileBounds.of(entry.file(), column.fieldId());
         if (bounds == null || bounds.lower() == null || bounds.upper() == null) {
             return null;
@@ -31,6 +36,16 @@ record KeyRange(FileEntry entry, byte[] lower, byte[] upper, boolean isOneValue)
                 Sorting.rankOf(column.type(), bounds.lower()),
                 Sorting.rankOf(column.type(), bounds.upper()),
                 bounds.nullCount() == 0 && Arrays.equals(bounds.lower(), bounds.upper()));
+    }
+
+    private static @Nullable KeyRange ofUuids(FileEntry entry) {
+        if (!ObjectKeys.isSorted(entry.file())) {
+            byte[] greatest = new byte[Sorting.UUID_RANK_BYTES];
+            Arrays.fill(greatest, (byte) -1);
+            return new KeyRange(entry, new byte[Sorting.UUID_RANK_BYTES], greatest, false);
+        }
+        FileBounds.UuidRanks ranks = FileBounds.uuidRanks(entry.file());
+        return ranks == null ? null : new KeyRange(entry, ranks.lower(), ranks.upper(), false);
     }
 
     long bytes() {

@@ -1,6 +1,7 @@
 package io.tidewater.lake.upkeep;
 
 import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
@@ -61,7 +62,7 @@ final class SortPlan {
         this.terms = terms;
         this.order = Sorting.order(terms.root().table());
         this.fieldCount = terms.root().table().fieldCount();
-        this.isKeyOrder = order.getFirst().fieldId() == terms.root().table().keyFieldId();
+        this.isKeyOrder = !Sorting.leavesKeyOrder(terms.root().table());
         this.tolerance = tolerance;
         this.leastRows = leastRows;
     }
@@ -139,7 +140,9 @@ final class SortPlan {
         sortSpans(spans, depth);
         leave(indivisible, depth);
         for (List<FileEntry> alike : byValue.values()) {
-            if (depth + 1 < order.size() && alike.stream().allMatch(file -> isOneValue(file, depth))) {
+            if (depth + 1 < order.size()
+                    && !order.get(depth + 1).type().equals(ColumnType.UUID)
+                    && alike.stream().allMatch(file -> isOneValue(file, depth))) {
                 sort(alike, depth + 1);
             } else {
                 leave(alike, depth);

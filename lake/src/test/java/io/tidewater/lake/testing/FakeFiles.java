@@ -124,7 +124,7 @@ public final class FakeFiles implements ParquetFiles, FileCache {
                 .toList();
         if (how.sorting() != null) {
             return sorted(kept, how.sorting(), how.targetFileBytes()).stream()
-                    .map(rows -> write(rows, null).asSorted())
+                    .map(rows -> write(rows, null).asSorted(new byte[0]))
                     .toList();
         }
         Map<Integer, List<Row>> days = kept.stream()

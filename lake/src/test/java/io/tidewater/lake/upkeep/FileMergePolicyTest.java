@@ -92,7 +92,7 @@ class FileMergePolicyTest {
         DataFile ofYears = Tables.file(1, 1, rows, 0, 2_000 * Tables.DAY);
         DataFile ofMonths = Tables.file(1, 1, rows, 0, 200 * Tables.DAY);
         DataFile full = ObjectKeys.describe(
-                ObjectKeys.dataFile(Tables.ID, 1, 1, 10, true, false, "n1"), 800, 100, ofMonths.bounds());
+                ObjectKeys.dataFile(Tables.ID, 1, 1, 10, true, null, "n1"), 800, 100, ofMonths.bounds());
 
         assertThat(full.level()).isEqualTo(10);
         assertThat(List.of(

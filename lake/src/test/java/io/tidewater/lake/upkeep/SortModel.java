@@ -149,7 +149,8 @@ final class SortModel {
     }
 
     private DataFile store(List<Row> own, boolean isSorted) {
-        String key = ObjectKeys.dataFile(Tables.ID, root.version(), random.nextLong(), 1, true, isSorted, "n1");
+        String key = ObjectKeys.dataFile(
+                Tables.ID, root.version(), random.nextLong(), 1, true, isSorted ? new byte[0] : null, "n1");
         rows.put(key, own);
         return ObjectKeys.describe(key, (long) Row.BYTES * own.size(), own.size(), FakeFiles.boundsOf(own));
     }

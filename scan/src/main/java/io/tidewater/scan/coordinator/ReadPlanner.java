@@ -97,7 +97,10 @@ final class ReadPlanner {
     /** How long a task may take before it is also given to a stand-in. A lookup reads little of its files. */
     static long patienceMillis(Task task) {
         long bytes = task.files().stream().mapToLong(StoredFile::wantedBytes).sum();
-        return PATIENCE_MILLIS + (task.job().key() == null ? bytes / SLOW_BYTES_PER_MILLI : LOOKUP_MILLIS_PER_FILE * Math.max(0, task.files().size() - QUICK_LOOKUP_FILES));
+        return PATIENCE_MILLIS
+                + (task.job().key() == null
+                        ? bytes / SLOW_BYTES_PER_MILLI
+                        : LOOKUP_MILLIS_PER_FILE * Math.max(0, task.files().size() - QUICK_LOOKUP_FILES));
     }
 
     /** Whether it is small enough to be run twice at once. */

@@ -105,13 +105,16 @@ public record ScanSpec(
         // The fragment for rows that a view has not reached has no WHERE, so DuckDB would group and send them all.
         boolean fewOfRanges =
                 request.only() != null && filtered.stream().anyMatch(column -> filter.namesValuesOf(column.fieldId()));
+        // DuckDB would be given whole columns, of which sorted files have these rows in a few pages.
+        boolean fewOfOrder = table.clusterBy() != null
+                && filter.namesValuesOf(table.clusterBy().getFirst());
         return new ScanSpec(
                 table.id(),
                 request.columns(),
                 filtered,
                 request.filters(),
                 key,
-                key != null || fewOfRanges || sql == null || request.keys() != null,
+                key != null || fewOfRanges || fewOfOrder || sql == null || request.keys() != null,
                 removalFor(table, request),
                 sql,
                 fragment == null ? null : fragment.rollup(),

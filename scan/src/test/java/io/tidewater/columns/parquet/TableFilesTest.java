@@ -18,6 +18,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.vector.Bytes;
+import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.columns.vector.ValueRange;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
@@ -42,6 +43,7 @@ import io.tidewater.spi.objects.BlockChecksums;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -53,7 +55,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnMetaData;
@@ -64,6 +68,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** DuckDB's reader, which shares no code with the writer, is the judge. */
 class TableFilesTest {
@@ -471,7 +476,7 @@ class TableFilesTest {
         int before = directory.toFile().list().length;
         List<Written> seeded = sort(table, sealed, new Sorting(8, keyFieldId, List.of()), PositionRanges.EMPTY);
         assertSameRows(seeded, all, "true");
-        assertThat(seeded).hasSizeGreaterThanOrEqualTo(7).allMatch(Written::isSorted);
+        assertThat(seeded).hasSizeGreaterThanOrEqualTo(7).allMatch(file -> file.sortedRanks() != null);
         assertThat(directory.toFile().list()).hasSize(before + seeded.size());
         List<byte[]> ranks = ranksOf(seeded, table.keyColumn().orElseThrow());
         assertThat(ranks).isNotEmpty().isSortedAccordingTo(Arrays::compareUnsigned);
@@ -486,6 +491,67 @@ class TableFilesTest {
             assertThat(Arrays.compareUnsigned(ends.get(at), cut) < 0)
                     .isEqualTo(Arrays.compareUnsigned(ends.get(at + 1), cut) < 0);
         }
+    }
+
+    /** The inputs are in order of their key, and one feeder has half of the rows. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clusteredFilesFollowTheirColumnsAndKnowTheirKeys(boolean isText) throws IOException {
+        Schema schema = SampleRows.schema(1, isText ? TEXT : BIGINT, INTEGER);
+        TableDefinition table = SampleRows.table(6, 0, 3, schema).toBuilder()
+                .clusterBy(List.of(4))
+                .build();
+        IntFunction<Object> keyOf = meter -> isText ? "meter-" + (10_000 + meter) : (Object) (long) meter;
+        Random random = SampleRows.random(3);
+        List<Written> sealed = new ArrayList<>();
+        for (int partition = 0; partition < 6; partition++) {
+            BatchBuilder rows = new BatchBuilder(schema.columns());
+            random.ints(40_000, 0, 2_000).forEach(meter -> {
+                rows.column(0).add(keyOf.apply(meter));
+                rows.column(1).add(meter % 2 == 0 ? 7 : meter % 50);
+            });
+            sealed.add(seal(table, List.of(new HotBatch(partition, 1, rows.buildForWrite(), 0, 40_000))));
+        }
+        List<Written> sorted = sort(table, sealed, new Sorting(12, 4, List.of()), PositionRanges.EMPTY);
+
+        List<String> inOrder = new ArrayList<>();
+        int otherKeysPassed = 0;
+        for (Written file : sorted) {
+            Set<Object> own = new HashSet<>();
+            RowFilter all = new RowFilter(List.of(), List.of(), schema.columns(), batch -> {
+                for (List<Object> row : Results.rowsOf(List.of(batch))) {
+                    own.add(row.getFirst());
+                    inOrder.add("%2s %11s".formatted(row.getLast(), row.getFirst()));
+                }
+            });
+            try (FileSource source = new FileSource(file.path())) {
+                Footer footer = Footer.read(source);
+                new FileRead(source, footer, all, null).run(() -> {});
+                all.flush();
+                for (int meter = 0; meter < 2_000; meter++) {
+                    Object key = keyOf.apply(meter);
+                    ColumnFilter named = new ColumnFilter(3, null, null, List.of(key));
+                    boolean passes =
+                            footer.mayHaveKeysOf(new RowFilter(schema.columns(), List.of(named), List.of(), _ -> {}));
+                    assertThat(passes || !own.contains(key)).isTrue();
+                    otherKeysPassed += passes && !own.contains(key) ? 1 : 0;
+                }
+            }
+        }
+        assertThat(inOrder).hasSize(240_000).isSorted();
+        assertThat(otherKeysPassed).isLessThan(12 * 2_000 / 100);
+    }
+
+    /** Stored files have such filters, so a key must pass them in every release. */
+    @Test
+    void theFilterOfAFilesKeysNeverChanges() {
+        ColumnValues values = new ColumnValues(false).reset(BIGINT);
+        values.grow(2);
+        values.words[0] = 1_234_567;
+        values.words[1] = ColumnValues.hashOf("meter-1234567\0\0\0\0\0\0\0\0".getBytes(StandardCharsets.UTF_8), 0, 13);
+        FileKeys keys = new FileKeys();
+        keys.add(values, new int[] {0, 1}, 0, 2);
+        assertThat(keys.toText()).isEqualTo("FIJQSgAAQgI=");
     }
 
     private static List<Written> sort(TableDefinition table, List<Written> inputs, Sorting how, PositionRanges erased) {

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 public record ColumnBounds(int fieldId, long nullCount, byte @Nullable [] lower, byte @Nullable [] upper) {
     private static final int LISTED_USER_FIELDS = 32;
 
-    /** With the partition, the position, the key and the time. */
-    public static final int MAX_LISTED = LISTED_USER_FIELDS + 4;
+    /** With the partition, the position, the key, the time and those of {@code cluster_by}. */
+    public static final int MAX_LISTED = LISTED_USER_FIELDS + 4 + Sorting.MAX_CLUSTER_COLUMNS;
 
     /** A whole number of either width, since a column may have been widened after the file was written. */
     public static long number(byte @Nullable [] bound, long ifUnknown) {
@@ -27,12 +27,13 @@ public record ColumnBounds(int fieldId, long nullCount, byte @Nullable [] lower,
     }
 
     /**
-     * Whether the catalog lists a field's bounds: those of the key, the time and the first few columns. Every node keeps them on
+     * Whether the catalog lists a field's bounds: those of the key, the time, the order and the first few columns. Every node keeps them on
      * its heap for each recent file, so they must not grow with a table's width. A file's own footer has them all.
      */
     public static boolean isListed(TableDefinition table, int fieldId) {
         return fieldId < Column.FIRST_USER_FIELD_ID + LISTED_USER_FIELDS
                 || fieldId == table.keyFieldId()
-                || fieldId == table.timeFieldId();
+                || fieldId == table.timeFieldId()
+                || table.isClusteredBy(fieldId);
     }
 }

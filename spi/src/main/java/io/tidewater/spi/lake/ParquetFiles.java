@@ -1,9 +1,11 @@
 package io.tidewater.spi.lake;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.objects.CheckedFile;
+import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.table.TableDefinition;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,7 +31,8 @@ public interface ParquetFiles {
      * @param checksums as in {@link CheckedFile}
      * @param day for a file that was split by time, its day since 1970, or {@link #OTHER_DAYS}, or null for rows without a time
      * @param isFull whether its footer is so large that merging it again would gain little, however few bytes it has
-     * @param isSorted whether a merge with a {@link Sorting} wrote it
+     * @param sortedRanks null unless a merge with a {@link Sorting} wrote it. If the order begins with a UUID, which has no listed
+     *     bounds, it has the least and the greatest rank of that. Otherwise it is empty
      */
     record Written(
             Path path,
@@ -39,7 +42,7 @@ public interface ParquetFiles {
             List<ColumnBounds> bounds,
             @Nullable Integer day,
             boolean isFull,
-            boolean isSorted) {
+            byte @Nullable [] sortedRanks) {
         public Written(
                 Path path,
                 long sizeBytes,
@@ -48,7 +51,7 @@ public interface ParquetFiles {
                 List<ColumnBounds> bounds,
                 @Nullable Integer day,
                 boolean isFull) {
-            this(path, sizeBytes, checksums, rowCount, bounds, day, isFull, false);
+            this(path, sizeBytes, checksums, rowCount, bounds, day, isFull, null);
         }
 
         public Written(
@@ -61,8 +64,8 @@ public interface ParquetFiles {
             this(path, sizeBytes, checksums, rowCount, bounds, day, false);
         }
 
-        public Written asSorted() {
-            return new Written(path, sizeBytes, checksums, rowCount, bounds, null, isFull, true);
+        public Written asSorted(byte[] ranks) {
+            return new Written(path, sizeBytes, checksums, rowCount, bounds, null, isFull, ranks);
         }
 
         public CheckedFile file() {
@@ -102,6 +105,14 @@ public interface ParquetFiles {
      */
     default List<Written> sealByDay(TableDefinition table, HotRows rows, boolean isPaced) {
         return List.of(seal(table, rows));
+    }
+
+    /**
+     * Whether a file may have a row with one of the keys that the filters name. It reads the file's footer at most.
+     */
+    default boolean mayHaveKeys(
+            TableDefinition table, DataFile file, List<ColumnFilter> filters, FileCache cache, Deadline deadline) {
+        return true;
     }
 
     /**

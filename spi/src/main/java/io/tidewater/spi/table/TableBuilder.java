@@ -24,6 +24,7 @@ public final class TableBuilder {
     private @Nullable PrimaryKey primaryKey;
     private List<Deletion> deletions;
     private Erasures erasures;
+    private @Nullable List<Integer> clusterBy;
     private int editedFrom;
 
     TableBuilder(TableDefinition table) {
@@ -44,6 +45,7 @@ public final class TableBuilder {
         primaryKey = table.primaryKey();
         deletions = table.deletions();
         erasures = table.erasures();
+        clusterBy = table.clusterBy();
         editedFrom = table.editedFrom();
     }
 
@@ -123,6 +125,12 @@ public final class TableBuilder {
         return this;
     }
 
+    /** An empty list stands for none. */
+    public TableBuilder clusterBy(List<Integer> fieldIds) {
+        clusterBy = fieldIds.isEmpty() ? null : List.copyOf(fieldIds);
+        return this;
+    }
+
     public TableDefinition build() {
         return new TableDefinition(
                 id,
@@ -142,6 +150,7 @@ public final class TableBuilder {
                 primaryKey,
                 deletions,
                 erasures,
-                editedFrom);
+                editedFrom,
+                clusterBy);
     }
 }

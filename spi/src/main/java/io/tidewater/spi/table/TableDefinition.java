@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param primaryKey null if it has none. It never changes
  * @param deletions the DELETEs from below feature level 7, oldest first. All came before any edit
  * @param editedFrom the schema version that was made for its first edit, or 0. The catalog has the edits themselves
+ * @param clusterBy the field IDs by which its past days are sorted, or null if that is the key alone. They never change
  */
 public record TableDefinition(
         long id,
@@ -52,7 +53,9 @@ public record TableDefinition(
         Erasures erasures,
 
         @Since(Edit.LEVEL) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        int editedFrom) {
+        int editedFrom,
+
+        @Since(7) @Nullable List<Integer> clusterBy) {
     public static final int NO_FIELD = 0;
 
     /**
@@ -106,7 +109,8 @@ public record TableDefinition(
                 null,
                 List.of(),
                 Erasures.NONE,
-                0);
+                0,
+                null);
     }
 
     /** The first revision of a table with these columns and nothing else. */
@@ -434,6 +438,17 @@ public record TableDefinition(
                         ErrorCode.INVALID_TOKEN, "The token names a schema that table %s has not had".formatted(name)))
                 .last());
         return new Schema(version, same.columns(), same.lastFieldId());
+    }
+
+    public boolean isClusteredBy(int fieldId) {
+        return clusterBy != null && clusterBy.contains(fieldId);
+    }
+
+    public List<Column> clusterColumns() {
+        return Stream.ofNullable(clusterBy)
+                .flatMap(List::stream)
+                .map(fieldId -> schema().find(fieldId).orElseThrow())
+                .toList();
     }
 
     public Optional<Column> timeColumn() {

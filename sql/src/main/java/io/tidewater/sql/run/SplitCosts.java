@@ -7,6 +7,7 @@ import io.tidewater.scan.split.Splits;
 import io.tidewater.scan.task.Part;
 import io.tidewater.scan.task.TableRead;
 import io.tidewater.scan.worker.LocalTables;
+import io.tidewater.spi.lake.Sorting;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.AlternativePlans;
 import io.tidewater.sql.plan.ColumnOrigin;
@@ -187,6 +188,7 @@ final class SplitCosts implements AlternativePlans.Costs {
     private boolean isSortedBy(ColumnOrigin by) {
         TableDefinition table = scanOf(by.input()).table();
         return ColumnValues.isIntegral(by.column().type())
+                && !Sorting.leavesKeyOrder(table)
                 && by.column().fieldId() == (table.keyColumn().isPresent() ? table.keyFieldId() : table.timeFieldId());
     }
 

@@ -34,8 +34,11 @@ public final class CommandParser {
     private final boolean keepsLengths;
     private final boolean hasJson;
 
+    private final int featureLevel;
+
     private CommandParser(String sql, int featureLevel) {
         tokens = new SqlTokenizer(sql);
+        this.featureLevel = featureLevel;
         hasJson = featureLevel >= 7;
         keepsLengths = featureLevel >= 6 && SqlDialect.of(SqlDialect.trimmed(sql)) == SqlDialect.POSTGRES;
     }
@@ -188,7 +191,7 @@ public final class CommandParser {
             throw SqlErrors.invalid(
                     "A table has only one primary key. For one of several columns, write PRIMARY KEY (a, b)");
         }
-        TableOptions options = new TableOptions(tokens);
+        TableOptions options = new TableOptions(tokens, featureLevel);
         if (tokens.accept("WITH")) {
             list(options::read);
         }

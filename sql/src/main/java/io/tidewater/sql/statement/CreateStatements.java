@@ -29,6 +29,11 @@ public final class CreateStatements {
         List<String> options = new ArrayList<>(List.of("partitions = " + table.partitionCount()));
         table.timeColumn().ifPresent(column -> options.add(option("time", column.name())));
         table.keyColumn().ifPresent(column -> options.add(option("key", column.name())));
+        if (table.clusterBy() != null) {
+            options.add(table.clusterColumns().stream()
+                    .map(column -> name(column.name()))
+                    .collect(Collectors.joining(", ", "cluster_by = (", ")")));
+        }
         PrimaryKey key = table.primaryKey();
         if (key != null) {
             elements.add(key.columnsIn(table.schema()).stream()

@@ -43,7 +43,8 @@ public sealed interface ParsedCommand {
             int partitions,
             @Nullable String time,
             @Nullable String key,
-            long retentionMillis)
+            long retentionMillis,
+            List<String> clusterBy)
             implements Definition {
         @Override
         public String tag() {

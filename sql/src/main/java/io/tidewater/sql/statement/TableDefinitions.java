@@ -5,6 +5,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnNames;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
+import io.tidewater.spi.lake.Sorting;
 import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.PlainView;
 import io.tidewater.spi.table.PrimaryKey;
@@ -54,7 +55,21 @@ public final class TableDefinitions {
                 .keyFieldId(fieldId(key))
                 .retentionMillis(command.retentionMillis())
                 .primaryKey(primaryKey)
+                .clusterBy(clusterBy(command.clusterBy(), schema))
                 .build();
+    }
+
+    private static List<Integer> clusterBy(List<String> names, Schema schema) {
+        List<Column> columns = names.stream().map(name -> column(schema, name)).toList();
+        require(Set.copyOf(columns).size() == columns.size(), "cluster_by names a column twice");
+        require(
+                columns.size() <= Sorting.MAX_CLUSTER_COLUMNS,
+                "cluster_by takes at most %s columns".formatted(Sorting.MAX_CLUSTER_COLUMNS));
+        columns.forEach(column -> require(
+                Sorting.canOrder(column.type()),
+                "cluster_by cannot take %s, which is no INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ, TEXT or UUID"
+                        .formatted(column.name())));
+        return columns.stream().map(Column::fieldId).toList();
     }
 
     private static @Nullable PrimaryKey primaryKey(ParsedCommand.CreateTable command, Schema schema) {
@@ -246,6 +261,9 @@ public final class TableDefinitions {
         require(
                 column.fieldId() != table.timeFieldId() && column.fieldId() != table.keyFieldId(),
                 "%s is the table's time or key column, which orders its history".formatted(column.name()));
+        require(
+                !table.isClusteredBy(column.fieldId()),
+                "%s is in the table's cluster_by, which orders its history".formatted(column.name()));
         require(
                 table.primaryKey() == null || !table.primaryKey().uses(column.fieldId()),
                 "%s is part of the table's primary key, or its version".formatted(column.name()));

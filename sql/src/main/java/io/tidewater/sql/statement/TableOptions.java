@@ -1,14 +1,17 @@
 package io.tidewater.sql.statement;
 
 import io.tidewater.core.schema.Column;
+import io.tidewater.spi.lake.Sorting;
 import io.tidewater.sql.statement.SqlTokenizer.Token;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The WITH clause of CREATE TABLE. */
@@ -19,14 +22,17 @@ final class TableOptions {
     private static final Pattern AGE = Pattern.compile("(\\d{1,9}) ?([smhdwy]|(?:second|minute|hour|day|week|year)s?)");
 
     private final SqlTokenizer tokens;
+    private final int featureLevel;
     private final Set<String> given = new HashSet<>();
     private int partitions = DEFAULT_PARTITIONS;
     private @Nullable String time;
     private @Nullable String key;
     private @Nullable String version;
     private long retentionMillis;
+    private List<String> clusterBy = List.of();
 
-    TableOptions(SqlTokenizer tokens) {
+    TableOptions(SqlTokenizer tokens, int featureLevel) {
+        this.featureLevel = featureLevel;
         this.tokens = tokens;
     }
 
@@ -42,17 +48,19 @@ final class TableOptions {
             case "partitions" -> partitions = partitions();
             case "time" -> time = columnName();
             case "key" -> key = columnName();
+            case "cluster_by" -> clusterBy = clusterBy(start);
             case "version" -> version = columnName();
             case "retention" -> retentionMillis = retentionMillis(tokens);
             default ->
-                throw tokens.errorAt(start, "A table's options are partitions, time, key, version and retention");
+                throw tokens.errorAt(
+                        start, "A table's options are partitions, time, key, cluster_by, version and retention");
         }
         return option;
     }
 
     ParsedCommand create(String name, boolean ifNotExists, List<Column> columns, List<String> primaryKey) {
         return new ParsedCommand.CreateTable(
-                name, ifNotExists, columns, primaryKey, version, partitions, time, key, retentionMillis);
+                name, ifNotExists, columns, primaryKey, version, partitions, time, key, retentionMillis, clusterBy);
     }
 
     /** Reads an age such as {@code '90 days'} or {@code '12h'}. */
@@ -86,6 +94,27 @@ final class TableOptions {
             throw tokens.errorAt(value, "A table has from 1 to %s partitions".formatted(MAX_PARTITIONS));
         }
         return count;
+    }
+
+    /** Reads {@code 'a, b'}, or {@code (a, b)}, which also takes names with commas. */
+    private List<String> clusterBy(Token start) {
+        if (featureLevel < Sorting.LEVEL) {
+            throw tokens.errorAt(start, "cluster_by needs feature level %s. Raise the level".formatted(Sorting.LEVEL));
+        }
+        if (tokens.peek().kind() == SqlTokenizer.Kind.STRING) {
+            return Stream.of(tokens.take().text().split(",", -1))
+                    .map(String::strip)
+                    .toList();
+        }
+        if (!tokens.accept("(")) {
+            return List.of(columnName());
+        }
+        List<String> names = new ArrayList<>();
+        do {
+            names.add(columnName());
+        } while (tokens.accept(","));
+        tokens.expect(")");
+        return names;
     }
 
     private String columnName() {
