@@ -42,6 +42,10 @@ For a view the two halves of the rule conflict. If it does not group by time, ea
 
 A view that groups by time loses its oldest groups as a table loses rows, so there the first option is used. What remains: a bucket across the floor shrinks unreported, so the manual tells a copy to drop it.
 
+That rule stopped a follower whenever two rows came too old, one before its cut and one after: the first one's floor was new, and the second one's group lay before it.
+Telling whether that very group had lost a row needs the removed rows, which a merge may have dropped. So a floor that only repeats the time of one in the `since` cut now expires no view that groups by time.
+Such a floor takes rows only from groups that the manual already tells a copy to drop, and a sum of the changes still counts each of their rows once.
+
 ## The error is final
 
 `RunningQuery.blameless` turned `CUT_EXPIRED` into `UNAVAILABLE` for any statement without `at`, which clients retry. Errors that a retry would get again now come from `RunningQuery.expire`. Only a floor that overtakes a running scan is still `UNAVAILABLE`,

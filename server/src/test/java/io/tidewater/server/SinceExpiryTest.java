@@ -194,6 +194,23 @@ class SinceExpiryTest {
     }
 
     @Test
+    void rowsThatComeTooOldDoNotStopAFollowerOfAViewByTime() {
+        create(false);
+        insert(1, EXPIRED_AGE, 10);
+        expire();
+        insert(2, EXPIRED_AGE, 20);
+        Token start = cut();
+        client.whenReached("durable", List.of(start)).join();
+        InProcessCluster.eventually(
+                () -> rows(Query.of("SELECT count(*) FROM r")).equals("[[0]]"));
+
+        insert(3, EXPIRED_AGE + 1, 30);
+
+        assertThat(rows(Query.of("SELECT wh, _sign FROM daily").since(start).changes()))
+                .isEqualTo("[[30, 1]]");
+    }
+
+    @Test
     void anEraseExpiresChangesAndOnlyThoseNewRowsThatItTook() {
         create(false);
         insert(1, 0, 10);

@@ -8,6 +8,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.core.schema.Column;
 import io.tidewater.scan.CutExpiry;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.stage.Cuts;
@@ -90,7 +91,8 @@ final class ReadExpiry {
      */
     Consumer<ColumnBatch> guardOfChangedGroups(Source.View view, List<ColumnFilter> filters) {
         List<Integer> keys = view.plan().timeKeys(view.table().timeFieldId());
-        long floorMicros = newFloor(view.table(), filters);
+        long newMicros = newFloor(view.table(), filters);
+        long floorMicros = onlyRepeats(view.table(), newMicros) ? Floors.NO_TIME : newMicros;
         return groups -> {
             for (int row = 0; floorMicros != Floors.NO_TIME && row < groups.rowCount(); row++) {
                 int group = row;
@@ -99,6 +101,20 @@ final class ReadExpiry {
                 }
             }
         };
+    }
+
+    /**
+     * Rows that come too old are removed by another floor of the same time. Their groups lay before the retention at the {@code since}
+     * cut already, so a copy from then keeps none of them.
+     */
+    private boolean onlyRepeats(TableDefinition table, long floorMicros) {
+        Cut start = snapshot.start(table.id());
+        Column time = table.timeColumn().orElse(null);
+        return start != null
+                && time != null
+                && start.floors().all().stream()
+                        .anyMatch(floor -> RowFilter.floorOf(time.type(), floor.time())
+                                == RowFilter.floorOf(time.type(), floorMicros));
     }
 
     private static boolean liesBefore(ColumnVector times, int row, long micros) {
