@@ -22,6 +22,9 @@ public final class ExactFilters {
     /** No condition moves past a limit. This one is more than any table has. */
     private static final String BARRIER = " LIMIT " + (1L << 61);
 
+    /** Of a longer list of values, only the least and the greatest are applied. */
+    private static final int MAX_LISTED = 256;
+
     private ExactFilters() {}
 
     /**
@@ -78,6 +81,11 @@ public final class ExactFilters {
                 request.isUrgent());
     }
 
+    /** Those of the filters that are on one field. */
+    public static List<ColumnFilter> on(int fieldId, List<ColumnFilter> filters) {
+        return filters.stream().filter(filter -> filter.fieldId() == fieldId).toList();
+    }
+
     private static void addConditions(ColumnFilter filter, Column column, List<String> conditions) {
         String name = Identifiers.quote(column.name());
         ColumnType type = column.type();
@@ -88,11 +96,23 @@ public final class ExactFilters {
         if (filter.upper() instanceof Long upper && Part.canStartAt(upper, type)) {
             conditions.add(name + " <= " + Part.literal(upper, type));
         }
-        if (!filter.anyOf().isEmpty()
-                && filter.anyOf().stream().allMatch(value -> value instanceof Long one && Part.canStartAt(one, type))) {
-            conditions.add(filter.anyOf().stream()
-                    .map(value -> Part.literal((Long) value, type))
-                    .collect(Collectors.joining(", ", name + " IN (", ")")));
+        List<Long> values = filter.anyOf().stream()
+                .filter(value -> value instanceof Long one && Part.canStartAt(one, type))
+                .map(Long.class::cast)
+                .sorted()
+                .toList();
+        if (values.isEmpty() || values.size() < filter.anyOf().size()) {
+            return;
         }
+        conditions.add(
+                values.size() > MAX_LISTED
+                        ? "%s BETWEEN %s AND %s"
+                                .formatted(
+                                        name,
+                                        Part.literal(values.getFirst(), type),
+                                        Part.literal(values.getLast(), type))
+                        : values.stream()
+                                .map(value -> Part.literal(value, type))
+                                .collect(Collectors.joining(", ", name + " IN (", ")")));
     }
 }

@@ -7,6 +7,7 @@ import io.tidewater.scan.batch.ReadRequest;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Results;
+import io.tidewater.scan.task.ExactFilters;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.extension.Views;
@@ -41,14 +42,14 @@ public final class LiveViews implements Views {
         }
         ScanRequest.Fragment partials =
                 new ScanRequest.Fragment(INPUT, EngineStatement.of(read.plan().partialSql(INPUT)));
-        Function<List<ColumnFilter>, BatchStream> live = more -> scans.scan(
-                new ScanRequest(
-                        read.cut(),
-                        read.only(),
-                        columns,
-                        Stream.concat(read.rowFilters().stream(), more.stream()).toList(),
-                        partials),
-                deadline);
+        Function<List<ColumnFilter>, BatchStream> live = more -> {
+            List<ColumnFilter> filters =
+                    Stream.concat(read.rowFilters().stream(), more.stream()).toList();
+            ScanRequest request = new ScanRequest(read.cut(), read.only(), columns, filters, partials);
+            // The scan passes over the DELETEs that its filters rule out, and the view's SQL may fail on their rows.
+            return scans.scan(
+                    ExactFilters.apply(request, ExactFilters.on(table.timeFieldId(), filters), null, true), deadline);
+        };
         if (read.only() != null || columns.contains(Column.SIGN)) {
             return live.apply(List.of());
         }

@@ -17,6 +17,7 @@ import io.tidewater.scan.engine.ConditionTester;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.StoredConditions;
+import io.tidewater.scan.task.ExactFilters;
 import io.tidewater.scan.task.TableRead;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.ColumnFilter;
@@ -147,9 +148,9 @@ public final class UnerasedReaders implements Scans, Views, Searches {
         }
         ScanRequest.Fragment partials = new ScanRequest.Fragment(
                 "unerased", EngineStatement.of(read.plan().partialSql("unerased")));
-        return scan(
-                new ScanRequest(read.cut(), read.only(), read.plan().tableColumns(), read.rowFilters(), partials),
-                deadline);
+        ScanRequest request =
+                new ScanRequest(read.cut(), read.only(), read.plan().tableColumns(), read.rowFilters(), partials);
+        return scan(ExactFilters.apply(request, read.rowFilters(), null, true), deadline);
     }
 
     @Override
