@@ -1,6 +1,7 @@
 package io.tidewater.derived;
 
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.derived.build.Derivation;
@@ -8,6 +9,7 @@ import io.tidewater.derived.build.Handoff;
 import io.tidewater.derived.build.PieceMaintenance;
 import io.tidewater.derived.build.SliceFolder;
 import io.tidewater.derived.build.SliceMaker;
+import io.tidewater.derived.build.SlicePatcher;
 import io.tidewater.derived.build.SurvivalChecker;
 import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.node.StageSettings;
@@ -18,6 +20,7 @@ import io.tidewater.derived.read.PieceReader;
 import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.derived.read.PieceServer;
 import io.tidewater.derived.store.DroppedStageSweeper;
+import io.tidewater.derived.store.Layer;
 import io.tidewater.derived.store.ManifestFiles;
 import io.tidewater.derived.store.ManifestStore;
 import io.tidewater.derived.store.PieceOwners;
@@ -35,8 +38,10 @@ import io.tidewater.spi.task.Task;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -75,7 +80,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
     private volatile Map<Long, Table> tables = Map.of();
     private volatile int stageCount;
     private ClusterState applied = ClusterState.UNKNOWN;
-    private boolean isSweeper;
+    private volatile boolean isSweeper;
     private boolean closed;
 
     /**
@@ -106,7 +111,11 @@ public final class StageService implements DerivedStages, AutoCloseable {
         this.route = new PieceRoute(parts, this::find, shared.saved());
         long deleteAfterMillis = parts.node().settings().get(StageSettings.DELETE_AFTER);
         this.sweeper = new DroppedStageSweeper(
-                parts.cluster(), new StageObjects(parts.store()), this::isDefined, deleteAfterMillis);
+                parts.cluster(),
+                new StageObjects(parts.store()),
+                this::isDefined,
+                this::inheritedKeys,
+                deleteAfterMillis);
         this.sweeping =
                 background.task("Deleting dropped views and indexes", Background.NO_TABLE, workers.waiting, sweeper);
         this.files = new ManifestFiles(parts.node().directory(), parts.cluster());
@@ -139,6 +148,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
                 (inquiry, _) -> CompletableFuture.completedFuture(new Handoff.Answer(
                         require(inquiry.stage()).state().giveHandoff(inquiry.epochs(), inquiry.asker()))));
         peers.serve(SliceFolder.FOLD, (job, _) -> require(job.stage()).fold(job));
+        peers.serve(SlicePatcher.PATCH, (job, _) -> require(job.stage()).patch(job));
         peers.serve(SliceMaker.MAKE, (job, _) -> require(job.stage()).make(job));
         peers.serve(SurvivalChecker.ASK, (question, _) -> SurvivalChecker.answer(question, parts));
         new PieceServer(parts, this::require, shared.saved(), workers).serve();
@@ -231,10 +241,18 @@ public final class StageService implements DerivedStages, AutoCloseable {
                     trimming.wake();
                     listeners.forEach(listener -> listener.accept(table.id()));
                 };
-                stage = new Derivation(table.id(), binding, reached, shared, workers, announce, () -> {
-                    keepUnsavedRows(table.id());
-                    copying.wake();
-                });
+                stage = new Derivation(
+                        table.id(),
+                        binding,
+                        reached,
+                        shared,
+                        workers,
+                        announce,
+                        () -> {
+                            keepUnsavedRows(table.id());
+                            copying.wake();
+                        },
+                        this::sweepLater);
             }
             stages.put(binding.id(), stage);
         }
@@ -252,6 +270,62 @@ public final class StageService implements DerivedStages, AutoCloseable {
                 saved = least;
             }
             parts.hotTier().keepAfter(tableId, saved);
+        }
+    }
+
+    @Override
+    public void patchPieces(long tableId, int erasure) {
+        TableDefinition table = parts.cluster().state().table(tableId).definition();
+        if (parts.cluster().featureLevel() >= Layer.FEATURE_LEVEL) {
+            successorsOf(table, erasure).forEach((stage, successor) -> {
+                if (!stage.equals(successor)) {
+                    try {
+                        require(stage).bequeath(erasure, successor);
+                    } catch (TidewaterException e) {
+                        // A view whose SQL is refused must not hold an ERASE back. It only starts from nothing.
+                        if (e.code().isTransient()) {
+                            throw e;
+                        }
+                    }
+                }
+            });
+        }
+    }
+
+    @Override
+    public void discardPatches(long tableId, int erasure) {
+        StageObjects objects = new StageObjects(parts.store());
+        objects.delete(objects.keys(StageId.ofPatches(tableId, erasure))).requireNone();
+    }
+
+    /** For each of a table's stages, the one that takes its place once the ERASEs up to this one have been removed. */
+    private Map<StageId, StageId> successorsOf(TableDefinition table, int erasure) {
+        TableDefinition next =
+                table.withErasures(table.erasures().rewritingThrough(erasure)).afterRewrite(List.of(Position.NONE));
+        Map<Long, Long> nextIds = bindings.apply(next).stream()
+                .collect(Collectors.toMap(PieceKind.Binding::id, PieceKind.Binding::storageId));
+        return bindings.apply(table).stream()
+                .collect(Collectors.toMap(
+                        stage -> new StageId(table.id(), stage.storageId()),
+                        stage -> new StageId(table.id(), Objects.requireNonNull(nextIds.get(stage.id())))));
+    }
+
+    private Set<String> inheritedKeys(ClusterState state, long tableId) {
+        TablePlacement placement = state.tables().get(tableId);
+        Set<String> keys = new HashSet<>();
+        if (placement != null && placement.definition().erasures().latest() > 0) {
+            TableDefinition table = placement.definition();
+            successorsOf(table, table.erasures().rewriting())
+                    .forEach((stage, successor) ->
+                            keys.addAll(require(stage).manifests().neededKeys(successor)));
+        }
+        return keys;
+    }
+
+    /** A stage has replaced a piece that it had inherited. */
+    private void sweepLater() {
+        if (isSweeper) {
+            sweeping.wakeAfter(parts.node().settings().get(StageSettings.DELETE_AFTER));
         }
     }
 
@@ -306,6 +380,9 @@ public final class StageService implements DerivedStages, AutoCloseable {
         TablePlacement table = state.tables().get(id.tableId());
         return table != null
                 && (otherFolder.apply(table.definition()).equals(id)
+                        || table.definition().erasures().pending().stream()
+                                .anyMatch(erasure -> StageId.ofPatches(id.tableId(), erasure.schemaVersion())
+                                        .equals(id))
                         || bindings.apply(table.definition()).stream()
                                 .anyMatch(stage -> stage.storageId() == id.storageId()));
     }

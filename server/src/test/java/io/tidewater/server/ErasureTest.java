@@ -167,6 +167,26 @@ class ErasureTest {
     }
 
     @Test
+    void aLargeKeyedTableIsResolvedDayByDayWithEachRowOnce() {
+        run(
+                "CREATE TABLE large (meter INTEGER, day DATE, v INTEGER, PRIMARY KEY (meter, day)) WITH (partitions = 1, time = day, version = v)",
+                "CREATE MATERIALIZED VIEW large_total AS SELECT count(*) AS n, sum(v) AS v FROM large");
+        for (int day = 1; day <= 2; day++) {
+            run("INSERT INTO large SELECT range, DATE '2026-01-0%s', 1 FROM range(1000000)".formatted(day));
+            client.whenReached("durable", List.of(cutOf("large"))).join();
+        }
+        // These rows lie in one file or batch that both days' scans meet.
+        run("INSERT INTO large SELECT range // 4, DATE '2025-12-31' + (range % 4)::INTEGER, 2 FROM range(400)");
+
+        String holder = holdBackRewrite("large");
+        erase(6, "ERASE FROM large WHERE meter = 7");
+        String total = rows("FROM large_total");
+        run("CANCEL QUERY '%s'".formatted(holder));
+
+        assertThat(total).isEqualTo("[[%s, %s]]".formatted(2 * 999_999 + 2 * 99, 2 * 999_999 + 6 * 99));
+    }
+
+    @Test
     void aNodeThatIsDownHoldsItBackByNameWhileTheOthersAreScrubbed() {
         MarkerSearch marker = new MarkerSearch("zqdownmark");
         run(

@@ -8,7 +8,6 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.piece.PieceKind;
-import io.tidewater.derived.store.Days;
 import io.tidewater.derived.store.Edit;
 import io.tidewater.derived.store.Layer;
 import io.tidewater.derived.store.Manifest;
@@ -17,6 +16,8 @@ import io.tidewater.derived.store.StageId;
 import io.tidewater.scan.FileRange;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.DayRuns;
+import io.tidewater.spi.lake.Days;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.task.Task;
 import java.time.LocalDate;
@@ -137,10 +138,12 @@ final class Backfill implements Task.Step {
 
     private Edit plan(Layer layer, Slice slice, TableVersion version) {
         Column time = maker.table().timeColumn().orElse(null);
-        SlicePlanner planner = new SlicePlanner(slice.days());
-        eachFile(layer, slice.days(), version, file -> planner.add(Days.of(time, file), Math.max(1, file.rowCount())));
-        return Edit.Reslice.of(
-                layer, List.of(slice), planner.slices(), version.floors().highest());
+        DayRuns planner = new DayRuns(slice.days());
+        eachFile(layer, slice.days(), version, file -> planner.add(Days.of(time, file), file.rowCount()));
+        List<Slice> planned = planner.runs(1).stream()
+                .map(run -> new Slice(run.days(), Slice.State.PLANNED, run.rows(), List.of()))
+                .toList();
+        return Edit.Reslice.of(layer, List.of(slice), planned, version.floors().highest());
     }
 
     private CompletableFuture<Edit> make(Layer layer, Slice slice, TableVersion version, long keyVersion) {
@@ -158,7 +161,7 @@ final class Backfill implements Task.Step {
         List<CompletableFuture<SliceMaker.Made>> jobs = new ArrayList<>();
         AtomicBoolean isInVain = new AtomicBoolean();
         byFit.forEach((fits, some) -> {
-            for (List<FileRange> job : SlicePlanner.jobsOf(some, jobRows)) {
+            for (List<FileRange> job : SliceJobs.of(some, jobRows)) {
                 if (!stage.isCommitter()) {
                     throw new TidewaterException(ErrorCode.UNAVAILABLE, "Another node has taken the backfill over");
                 }

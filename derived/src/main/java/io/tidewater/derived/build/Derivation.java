@@ -70,6 +70,9 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private final ManifestStore manifests;
     private final FallbackBudget fallbackBudget;
     private final Runnable onSaved;
+    private final Runnable onDisowned;
+    private final SlicePatcher slicePatcher;
+    private final Bequest bequest;
     private final CatchUp catchUp;
     private final PieceMaintenance maintenance;
     private final SliceRuns runs;
@@ -111,6 +114,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     /**
      * @param reachedBefore by partition, progress that was reported before and must not be taken back
      * @param onSaved hears of each new manifest
+     * @param onDisowned hears when it no longer needs a piece that lies in another stage's folder
      */
     public Derivation(
             long tableId,
@@ -119,7 +123,9 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
             PieceMaintenance.Shared shared,
             StageThreads workers,
             Runnable onAdvance,
-            Runnable onSaved) {
+            Runnable onSaved,
+            Runnable onDisowned) {
+        this.onDisowned = onDisowned;
         this.id = new StageId(tableId, binding.storageId());
         this.kind = binding.kind();
         this.parts = shared.parts();
@@ -148,6 +154,8 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         this.saved = shared.saved();
         this.runs = new SliceRuns(this, workers.waiting);
         SliceWorkers sliceWorkers = new SliceWorkers(parts, workers);
+        this.slicePatcher = new SlicePatcher(kind, maker, shared, sliceMaker);
+        this.bequest = new Bequest(this, maker, history, parts, sliceWorkers);
         PieceCollector collector = new PieceCollector(
                 id,
                 new StageObjects(parts.store()),
@@ -185,8 +193,13 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         this.saving = task("Saving", workers.waiting, this::save).atMostEvery(upkeepMillis);
         this.merging = task("Merging saved pieces of", workers.waiting, maintenance::mergeSaved)
                 .atMostEvery(upkeepMillis);
-        this.collecting =
-                task("Deleting old pieces of", workers.waiting, collector).atMostEvery(deleteAfterMillis);
+        this.collecting = task(
+                        "Deleting old pieces of",
+                        workers.waiting,
+                        // An heir may name what this stage has replaced since. The whole folder is swept after the
+                        // ERASE.
+                        () -> table().isErasing() ? deleteAfterMillis : collector.run())
+                .atMostEvery(deleteAfterMillis);
     }
 
     private Task task(String work, Threads threads, Task.Step step) {
@@ -220,6 +233,15 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
 
     public CompletableFuture<SliceFolder.Folded> fold(SliceFolder.Job job) {
         return slicing.supply(() -> sliceFolder.fold(job));
+    }
+
+    public CompletableFuture<SlicePatcher.Patched> patch(SlicePatcher.Job job) {
+        return slicing.supply(() -> slicePatcher.patch(job));
+    }
+
+    /** See {@link Bequest}. It blocks. */
+    public void bequeath(int erasure, StageId successor) {
+        bequest.prepare(erasure, successor);
     }
 
     void layersChanged() {
@@ -400,7 +422,11 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     void learn(Manifest manifest) {
         Manifest before = state.manifest();
         if (state.learn(manifest)) {
-            manifest.replacedInLayersOf(before).forEach(saved::retire);
+            List<Manifest.Entry> replaced = manifest.replacedInLayersOf(before);
+            replaced.forEach(saved::retire);
+            if (replaced.stream().anyMatch(piece -> !id.holds(piece.key()))) {
+                onDisowned.run();
+            }
             merging.wake();
             layersChanged();
             if (!manifest.awaited().isEmpty()) {

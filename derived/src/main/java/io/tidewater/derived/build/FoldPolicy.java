@@ -1,9 +1,9 @@
 package io.tidewater.derived.build;
 
-import io.tidewater.derived.store.Days;
 import io.tidewater.derived.store.Layer;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.Slice;
+import io.tidewater.spi.lake.Days;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

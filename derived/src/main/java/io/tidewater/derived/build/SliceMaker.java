@@ -15,7 +15,6 @@ import io.tidewater.core.wire.Method;
 import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceKind;
-import io.tidewater.derived.store.Days;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.SavedPieces;
 import io.tidewater.derived.store.StageId;
@@ -25,7 +24,9 @@ import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.engine.Results;
+import io.tidewater.scan.task.DayRows;
 import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.lake.Days;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -202,13 +203,13 @@ public final class SliceMaker {
         }
     }
 
-    private static List<Column> with(List<Column> columns, Column more) {
+    static List<Column> with(List<Column> columns, Column more) {
         return indexOf(more, columns) >= 0
                 ? columns
                 : Stream.concat(columns.stream(), Stream.of(more)).toList();
     }
 
-    private static int indexOf(Column column, List<Column> columns) {
+    static int indexOf(Column column, List<Column> columns) {
         return columns.stream().map(Column::fieldId).toList().indexOf(column.fieldId());
     }
 }

@@ -2,11 +2,11 @@ package io.tidewater.derived.build;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.derived.store.Days;
 import io.tidewater.derived.store.Edit;
 import io.tidewater.derived.store.Layer;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.Slice;
+import io.tidewater.spi.lake.Days;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
 import java.util.Map;

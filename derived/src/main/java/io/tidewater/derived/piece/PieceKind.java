@@ -84,6 +84,14 @@ public interface PieceKind {
 
     void build(Input rows, TableDefinition table, PieceWriter out, Deadline deadline) throws IOException;
 
+    /**
+     * For pieces that record no positions: their rows less those of a piece of some of the same table rows, which is read at once.
+     * It or the stream fails with TOO_LARGE if what is left cannot be told.
+     */
+    default BatchStream subtract(BatchStream all, BatchStream gone) {
+        throw new UnsupportedOperationException();
+    }
+
     /** Writes what {@link #build} would make of all the pieces' rows. It may leave out those that have expired. */
     void merge(List<Piece> pieces, PieceExpiry expiry, PieceWriter out, Deadline deadline) throws IOException;
 

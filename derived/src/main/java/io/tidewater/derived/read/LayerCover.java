@@ -2,10 +2,10 @@ package io.tidewater.derived.read;
 
 import io.tidewater.core.PositionRanges;
 import io.tidewater.derived.piece.RangeFilter;
-import io.tidewater.derived.store.Days;
 import io.tidewater.derived.store.Layer;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.Slice;
+import io.tidewater.spi.lake.Days;
 import java.util.ArrayList;
 import java.util.List;
 

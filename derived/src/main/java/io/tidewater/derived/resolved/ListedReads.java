@@ -16,6 +16,7 @@ import io.tidewater.derived.piece.PieceSelection;
 import io.tidewater.derived.read.Concatenation;
 import io.tidewater.derived.read.OldRows;
 import io.tidewater.derived.view.Buckets;
+import io.tidewater.derived.view.DeadRowSubtraction;
 import io.tidewater.derived.view.ViewKind;
 import io.tidewater.derived.view.ViewReads;
 import io.tidewater.scan.OpenLists;

@@ -130,6 +130,16 @@ public final class ResolverService implements DerivedStages, AutoCloseable {
     }
 
     @Override
+    public void patchPieces(long tableId, int erasure) {
+        views.patchPieces(tableId, erasure);
+    }
+
+    @Override
+    public void discardPatches(long tableId, int erasure) {
+        views.discardPatches(tableId, erasure);
+    }
+
+    @Override
     public void deleteFormerPieces(long tableId) {
         views.deleteFormerPieces(tableId);
     }

@@ -6,9 +6,13 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.objects.FailedDeletes;
 import io.tidewater.spi.task.Task;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 
 /**
@@ -22,11 +26,18 @@ public final class DroppedStageSweeper implements Task.Step {
     private final Cluster cluster;
     private final StageObjects listing;
     private final BiPredicate<ClusterState, StageId> isDefined;
+    private final BiFunction<ClusterState, Long, Set<String>> inherited;
     private final long waitMillis;
     private final AtomicBoolean lateUploads = new AtomicBoolean();
 
+    /** @param inherited gives, for a table, keys that its stages need though they lie in other folders. It may block and fail */
     public DroppedStageSweeper(
-            Cluster cluster, StageObjects listing, BiPredicate<ClusterState, StageId> isDefined, long waitMillis) {
+            Cluster cluster,
+            StageObjects listing,
+            BiPredicate<ClusterState, StageId> isDefined,
+            BiFunction<ClusterState, Long, Set<String>> inherited,
+            long waitMillis) {
+        this.inherited = inherited;
         this.cluster = cluster;
         this.listing = listing;
         this.isDefined = isDefined;
@@ -48,7 +59,7 @@ public final class DroppedStageSweeper implements Task.Step {
         sweep(String.format(Locale.ROOT, "%s%x/", StageId.ROOT, tableId));
     }
 
-    /** Returns whether it found any. */
+    /** Returns whether it found any garbage. */
     private boolean sweep(String prefix) {
         List<StageId> dropped = storedStages(prefix);
         dropped.removeIf(stage -> isDefined.test(cluster.state(), stage));
@@ -58,16 +69,21 @@ public final class DroppedStageSweeper implements Task.Step {
         Deadline deadline = Deadline.afterMillis(REFRESH_MILLIS);
         ClusterState current = deadline.await(cluster.refresh(deadline));
         FailedDeletes undeleted = FailedDeletes.NONE;
+        Map<Long, Set<String>> needed = new HashMap<>();
+        boolean hasFound = false;
         for (StageId stage : dropped) {
             if (!isDefined.test(current, stage)) {
-                List<String> keys = listing.keys(stage);
+                List<String> keys = new ArrayList<>(listing.keys(stage));
+                keys.removeIf(
+                        needed.computeIfAbsent(stage.tableId(), table -> inherited.apply(current, table))::contains);
+                hasFound |= !keys.isEmpty();
                 Deadline confirming = Deadline.afterMillis(REFRESH_MILLIS);
                 confirming.await(cluster.confirmStore(confirming));
                 undeleted = undeleted.plus(listing.delete(keys));
             }
         }
         undeleted.requireNone();
-        return true;
+        return hasFound;
     }
 
     private List<StageId> storedStages(String prefix) {

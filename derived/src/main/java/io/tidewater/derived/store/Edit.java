@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Since;
+import io.tidewater.spi.lake.Days;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,7 @@
 package io.tidewater.derived.store;
 
 import io.tidewater.core.PositionRanges;
+import io.tidewater.spi.lake.Days;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -4,6 +4,7 @@ import io.tidewater.core.Checksums;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.wire.Records;
+import io.tidewater.spi.lake.Days;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.task.Threads;
 import java.util.ArrayList;

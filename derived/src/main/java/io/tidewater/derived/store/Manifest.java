@@ -11,6 +11,7 @@ import io.tidewater.core.Token;
 import io.tidewater.core.wire.Records;
 import io.tidewater.derived.piece.RowBounds;
 import io.tidewater.spi.cluster.History;
+import io.tidewater.spi.lake.Days;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -265,6 +267,28 @@ public record Manifest(
                         schemaVersion,
                         null,
                         others);
+    }
+
+    /** The same with others in the place of all slices. Each must keep its days. */
+    public Manifest withEachSlice(UnaryOperator<Slice> change) {
+        return with(allLayers().stream()
+                .map(layer -> layer.with(layer.slices().stream().map(change).toList()))
+                .toList());
+    }
+
+    /** The same as the first manifest of another stage, which admits all keys. */
+    Manifest inherited(long nowMillis) {
+        return new Manifest(
+                format,
+                Math.max(version + 1, nowMillis),
+                boundary,
+                floorMicros,
+                0,
+                pieces,
+                historyId,
+                schemaVersion,
+                layers,
+                null);
     }
 
     /** The same at the next version. */

@@ -14,8 +14,10 @@ import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.task.Task;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -284,6 +286,15 @@ public final class ManifestStore implements AutoCloseable {
     private Stored read(Deadline deadline) {
         while (true) {
             Stored found = fetch(deadline);
+            Optional<Manifest> heir =
+                    found.etag == null ? heirOf(id, erasures().removed(), deadline) : Optional.empty();
+            if (heir.isPresent() && isTrue(heir.get(), deadline)) {
+                Optional<Stored> first = put(heir.get().inherited(System.currentTimeMillis()), found, deadline);
+                if (first.isPresent()) {
+                    return first.get();
+                }
+                continue;
+            }
             long version = found.manifest.version();
             boolean isTrue = version == 0 || isTrue(found.manifest, deadline);
             if (isTrue && found.isWhole) {
@@ -300,6 +311,37 @@ public final class ManifestStore implements AutoCloseable {
                 return kept.get();
             }
         }
+    }
+
+    /** Leaves the manifest with which a successor starts, once the ERASEs up to this one have been removed. */
+    public void bequeath(Manifest heir, int erasure, StageId successor) {
+        store.put(successor.heirKey(erasure), inThisHistory(heir).toBytes(), step());
+    }
+
+    /** The keys of the pieces that this stage needs, by the store, and that its successor is about to. Some may lie in other folders. */
+    public Set<String> neededKeys(StageId successor) {
+        Set<String> keys = new HashSet<>(read(step()).manifest.keys());
+        if (!erasures().inRewrite().isEmpty()) {
+            heirOf(successor, erasures().rewriting(), step()).ifPresent(heir -> keys.addAll(heir.keys()));
+        }
+        return keys;
+    }
+
+    private Optional<Manifest> heirOf(StageId stage, int erasure, Deadline deadline) {
+        return erasure == 0
+                ? Optional.empty()
+                : store.get(stage.heirKey(erasure), deadline).flatMap(object -> Manifest.parse(object.bytes()));
+    }
+
+    private Erasures erasures() {
+        return cluster.state().table(id.tableId()).definition().erasures();
+    }
+
+    private Manifest inThisHistory(Manifest manifest) {
+        ClusterState state = cluster.state();
+        return manifest.writtenIn(
+                state.history().id(),
+                state.table(id.tableId()).definition().schema().version());
     }
 
     private boolean isTrue(Manifest manifest, Deadline deadline) {
@@ -328,10 +370,8 @@ public final class ManifestStore implements AutoCloseable {
     }
 
     private Optional<Stored> put(Manifest manifest, Stored before, Deadline deadline) {
-        ClusterState state = cluster.state();
-        int schemaVersion = state.table(id.tableId()).definition().schema().version();
         List<LayerPages.Known> known = pages.write(manifest, before.pages, deadline);
-        byte[] bytes = manifest.writtenIn(state.history().id(), schemaVersion)
+        byte[] bytes = inThisHistory(manifest)
                 .withPages(known.stream().map(LayerPages.Known::page).toList())
                 .toBytes();
         return store.putIf(id.manifestKey(), bytes, before.etag, deadline)

@@ -1,5 +1,6 @@
 package io.tidewater.derived.store;
 
+import io.tidewater.spi.lake.Days;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -12,8 +12,25 @@ public record StageId(long tableId, long storageId) {
     static final String ROOT = "derived/";
     static final String PAGE_SUFFIX = ".page";
 
+    private static final long PATCHES = 0xE7A5EL << 44;
     private static final Pattern FOLDER = Pattern.compile(ROOT + "(\\p{XDigit}{1,16})/(\\p{XDigit}{1,16})/.*");
     private static final Pattern PIECE = Pattern.compile(".*/v(\\d{1,18})-\\p{XDigit}+\\.(?:piece|page)");
+
+    /** The folder for the patched pieces and the heirs of all of a table's stages, for the ERASEs up to one. */
+    public static StageId ofPatches(long tableId, int erasure) {
+        return new StageId(tableId, PATCHES | erasure);
+    }
+
+    /** Where the manifest lies with which this stage starts, if the ERASEs up to this one have brought it about. */
+    String heirKey(int erasure) {
+        return String.format(
+                Locale.ROOT, "%sheir-%x", ofPatches(tableId, erasure).prefix(), storageId);
+    }
+
+    /** Whether the object lies in this folder. */
+    public boolean holds(String key) {
+        return key.startsWith(prefix());
+    }
 
     static Optional<StageId> ofKey(String key) {
         Matcher folder = FOLDER.matcher(key);

@@ -36,8 +36,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A view's pieces: one partial row for each group that their ranges' rows touch. A late row just adds another partial. */
@@ -278,6 +280,26 @@ public final class ViewKind implements PieceKind {
                 result.accept(batch);
             }
         }
+    }
+
+    @Override
+    public BatchStream subtract(BatchStream all, BatchStream gone) {
+        ViewPlan plan = layout().stored();
+        Supplier<TidewaterException> unknown =
+                () -> new TidewaterException(ErrorCode.TOO_LARGE, "These groups must be computed from their rows");
+        DeadRowSubtraction left = new DeadRowSubtraction(
+                plan,
+                () -> all,
+                _ -> {
+                    throw unknown.get();
+                },
+                new LongAdder(),
+                memory.newSpare(memory.stepBytes()));
+        if (!DeadRowSubtraction.takes(plan) || !left.takeAway(gone, 0)) {
+            left.close();
+            throw unknown.get();
+        }
+        return left;
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.lang.reflect.Proxy;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +42,6 @@ class DroppedStageSweeperTest {
                     case "confirmStore" -> confirmation;
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
-        new DroppedStageSweeper(cluster, listing, (_, _) -> false, 1).run();
+        new DroppedStageSweeper(cluster, listing, (_, _) -> false, (_, _) -> Set.of(), 1).run();
     }
 }

@@ -16,6 +16,7 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.Days;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.lang.reflect.InvocationHandler;

@@ -130,6 +130,8 @@ final class Eraser implements AutoCloseable {
             if (erasures.fence().schemaVersion() < draining) {
                 noteFence();
             }
+            rewriteWaitsFor = "its views and indexes to be patched";
+            parts.query().derivedStages().patchPieces(tableId, draining);
             alter(latest -> latest.withErasures(latest.erasures()
                     .rewritingThrough(Math.max(draining, latest.erasures().rewriting()))));
         } else if (parts.lake().scrubbing().rewrittenErasure(tableId) == erasures.rewriting()) {
@@ -149,6 +151,9 @@ final class Eraser implements AutoCloseable {
     private void requireNoRowLeft(TableDefinition table, Erasure erasure) {
         long left = parts.query().countRowsLeft(table, erasure, NodeParts.afterLongScan());
         if (left > 0) {
+            parts.query()
+                    .derivedStages()
+                    .discardPatches(tableId, table.erasures().rewriting());
             parts.lake().scrubbing().repeatRewrite(tableId);
             throw new TidewaterException(
                     ErrorCode.INTERNAL,

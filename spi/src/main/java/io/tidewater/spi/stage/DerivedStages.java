@@ -35,6 +35,15 @@ public interface DerivedStages {
     /** Hears a table's ID when one of its views or indexes has advanced. It must not block. */
     void onProgress(LongConsumer listener);
 
+    /**
+     * Before the table's files lose the rows of the ERASEs up to this one, takes those rows out of its views' and indexes' pieces, so that
+     * these need not be made again. It blocks.
+     */
+    default void patchPieces(long tableId, int erasure) {}
+
+    /** Undoes that, if the search for the rows cannot be trusted. It blocks. */
+    default void discardPatches(long tableId, int erasure) {}
+
     /** Deletes from the store what the table's former views and indexes have left there. Unlike the others, it blocks. */
     default void deleteFormerPieces(long tableId) {}
 

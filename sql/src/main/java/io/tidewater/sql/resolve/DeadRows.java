@@ -147,6 +147,10 @@ public final class DeadRows {
                         .toList();
     }
 
+    TableDefinition table() {
+        return table;
+    }
+
     Wanted wantedRows() {
         return wantedRows;
     }

@@ -13,13 +13,17 @@ import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.ResumedStream;
 import io.tidewater.scan.engine.StoredConditions;
+import io.tidewater.scan.task.DayRows;
 import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.lake.Days;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +43,9 @@ final class ResolvingScan {
     private static final long MAX_BYTES_IN_JAVA = 1 << 20;
     /** A filter that passes more rows is unlikely to save what it costs to read them twice. */
     private static final long MAX_CANDIDATES = 1 << 20;
+
+    /** The rows of so many keys fit in the engine's memory, however many days they have. */
+    private static final long FEW_CANDIDATES = 1 << 16;
 
     private final LazyScan owner;
     private final Scans stored;
@@ -61,7 +68,7 @@ final class ResolvingScan {
     BatchStream start(List<Candidates> candidates) {
         List<ColumnFilter> filters = new ArrayList<>(dead.onKey(request.filters()));
         if (candidates.isEmpty()) {
-            return resolve(filters, request.keys());
+            return resolveMany(filters, request.keys());
         }
         KeyBounds bounds = new KeyBounds(dead.key());
         for (Candidates some : candidates) {
@@ -75,10 +82,12 @@ final class ResolvingScan {
             return finish(List.of());
         }
         if (areTooMany(bounds)) {
-            return resolve(filters, null);
+            return resolveMany(filters, null);
         }
         filters.addAll(bounds.filters());
-        return resolve(filters, bounds.keyFilter());
+        return bounds.rowCount() > FEW_CANDIDATES
+                ? resolveMany(filters, bounds.keyFilter())
+                : resolve(filters, bounds.keyFilter());
     }
 
     /** However many rows are new, their times spare a read of all history. */
@@ -86,10 +95,42 @@ final class ResolvingScan {
         return dead.added() == null && candidateKeys.rowCount() > MAX_CANDIDATES;
     }
 
-    private BatchStream resolve(List<ColumnFilter> filters, @Nullable KeyFilter keys) {
+    private BatchStream resolveMany(List<ColumnFilter> filters, @Nullable KeyFilter keys) {
+        TableDefinition table = dead.table();
+        Column time = dead.key().stream()
+                .filter(column -> column.fieldId() == table.timeFieldId() && !column.nullable())
+                .findAny()
+                .orElse(null);
+        List<Days> runs = time == null
+                        || LiveScans.isLookup(table, request.filters())
+                        || tools.catalog().isStoreDown()
+                ? List.of()
+                : DayByDay.runsOf(table.id(), time, filters, tools.catalog(), deadline);
+        if (time == null || runs.isEmpty()) {
+            return resolve(filters, keys);
+        }
         List<Column> columns = dead.storedColumns(request.columns());
-        Supplier<BatchStream> open = () -> stored.scan(
+        int timeIndex = columns.stream().map(Column::fieldId).toList().indexOf(time.fieldId());
+        return new DayByDay(runs, days -> {
+            List<ColumnFilter> narrowed = Stream.concat(filters.stream(), days.filtersOn(time).stream())
+                    .toList();
+            // A scan may give rows that fail its filters, and another run has those.
+            return resolve(() -> new DayRows(scan(narrowed, keys), columns, time, timeIndex, days));
+        });
+    }
+
+    private BatchStream scan(List<ColumnFilter> filters, @Nullable KeyFilter keys) {
+        List<Column> columns = dead.storedColumns(request.columns());
+        return stored.scan(
                 new ScanRequest(request.cut(), null, columns, filters, null, request.isLong()).with(keys), deadline);
+    }
+
+    private BatchStream resolve(List<ColumnFilter> filters, @Nullable KeyFilter keys) {
+        return resolve(() -> scan(filters, keys));
+    }
+
+    private BatchStream resolve(Supplier<BatchStream> open) {
+        List<Column> columns = dead.storedColumns(request.columns());
         BatchStream rows = open.get();
         List<ColumnBatch> first = new ArrayList<>();
         for (long bytes = 0;

@@ -1,10 +1,7 @@
-package io.tidewater.derived.store;
+package io.tidewater.spi.lake;
 
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.spi.lake.ColumnBounds;
-import io.tidewater.spi.lake.ColumnFilter;
-import io.tidewater.spi.lake.DataFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -1,4 +1,4 @@
-package io.tidewater.derived.resolved;
+package io.tidewater.derived.view;
 
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * A view's partial rows, less those of its dead rows. A group without dead rows passes through. Any other becomes one partial row, or
  * none, if its states allow that, and is otherwise computed again from its live rows. One thread reads it.
  */
-final class DeadRowSubtraction implements BatchStream {
+public final class DeadRowSubtraction implements BatchStream {
     /** Beyond this many groups with dead rows, the whole view is computed from rows. */
     private static final int MAX_GROUPS = 100_000;
 
@@ -64,7 +64,7 @@ final class DeadRowSubtraction implements BatchStream {
      * @param written opens the partial rows of all that was written
      * @param live opens those of the live rows, for at least the groups that meet some filters on their keys
      */
-    DeadRowSubtraction(
+    public DeadRowSubtraction(
             ViewPlan plan,
             Supplier<BatchStream> written,
             Function<List<ColumnFilter>, BatchStream> live,
@@ -81,7 +81,7 @@ final class DeadRowSubtraction implements BatchStream {
     }
 
     /** Whether two partial rows are of one group just if their keys are equal in Java. */
-    static boolean takes(ViewPlan plan) {
+    public static boolean takes(ViewPlan plan) {
         return plan.partialColumns().stream()
                 .limit(plan.keyCount())
                 .map(Column::type)
@@ -89,7 +89,7 @@ final class DeadRowSubtraction implements BatchStream {
     }
 
     /** Whether the node has heap for so many bytes in all. It never waits. */
-    boolean tryHold(long bytes) {
+    public boolean tryHold(long bytes) {
         return heap.tryResize(Math.max(0, bytes - FREE_BYTES));
     }
 
@@ -98,7 +98,7 @@ final class DeadRowSubtraction implements BatchStream {
      *
      * @param heldBytes what of them is on the heap already
      */
-    boolean takeAway(BatchStream dead, long heldBytes) {
+    public boolean takeAway(BatchStream dead, long heldBytes) {
         long bytes = 0;
         for (ColumnBatch batch = dead.next(); batch != null; batch = dead.next()) {
             bytes += batch.sizeBytes();

@@ -1,20 +1,18 @@
-package io.tidewater.derived.build;
+package io.tidewater.spi.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.derived.store.Days;
-import io.tidewater.derived.store.Slice;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class SlicePlannerTest {
+class DayRunsTest {
     private record File(Days days, long rows) {}
 
     @Test
-    void everyDayOfEveryFileLiesInOneSliceAndRowsAreReadAQuarterMoreAtMost() {
+    void everyDayOfEveryFileLiesInOneRunAndRowsAreReadAQuarterMoreAtMost() {
         for (long seed = 1; seed <= 500; seed++) {
             Random random = new Random(seed);
             int widest = 1 + random.nextInt(60);
@@ -25,34 +23,34 @@ class SlicePlannerTest {
                     })
                     .limit(1 + random.nextInt(200))
                     .toList();
-            SlicePlanner planner = new SlicePlanner(Days.ALL);
+            DayRuns planner = new DayRuns(Days.ALL);
             files.forEach(file -> planner.add(file.days, file.rows));
-            List<Slice> slices = planner.slices();
+            List<DayRuns.Run> runs = planner.runs(1);
 
             long readRows = 0;
             for (File file : files) {
                 readRows += file.rows
-                        * slices.stream()
-                                .filter(slice -> slice.days().overlaps(file.days))
+                        * runs.stream()
+                                .filter(run -> run.days().overlaps(file.days))
                                 .count();
                 IntStream.rangeClosed(file.days.first(), file.days.last())
-                        .forEach(day -> assertThat(slices)
-                                .filteredOn(slice -> slice.days().contains(day))
+                        .forEach(day -> assertThat(runs)
+                                .filteredOn(run -> run.days().contains(day))
                                 .hasSize(1));
             }
             long rows = files.stream().mapToLong(File::rows).sum();
             assertThat(readRows).as("seed %s", seed).isLessThanOrEqualTo(rows + rows / 4);
-            assertThat(slices.stream().mapToLong(Slice::rows).sum()).isEqualTo(rows);
+            assertThat(runs.stream().mapToLong(DayRuns.Run::rows).sum()).isEqualTo(rows);
         }
     }
 
     @Test
-    void filesOfOneDayEachGiveOneSliceForEachDay() {
-        SlicePlanner planner = new SlicePlanner(Days.ALL);
+    void filesOfOneDayEachGiveOneRunForEachDay() {
+        DayRuns planner = new DayRuns(Days.ALL);
         List.of(3, 3, 4, 9).forEach(day -> planner.add(new Days(day, day), 100));
 
-        assertThat(planner.slices())
-                .extracting(Slice::days)
+        assertThat(planner.runs(1))
+                .extracting(DayRuns.Run::days)
                 .containsExactly(new Days(3, 3), new Days(4, 4), new Days(9, 9));
     }
 }

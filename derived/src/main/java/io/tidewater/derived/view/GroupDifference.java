@@ -1,4 +1,4 @@
-package io.tidewater.derived.resolved;
+package io.tidewater.derived.view;
 
 import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.batch.BatchBuilder;
@@ -106,10 +106,15 @@ final class GroupDifference {
         return true;
     }
 
-    /** Dates and times stay numbers, since Java's own classes lack their infinities. */
+    /** Dates and times stay numbers, since Java's own classes lack their infinities. A zero loses its sign, which SQL ignores. */
     static @Nullable Object valueAt(ColumnVector vector, int row) {
         if (vector.isNull(row) || !ColumnValues.isIntegral(vector.type())) {
-            return vector.valueAt(row);
+            return switch (vector.valueAt(row)) {
+                case Double number -> Double.valueOf(number + 0.0);
+                case Float number -> Float.valueOf(number + 0.0f);
+                case null -> null;
+                case Object other -> other;
+            };
         }
         if (vector.type().widthBytes() == Integer.BYTES) {
             return vector.intAt(row);

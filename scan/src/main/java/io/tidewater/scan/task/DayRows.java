@@ -1,18 +1,18 @@
-package io.tidewater.derived.build;
+package io.tidewater.scan.task;
 
 import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
-import io.tidewater.derived.store.Days;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Results;
+import io.tidewater.spi.lake.Days;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Gives exactly those rows of a stream that lie in some days, with only its first columns. */
-final class DayRows implements BatchStream {
+public final class DayRows implements BatchStream {
     private final BatchStream source;
     private final List<Column> columns;
     private final Column time;
@@ -22,7 +22,7 @@ final class DayRows implements BatchStream {
     private final ColumnValues times = new ColumnValues(false);
 
     /** @param timeIndex of the time among the source's columns, which begin with {@code columns} */
-    DayRows(BatchStream source, List<Column> columns, Column time, int timeIndex, Days days) {
+    public DayRows(BatchStream source, List<Column> columns, Column time, int timeIndex, Days days) {
         this.source = source;
         this.columns = columns;
         this.time = time;
@@ -31,7 +31,7 @@ final class DayRows implements BatchStream {
         this.kept = new BatchBuilder(columns);
     }
 
-    static int dayOf(Column time, ColumnValues times, int row) {
+    public static int dayOf(Column time, ColumnValues times, int row) {
         return times.nulls[row] ? Days.NO_TIME : Days.dayOf(time, times.words[row]);
     }
 
