@@ -174,6 +174,10 @@ public final class Producer implements AutoCloseable {
         Blocking.await(ended);
     }
 
+    synchronized boolean hasOpenBatch() {
+        return open != null && open.rowCount() > 0;
+    }
+
     /** Takes no more rows, and sends what is lingering. */
     synchronized CompletableFuture<?> beginClosing() {
         if (closing == null) {

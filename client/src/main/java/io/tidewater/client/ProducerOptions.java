@@ -44,6 +44,10 @@ public record ProducerOptions(
         return new ProducerOptions(id, Level.REPLICATED, 256 << 10, Duration.ofMillis(5), Duration.ofMinutes(2), false);
     }
 
+    ProducerOptions withId(String value) {
+        return new ProducerOptions(value, level, batchBytes, linger, deliveryTimeout, ownConnection);
+    }
+
     public ProducerOptions level(Level value) {
         return new ProducerOptions(id, value, batchBytes, linger, deliveryTimeout, ownConnection);
     }

@@ -62,6 +62,11 @@ public final class Table {
         return new BatchBuilder(schema());
     }
 
+    /** For a source that is too heavy for one leader. It takes over an ID for each lane, as {@link #producer} does. */
+    public SpreadProducer spreadProducer(ProducerOptions options, int lanes) {
+        return new SpreadProducer(this, options, lanes);
+    }
+
     public Producer producer(String id) {
         return producer(ProducerOptions.named(id));
     }

@@ -1,5 +1,7 @@
 package io.tidewater.client;
 
+import io.tidewater.core.PartitionId;
+import java.util.stream.IntStream;
 import io.netty.channel.Channel;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -25,7 +27,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
-/** Three nodes on real sockets that serve one table of one partition from shared memory. */
+/** Three nodes on real sockets that serve one table from shared memory. */
 final class FakeCluster implements AutoCloseable {
     static final String KEY = "open sesame";
 
@@ -56,6 +58,9 @@ final class FakeCluster implements AutoCloseable {
     volatile boolean firstNodeHearsNoNews;
     final AtomicInteger misdirectedWrites = new AtomicInteger();
 
+    /** How many the route shows. They all have one leader. */
+    volatile int partitions = 1;
+
     private final Map<String, ModelPartition> producers = new ConcurrentHashMap<>();
     private final List<Network> networks = new ArrayList<>();
     private final List<String> addresses = new ArrayList<>();
@@ -83,7 +88,7 @@ final class FakeCluster implements AutoCloseable {
     }
 
     ModelPartition of(String producer) {
-        return producers.computeIfAbsent(producer, _ -> new ModelPartition());
+        return producers.computeIfAbsent(producer, _ -> new ModelPartition(PartitionId.ofProducer(producer, partitions)));
     }
 
     void kill(int node) {
@@ -180,7 +185,7 @@ final class FakeCluster implements AutoCloseable {
                 request.name(),
                 ModelPartition.SCHEMA,
                 addresses,
-                new int[] {stale ? 0 : leader},
+                IntStream.range(0, partitions).map(_ -> stale ? 0 : leader).toArray(),
                 stale ? 1 : version,
                 takesNames ? true : null);
         return route.version() > request.knownVersion() ? route : route.withoutLeaders();

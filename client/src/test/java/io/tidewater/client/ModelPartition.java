@@ -29,12 +29,21 @@ final class ModelPartition {
     private record Entry(ColumnBatch batch, long position, int generation) {}
 
     private final List<Entry> log = new ArrayList<>();
+    private final int number;
     private int replicated;
     private int epoch = 1;
     private long index;
     private int generation;
     private int holder;
     private long incarnation = 1;
+
+    ModelPartition() {
+        this(0);
+    }
+
+    ModelPartition(int number) {
+        this.number = number;
+    }
 
     static ColumnBatch batchOf(long value) {
         return new BatchBuilder(SCHEMA.columns()).addRow(value, null).buildForWrite();
@@ -58,7 +67,7 @@ final class ModelPartition {
         if (level != Level.ACCEPTED) {
             replicated = Math.max(replicated, (int) sequence + 1);
         }
-        return new WriteAck(level, TABLE_ID, 0, positionOf(sequence), batch.rowCount(), duplicate);
+        return new WriteAck(level, TABLE_ID, number, positionOf(sequence), batch.rowCount(), duplicate);
     }
 
     synchronized void awaitReplicated(long position) {
@@ -79,7 +88,7 @@ final class ModelPartition {
             generation = request.generation() + 1;
             holder = request.holder();
         }
-        Token token = written ? Token.of(TABLE_ID, 0, positionOf(sequence)) : null;
+        Token token = written ? Token.of(TABLE_ID, number, positionOf(sequence)) : null;
         return new WriteStatus(
                 written,
                 Level.REPLICATED,
@@ -127,7 +136,7 @@ final class ModelPartition {
                 .withNextSequence(log.size());
         return (log.isEmpty()
                         ? problem
-                        : problem.withToken(Token.of(TABLE_ID, 0, log.getLast().position())))
+                        : problem.withToken(Token.of(TABLE_ID, number, log.getLast().position())))
                 .toException();
     }
 }
