@@ -29,6 +29,7 @@ public final class Homes {
 
     private record Move(List<String> home, int epoch, long steppedAtMillis) {}
 
+    private final Newcomers newcomers = new Newcomers();
     private Map<PartitionId, Move> moves = Map.of();
     private Map<PartitionId, List<String>> homes = Map.of();
     private Map<String, Long> unevenSinceMillis = Map.of();
@@ -42,6 +43,7 @@ public final class Homes {
 
     /** Returns whether some partition has a new home, or is on its way to one. */
     boolean review(NodeEligibility nodes, long nowMillis) {
+        newcomers.note(nodes);
         Windows windows = new Windows(nodes);
         Scales scales = new Scales();
         List<Item> items = weigh(nodes, windows, scales, nowMillis);
@@ -128,7 +130,8 @@ public final class Homes {
     }
 
     private void level(NodeEligibility nodes, Windows windows, Scales scales, List<Item> items, long nowMillis) {
-        Leveller leveller = new Leveller(scales, windows, nodes);
+        welcome(nodes, windows, scales, items, nowMillis);
+        Leveller leveller = new Leveller(scales, windows, nodes, newcomers::contains);
         List<String> full = leveller.tooFull();
         List<String> empty = leveller.tooEmpty();
         Map<String, Long> since = Stream.concat(full.stream(), empty.stream())
@@ -137,9 +140,7 @@ public final class Homes {
         doublings = nowMillis - drainedAtMillis > FORGET_PLAN_MILLIS ? 0 : doublings;
         boolean drains = full.stream()
                 .anyMatch(id -> hasLasted(id, nodes.health().cpu(id).saturated() ? 0 : doublings, nowMillis));
-        // A node that leads nothing has most likely just returned.
-        boolean fills =
-                empty.stream().anyMatch(id -> hasLasted(id, scales.heaviest(id) <= 1 ? 0 : doublings, nowMillis));
+        boolean fills = empty.stream().anyMatch(id -> hasLasted(id, doublings, nowMillis));
         if (drains || fills) {
             List<List<String>> before = items.stream().map(item -> item.home).toList();
             double unevenness = scales.sumOfSquares();
@@ -164,6 +165,26 @@ public final class Homes {
                     && !giving.contains(nodeId)
                     && (drains || !full.contains(nodeId))) {
                 leveller.shed(nodeId);
+            }
+        }
+    }
+
+    /** A newcomer for which no partition fits is left to the other plans. One whose last step is still under way waits for that. */
+    private void welcome(NodeEligibility nodes, Windows windows, Scales scales, List<Item> items, long nowMillis) {
+        Leveller leveller = new Leveller(scales, windows, nodes, newcomers::contains);
+        leveller.arrived().forEach(newcomers::settle);
+        if (!newcomers.isStepDue(nowMillis)) {
+            return;
+        }
+        Set<String> taking = items.stream()
+                .filter(item -> !item.leader().equals(item.assignment.leader()))
+                .map(Item::leader)
+                .collect(Collectors.toSet());
+        for (String nodeId : leveller.arriving()) {
+            if (taking.contains(nodeId) || leveller.step(nodeId)) {
+                newcomers.stepped(nowMillis);
+            } else {
+                newcomers.settle(nodeId);
             }
         }
     }

@@ -27,6 +27,8 @@ final class Leveller {
     private static final double EMPTY = 0.6;
 
     private static final double FILLED = 0.9;
+    /** A newcomer gets its share in so many. */
+    private static final int STEPS = 4;
     /** A partition displaces only those of at most this share of its weight, so every chain of moves ends. */
     private static final double DISPLACED = 0.75;
 
@@ -39,9 +41,14 @@ final class Leveller {
     private final List<String> able;
 
     private final Set<String> followers;
+    private final Predicate<String> isNew;
+    /** Of the nodes that can be brought to it at once. */
     private final long level;
+    /** The level once the nodes that are away are back, so that the first to return do not take the others' part. */
+    private final long share;
 
-    Leveller(Scales scales, Windows windows, NodeEligibility nodes) {
+    Leveller(Scales scales, Windows windows, NodeEligibility nodes, Predicate<String> isNew) {
+        this.isNew = isNew;
         this.scales = scales;
         this.windows = windows;
         this.nodes = nodes;
@@ -57,7 +64,9 @@ final class Leveller {
         able = fit.stream()
                 .filter(id -> scales.led(id) >= mean || nodes.hasCpuToTake(id, byCpu.get((byCpu.size() - 1) / 2)))
                 .toList();
-        level = scales.level(able);
+        List<String> settled = able.stream().filter(isNew.negate()).toList();
+        level = scales.level(settled.isEmpty() ? able : settled);
+        share = Math.ceilDiv(scales.level(able) * fit.size(), ring.size());
     }
 
     List<String> tooFull() {
@@ -65,10 +74,30 @@ final class Leveller {
     }
 
     List<String> tooEmpty() {
-        long share = share();
         return able.stream()
+                .filter(id -> !isNew.test(id))
                 .filter(id -> scales.led(id) < EMPTY * share && share - scales.led(id) > NEGLIGIBLE_ROWS_PER_SECOND / 4)
                 .toList();
+    }
+
+    /** The newcomers that need no more steps. */
+    List<String> arrived() {
+        return fit.stream()
+                .filter(isNew)
+                .filter(id -> share - scales.led(id) <= Math.max((1 - FILLED) * share, NEGLIGIBLE_ROWS_PER_SECOND / 4.0))
+                .toList();
+    }
+
+    /** The newcomers that have the CPU for another. */
+    List<String> arriving() {
+        return able.stream().filter(isNew).toList();
+    }
+
+    /** Gives a newcomer one step toward its share. It returns false if no partition fits there any more. */
+    boolean step(String nodeId) {
+        long before = scales.led(nodeId);
+        fill(nodeId, before + share / STEPS);
+        return scales.led(nodeId) > before;
     }
 
     /** A plan that gains less than moving a twentieth of the level is not worth its pause. */
@@ -105,8 +134,13 @@ final class Leveller {
 
     /** Brings the node up to its share, from nodes that keep theirs. */
     void fill(String nodeId) {
+        fill(nodeId, Long.MAX_VALUE);
+    }
+
+    /** It takes the first partition that fits its share even if that is more than the limit. */
+    private void fill(String nodeId, long limit) {
+        long before = scales.led(nodeId);
         record Offer(Item item, List<String> home, int distance) {}
-        long share = share();
         List<Offer> offers = fit.stream()
                 .filter(donor -> scales.led(donor) > share)
                 .flatMap(donor -> scales.items(donor).stream())
@@ -117,7 +151,8 @@ final class Leveller {
                 .toList();
         for (Offer offer : offers) {
             Item item = offer.item();
-            if (scales.led(nodeId) < (offer.distance() == 0 ? share : FILLED * share)
+            if ((scales.led(nodeId) == before || scales.led(nodeId) + item.weight <= limit)
+                    && scales.led(nodeId) < (offer.distance() == 0 ? share : FILLED * share)
                     && scales.led(nodeId) + item.weight <= GOAL * share
                     && scales.led(item.leader()) - item.weight >= FILLED * share) {
                 scales.lift(item);
@@ -133,7 +168,7 @@ final class Leveller {
     void shed(String nodeId) {
         long step = scales.led(nodeId) / (nodes.movesSparingly() ? SlowStart.SPARING_STEPS : SlowStart.SMALL_STEPS);
         long goal = scales.led(nodeId)
-                - Math.max(step, nodes.movesSparingly() ? Math.ceilDiv(share(), SlowStart.SPARING_STEPS) : 1);
+                - Math.max(step, nodes.movesSparingly() ? Math.ceilDiv(share, SlowStart.SPARING_STEPS) : 1);
         long room = limit(0, level + scales.led(nodeId) / Math.max(1, able.size() - 1), FULL);
         List<Item> items =
                 scales.items(nodeId).stream().sorted(Scales.HEAVIEST_FIRST).toList();
@@ -191,7 +226,7 @@ final class Leveller {
     }
 
     private Stream<List<String>> homesFor(Item item) {
-        return fit.stream().flatMap(nodeId -> homesFor(item, nodeId));
+        return fit.stream().filter(id -> !isNew.test(id) || id.equals(item.leader())).flatMap(nodeId -> homesFor(item, nodeId));
     }
 
     /** A partition can copy replicas only while all that it has are running. */
@@ -205,11 +240,6 @@ final class Leveller {
                 .filter(window -> window.containsAll(item.home)
                         || (followers.containsAll(window) && replicas.stream().allMatch(nodes::isLive)))
                 .map(window -> Windows.ledBy(leader, window));
-    }
-
-    /** The level once the nodes that are away are back, so that the first to return do not take the others' part. */
-    private long share() {
-        return Math.ceilDiv(level * fit.size(), nodes.draft().ring().size());
     }
 
     private long goal() {

@@ -160,6 +160,31 @@ class PlacingByWeightTest {
         assertThat(traffic.led().get("n4")).isGreaterThan(120_000);
     }
 
+    @ParameterizedTest(name = "{0} nodes")
+    @ValueSource(ints = {3, 12, 120})
+    void aReturningNodeTakesWhatItsColdCodeCanCarryAndTheRestOnceItIsWarm(int size) {
+        start(size);
+        int ringSize = cluster.state().ring().size();
+        String node = cluster.state().ring().get(1);
+        traffic.add(1, "producer", 2_000, 200_000 * ringSize, 0).run(20);
+        cluster.kill(node);
+        traffic.run(3);
+
+        cluster.start(node, cluster.nodes.get(node).member.zone());
+        traffic.costs.put(node, 2.8);
+        traffic.run(40);
+        System.out.printf(
+                ">> %d nodes: at most %d%% of its CPU, and now %,d rows a second%n",
+                size, traffic.peakPercent.get(node), traffic.led().get(node));
+        assertThat(traffic.peakPercent.get(node)).isLessThan(100);
+        assertThat(traffic.led().get(node)).isGreaterThan(10_000);
+
+        traffic.costs.clear();
+        traffic.run(30);
+        assertThat(traffic.led().get(node)).isGreaterThan(160_000);
+        assertEvenAndAtRest(ringSize);
+    }
+
     private void assertEvenAndAtRest(int nodeCount) {
         assertThat(traffic.imbalance(nodeCount)).isLessThan(EVEN);
         // A node that was saturated gets a few light partitions a minute later.

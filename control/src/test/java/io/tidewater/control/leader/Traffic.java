@@ -19,6 +19,11 @@ final class Traffic {
     /** By node, the CPU that its host takes. */
     final Map<String, Integer> stolenPercent = new HashMap<>();
 
+    /** By node, how many times the usual its rows cost, as while its code is cold. */
+    final Map<String, Double> costs = new HashMap<>();
+    /** By node, the most CPU that it has needed. */
+    final Map<String, Integer> peakPercent = new HashMap<>();
+
     int secondsWithMoves;
     int epochs;
     private final Simulation cluster;
@@ -85,7 +90,8 @@ final class Traffic {
                             node -> work.merge(node, rate * (node.equals(assignment.leader()) ? 1 : 0.3), Double::sum));
         });
         cluster.nodes.forEach((id, node) -> {
-            int own = work.containsKey(id) ? (int) (25 + 75 * work.get(id) / 730_000) : 5;
+            int own = work.containsKey(id) ? (int) (25 + 75 * work.get(id) * costs.getOrDefault(id, 1.0) / 730_000) : 5;
+            peakPercent.merge(id, own, Math::max);
             int percent = Math.min(100, own + stolenPercent.getOrDefault(id, 0));
             node.link.setCpuPercent(percent);
             node.link.setPressure(percent, 0);
