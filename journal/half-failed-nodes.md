@@ -28,12 +28,14 @@ Three nodes on four busy cores, with twelve HTTP producers and a reader, and a f
 | Fault | Found slow at | Longest write, s | Longest wait for `durable`, s |
 |---|---|---|---|
 | Large packets to and from its peers are lost; it is not the committer | `network` | 2.5 | 1.1 |
+| The same, and it leads the controller | `network` | 2.4 | 3.1 |
 | Only those that it sends; only those that it gets | `network` | 2.5; 1.6 | 3.3; 4.0 |
 | 40% of its packets are lost | `answers`, then `network` | 2.2 | 3.8 |
 | Writes and syncs take 700 ms; it is not the committer; it leads the controller | `disk` | 2.2; 2.7 | 1.4; 5.3 |
 | Its writes to the store get 403; its reads do | `store` | 0.1; 0.2 | 13.6; 13.1 |
 | Large packets to the store are lost | `store` | 0.4 | 17.2 |
-| All three disks take 700 ms; all nodes' writes get 403 | Nobody | 5.1; 0.1 | Until it ended |
+| Each of its requests to the store takes 6 s | `store` | 0.1 | 14.4 |
+| All three disks take 700 ms; all nodes' writes get 403; all lose the store | Nobody | 5.1; 0.1; 0.1 | Until it ended |
 
 ## What went wrong
 

@@ -33,8 +33,23 @@ The plan is made whole on paper before anything moves. A partition of 187,000 fi
 - **A trickle of moves followed.** Noise took partitions across that limit, and each that became light could be moved by count. A partition now becomes light only when it moves anyway, or the whole load changes by half.
 - One to three moves still came a minute later in half of the seeds. I blamed the noise again, and tried to settle it for longer, with no gain. They are leaderships that wait out a node's minute after saturation, and nothing moves after them.
 
+## A node that returns
+
+The first version gave a returning node its whole share in one plan, and a large cluster's least step, a third of its partitions by count, covered all the heavy ones. It now takes a quarter every 3 s, while it has CPU to spare.
+In the simulation its rows cost 2.8 times the usual for 40 s:
+
+| Most CPU that it needed; rows a second that it ended with | 3 nodes | 12 | 120 |
+|---|---|---|---|
+| All at once | 81%; 22,000 | 82%; 24,000 | **118%; none** |
+| In steps | 81%; 23,000 | 81%; 49,000 | 89%; 48,000 |
+
+## A producer that is too heavy for one leader
+
+No placement gets below the heaviest partition. The Java client's `SpreadProducer` gives a source several IDs on different partitions, and sends its batches to each in turn. With 16 for each of the forty heavy producers, even the old controller ended at 275,000 for 12M in the model.
+It is no default, since order between the lanes is lost, and with it the promise that a table holds a prefix of what was sent. Choosing the lane with the fewest batches in flight would pass a slow leader by, but a source could then not resume by number.
+
 ## Left
 
 - Weight is rows. A wide row, or a table with many views, weighs no more than a narrow one. Only a node's CPU corrects for that.
 - Followers' load is not levelled by itself. It is at most that of the four neighbours.
-- One producer cannot be divided, so the heaviest partition is the floor.
+- Only the Java client can spread a producer.

@@ -63,6 +63,20 @@ only every 4 s, which makes that at most 11, and nobody prepares for mirrors tha
 
 Replacing such a node by a spare one was the other option. It takes as many rounds, copies replicas too, and the hosts' trouble passed within a minute.
 
+## The ring that never grew
+
+Three times the burst met 60 log nodes all at once, on 192 machines. They had 1% idle for 150 s and took 5M rows a second, and the ring never grew, beside 94 spare nodes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A node's figure left out its compilers' *wall* time | On the median log node they ran for 0.12 of a core, and waited for 1.45. So a full machine reported about a fifth, which counts as calm. Background work took it for idle too, and did not give way | It leaves out their CPU time, from the kernel |
+| Most other nodes had to be under 50% | The overload spilled over: the median one had 1.1 of its two cores idle, and stolen time counts twice | They must be 25 points under the ring's busy quarter, and half a ring's worth of them is enough |
+| It would have grown by half, after 15 s and a pause in the moves | By reading | A ring that is mostly saturated doubles after 6 s |
+| 32 times a log node was found slow among equally full ones | They were compared with the idle median node | Nobody is slow in a role that is mostly saturated |
+
+The first cause was known from the readers that doubled, above, and had been mended only for the spare nodes. In the simulation, a full ring of 24 has 48 nodes after 10 s, and is even. Copies take no time there.
+The rows were not what filled those machines: the log's thread had 0.17 of a core, and reads that had left the mirrors took about 0.5.
+
 ## The controller with 1,000 members
 
 `CostTest`, simulated, with 2,272 partitions and default sizes. The CPU is the leader's deciding alone, without sockets, in one run on a busy machine.

@@ -1,9 +1,8 @@
 package io.tidewater.client;
 
-import io.tidewater.core.PartitionId;
-import java.util.stream.IntStream;
 import io.netty.channel.Channel;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PartitionId;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.ClientProtocol;
 import io.tidewater.core.protocol.QueryPage;
@@ -26,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Three nodes on real sockets that serve one table from shared memory. */
 final class FakeCluster implements AutoCloseable {
@@ -88,7 +88,8 @@ final class FakeCluster implements AutoCloseable {
     }
 
     ModelPartition of(String producer) {
-        return producers.computeIfAbsent(producer, _ -> new ModelPartition(PartitionId.ofProducer(producer, partitions)));
+        return producers.computeIfAbsent(
+                producer, _ -> new ModelPartition(PartitionId.ofProducer(producer, partitions)));
     }
 
     void kill(int node) {

@@ -136,7 +136,8 @@ final class ModelPartition {
                 .withNextSequence(log.size());
         return (log.isEmpty()
                         ? problem
-                        : problem.withToken(Token.of(TABLE_ID, number, log.getLast().position())))
+                        : problem.withToken(
+                                Token.of(TABLE_ID, number, log.getLast().position())))
                 .toException();
     }
 }

@@ -37,11 +37,12 @@ class SpreadProducerTest {
 
             assertThat(producer.lanes()).extracting(Producer::partition).containsExactlyInAnyOrder(0, 1, 2, 3);
             assertThat(values(producer)).isEqualTo(upTo(100));
-            assertThat(producer.lanes()).allSatisfy(lane -> assertThat(token.marks())
-                    .contains(new Token.Mark(
-                            ModelPartition.TABLE_ID,
-                            lane.partition(),
-                            cluster.of(lane.id()).positionOf(24))));
+            assertThat(producer.lanes())
+                    .allSatisfy(lane -> assertThat(token.marks())
+                            .contains(new Token.Mark(
+                                    ModelPartition.TABLE_ID,
+                                    lane.partition(),
+                                    cluster.of(lane.id()).positionOf(24))));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.control.leader;
 
+import io.tidewater.control.plan.CpuLoad;
 import io.tidewater.control.protocol.SyncReport;
 import io.tidewater.spi.cluster.Member.Work;
 import io.tidewater.spi.cluster.WorkTimes;
@@ -120,8 +121,12 @@ final class SlowNodeDetector {
             Map<String, Long> micros = work == Work.ANSWERS ? answers : microsOf(work, reports, runs);
             // Where all links lose packets, any of them may stall for a while.
             long leastMicros = work == Work.NETWORK && !answers.isEmpty() ? 2 * lowerMedian(answers.values()) : 0;
-            Set<String> lateAtThis = lateOf(work, micros, leastMicros);
+            Set<String> lateAtThis = new HashSet<>(lateOf(work, micros, leastMicros));
             late.addAll(lateAtThis);
+            if (work == Work.ANSWERS && !areMostSaturated(statuses.keySet(), reports)) {
+                // Among machines that are all full, some answer later than others by chance.
+                roles.stream().filter(role -> areMostSaturated(role, reports)).forEach(lateAtThis::removeAll);
+            }
             noteLate(work, lateAtThis, groups, nowMillis);
         }
         statuses.forEach((nodeId, status) -> {
@@ -149,6 +154,14 @@ final class SlowNodeDetector {
                 }
             });
         });
+    }
+
+    private static boolean areMostSaturated(Collection<String> nodeIds, Map<String, SyncReport> reports) {
+        long saturated = nodeIds.stream()
+                .map(reports::get)
+                .filter(report -> report != null && report.cpuPercent() >= CpuLoad.SATURATED_PERCENT)
+                .count();
+        return 2 * saturated > nodeIds.size();
     }
 
     private void noteLate(Work work, Set<String> late, List<Collection<String>> groups, long nowMillis) {

@@ -16,8 +16,11 @@ public final class Autoscaler {
     /** The CPU above this is kept free for the reads of a zone that fails. */
     private static final int BUSY_READER_PERCENT = 60;
 
-    /** Nodes that share a machine, or a large scan, are all busy together, and more of them would not help. */
-    private static final int SPARE_PERCENT = 50;
+    /** Nodes that share a machine, or a large scan, are all busy together. More of them help only if they are this much less so. */
+    private static final int SPARE_MARGIN_PERCENT = 25;
+
+    /** A saturated machine on which the node gets less than this is compiling, or is robbed by its host. */
+    private static final int OWN_WORK_PERCENT = 50;
 
     private static final int CALM_PERCENT = 30;
 
@@ -29,12 +32,16 @@ public final class Autoscaler {
     /** Moves pause partitions, so the ring does not grow for a shorter peak. */
     private static final long LASTING_MILLIS = 15_000;
 
+    /** A ring that is mostly saturated falls further behind in each second, and its overload feeds itself. */
+    private static final long FULL_LASTING_MILLIS = 3_000;
     /** Longer than one measurement, which a single merge or query can fill. */
     private static final long READERS_LASTING_MILLIS = 4_000;
 
     /** The nodes' reports take this long to show what a step did for them. */
     private static final long RELIEF_MILLIS = 6_000;
 
+    /** New log nodes have their share of the weight after this long. */
+    private static final long GROWTH_MILLIS = 20_000;
     /** Moves that are stuck put off the next growth only this long. */
     private static final long STUCK_MILLIS = 120_000;
 
@@ -42,6 +49,7 @@ public final class Autoscaler {
     private static final long RING_SHRINK_MILLIS = 60_000;
 
     private long ringHadCpuAtMillis;
+    private long ringNotFullAtMillis;
     private long ringNeededAtMillis;
     private long ringGrewAtMillis;
     private long replicasMovedAtMillis;
@@ -51,8 +59,9 @@ public final class Autoscaler {
 
     public Autoscaler(long nowMillis) {
         ringHadCpuAtMillis = nowMillis;
+        ringNotFullAtMillis = nowMillis;
         ringNeededAtMillis = nowMillis;
-        ringGrewAtMillis = nowMillis;
+        ringGrewAtMillis = nowMillis - GROWTH_MILLIS;
         replicasMovedAtMillis = nowMillis;
         readersHadCpuAtMillis = nowMillis;
         readersNeededAtMillis = nowMillis;
@@ -74,18 +83,29 @@ public final class Autoscaler {
                 || !haveOthersCpu(nodes, ring, Member.Role.INGEST)) {
             ringHadCpuAtMillis = nowMillis;
         }
+        long full = ring.stream()
+                .filter(id ->
+                        nodes.health().cpu(id).saturated() && cpu(nodes, id) > OWN_WORK_PERCENT && nodes.isWarm(id))
+                .count();
+        if (2 * full <= ring.size() || !haveOthersCpu(nodes, ring, Member.Role.INGEST)) {
+            ringNotFullAtMillis = nowMillis;
+        }
         if (areMany(ring, id -> cpu(nodes, id) > CALM_PERCENT)
                 || ring.stream().anyMatch(id -> backlog(nodes, id) > CALM_BACKLOG_PERCENT || !nodes.isOnDuty(id))) {
             ringNeededAtMillis = nowMillis;
         }
         long stillMillis = nowMillis - replicasMovedAtMillis;
-        if (stillMillis >= RELIEF_MILLIS || nowMillis - ringGrewAtMillis >= STUCK_MILLIS) {
-            boolean isFilling = areMany(ring, id -> backlog(nodes, id) > FULL_BACKLOG_PERCENT);
-            if (isFilling || nowMillis - ringHadCpuAtMillis >= LASTING_MILLIS || wouldBeBusyWithoutLost(nodes, ring)) {
-                ringGrewAtMillis = nowMillis;
-                ringHadCpuAtMillis = nowMillis;
-                return isFilling ? Resize.DOUBLE : Resize.GROW_BY_HALF;
-            }
+        boolean isSettled = stillMillis >= RELIEF_MILLIS || nowMillis - ringGrewAtMillis >= STUCK_MILLIS;
+        // Moves within a ring that is full cannot relieve it, so only those of its last growth are waited for.
+        boolean mustDouble = (isSettled && areMany(ring, id -> backlog(nodes, id) > FULL_BACKLOG_PERCENT))
+                || (nowMillis - ringNotFullAtMillis >= FULL_LASTING_MILLIS
+                        && nowMillis - ringGrewAtMillis >= GROWTH_MILLIS);
+        if (mustDouble
+                || (isSettled
+                        && (nowMillis - ringHadCpuAtMillis >= LASTING_MILLIS || wouldBeBusyWithoutLost(nodes, ring)))) {
+            ringGrewAtMillis = nowMillis;
+            ringHadCpuAtMillis = nowMillis;
+            return mustDouble ? Resize.DOUBLE : Resize.GROW_BY_HALF;
         }
         return nowMillis - ringNeededAtMillis >= CALM_MILLIS && stillMillis >= RING_SHRINK_MILLIS
                 ? Resize.SHRINK
@@ -129,20 +149,27 @@ public final class Autoscaler {
         return !nodeIds.isEmpty() && 4 * nodeIds.stream().filter(condition).count() >= nodeIds.size();
     }
 
-    /** Whether most of the nodes that could join these have CPU to spare, also with what their compilers take. */
+    /** Whether most of the nodes that could join these, or over half as many as these are, have far more CPU to spare than the busy quarter. */
     private static boolean haveOthersCpu(NodeEligibility nodes, List<String> nodeIds, Member.Role role) {
+        if (nodeIds.isEmpty()) {
+            return false;
+        }
+        int busyPercent =
+                nodeIds.stream().map(id -> load(nodes, id)).sorted().toList().get(3 * nodeIds.size() / 4);
+        int sparePercent = Math.min(CpuLoad.SPARE_PERCENT, busyPercent - SPARE_MARGIN_PERCENT);
         Set<String> taken = Set.copyOf(nodeIds);
         List<Member> others = nodes.draft().members().values().stream()
                 .filter(member -> member.isOnDuty() && member.roles().contains(role) && !taken.contains(member.id()))
                 .toList();
-        return 2
-                        * others.stream()
-                                .filter(member -> Math.max(
-                                                cpu(nodes, member.id()),
-                                                nodes.health().cpu(member.id()).percent())
-                                        < SPARE_PERCENT)
-                                .count()
-                > others.size();
+        long spare = others.stream()
+                .filter(member -> load(nodes, member.id()) <= sparePercent)
+                .count();
+        return 2 * spare > Math.min(others.size(), nodeIds.size());
+    }
+
+    /** With what the compilers and the host take. */
+    private static int load(NodeEligibility nodes, String nodeId) {
+        return Math.max(cpu(nodes, nodeId), nodes.health().cpu(nodeId).percent());
     }
 
     private static int cpu(NodeEligibility nodes, String nodeId) {

@@ -84,7 +84,8 @@ final class Leveller {
     List<String> arrived() {
         return fit.stream()
                 .filter(isNew)
-                .filter(id -> share - scales.led(id) <= Math.max((1 - FILLED) * share, NEGLIGIBLE_ROWS_PER_SECOND / 4.0))
+                .filter(id ->
+                        share - scales.led(id) <= Math.max((1 - FILLED) * share, NEGLIGIBLE_ROWS_PER_SECOND / 4.0))
                 .toList();
     }
 
@@ -226,7 +227,9 @@ final class Leveller {
     }
 
     private Stream<List<String>> homesFor(Item item) {
-        return fit.stream().filter(id -> !isNew.test(id) || id.equals(item.leader())).flatMap(nodeId -> homesFor(item, nodeId));
+        return fit.stream()
+                .filter(id -> !isNew.test(id) || id.equals(item.leader()))
+                .flatMap(nodeId -> homesFor(item, nodeId));
     }
 
     /** A partition can copy replicas only while all that it has are running. */

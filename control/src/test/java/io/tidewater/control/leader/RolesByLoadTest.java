@@ -6,6 +6,7 @@ import static io.tidewater.spi.cluster.Member.Role.QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.MirrorUsage;
 import io.tidewater.spi.cluster.ReadPlacement;
 import java.util.ArrayList;
@@ -62,6 +63,36 @@ class RolesByLoadTest {
         cluster.runUntil("it grows", 17_000, () -> ring().size() > 12);
         cluster.settle();
         Placements.assertEven(cluster, 18);
+    }
+
+    @Test
+    void aFullRingDoublesWithinSecondsThoughItsOverloadKeepsTheOthersHalfBusy() {
+        cluster = withDefaults(120, 256, 2_000);
+        Traffic traffic = new Traffic(cluster).burst(4.8e6, "");
+        List<String> first = ring();
+        cluster.nodes.keySet().forEach(id -> traffic.stolenPercent.put(id, first.contains(id) ? 0 : 55));
+        first.forEach(id -> traffic.costs.put(id, 3.0));
+
+        traffic.run(10);
+        assertThat(ring()).hasSize(48);
+
+        traffic.stolenPercent.clear();
+        ring().forEach(id -> traffic.costs.put(id, 2.2));
+        traffic.run(25);
+        assertThat(traffic.imbalance(48)).isLessThan(1.3);
+        assertThat(traffic.led()).hasSize(48);
+    }
+
+    @Test
+    void nobodyIsSlowInARoleWhoseMachinesAreAllFull() {
+        start(66);
+        List<String> late = ring().subList(0, 2);
+        ring().forEach(id -> cluster.nodes.get(id).link.setCpuPercent(100));
+        Map<String, Integer> micros = cluster.nodes.keySet().stream()
+                .collect(Collectors.toMap(id -> id, id -> late.contains(id) ? 50_000 : 500));
+        List.of("n0", "n1").forEach(id -> cluster.nodes.get(id).link.setAnswerMicros(micros));
+        cluster.run(6_000);
+        assertThat(cluster.state().members().values()).allMatch(Member::isOnDuty);
     }
 
     @Test

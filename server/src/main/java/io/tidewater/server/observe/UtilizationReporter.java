@@ -1,8 +1,8 @@
 package io.tidewater.server.observe;
 
 import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleConsumer;
@@ -34,15 +34,14 @@ public final class UtilizationReporter implements Runnable {
      */
     public static DoubleSupplier cpuShare(int cores, DoubleConsumer listener) {
         OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        CompilerCpu compiler = new CompilerCpu(Path.of("/proc/self/task"));
         AtomicLong ownBefore = new AtomicLong();
-        AtomicLong compilingBefore = new AtomicLong();
         double periodMillis = (double) cores * PERIOD_MILLIS;
         return () -> {
             long own = TimeUnit.NANOSECONDS.toMillis(system.getProcessCpuTime());
-            long compiling = compiler == null ? 0 : compiler.getTotalCompilationTime();
+            long compiling = TimeUnit.NANOSECONDS.toMillis(compiler.nanosSinceLastCall());
             double share = Math.max(system.getCpuLoad(), (own - ownBefore.getAndSet(own)) / periodMillis)
-                    - (compiling - compilingBefore.getAndSet(compiling)) / periodMillis;
+                    - compiling / periodMillis;
             listener.accept(share);
             return share;
         };
