@@ -40,6 +40,9 @@ public final class SealQueue {
     /** After a small upload that took longer, none is announced until one has been quicker, since it would hold up other nodes' rows. */
     private static final long SLOW_UPLOAD_MILLIS = 400;
 
+    /** From this much, a seal is a burst of work for a core, the disk and the store, and a commit of its own costs little beside it. */
+    static final long LARGE_BYTES = 16 << 20;
+
     private static final long REMINDER_MILLIS = 5_000;
     private static final long MIN_TAKE_BYTES = 64 << 10;
     private static final long RETRY_MILLIS = 100;
@@ -99,7 +102,9 @@ public final class SealQueue {
     private boolean uploadsSlowly;
     private boolean trickleDue;
     private long phaseMillis;
+    private double turn;
     private long rowsSinceMillis = NEVER;
+    private long largeSinceMillis = NEVER;
     private long lastTakeMillis;
     private long pausedUntilMillis;
     private long dueMillis;
@@ -148,6 +153,11 @@ public final class SealQueue {
         phaseMillis = newPhaseMillis;
     }
 
+    /** Large seals are taken at this share of each interval, so that nodes that began together do not all seal at once for ever. */
+    void setTurn(double share) {
+        turn = share;
+    }
+
     public boolean isEmpty() {
         return seals.isEmpty();
     }
@@ -179,6 +189,7 @@ public final class SealQueue {
         long waitingBytes =
                 load.tableBytes() - seals.stream().mapToLong(seal -> seal.bytes).sum();
         rowsSinceMillis = waitingBytes > 0 ? Math.min(rowsSinceMillis, nowMillis) : NEVER;
+        largeSinceMillis = waitingBytes >= LARGE_BYTES ? Math.min(largeSinceMillis, nowMillis) : NEVER;
         long restMillis = nowMillis - lastTakeMillis;
         trickleDue = false;
         dueMillis = nowMillis;
@@ -203,7 +214,7 @@ public final class SealQueue {
             return true;
         }
         if (waitingBytes >= settings.trickleBytes()) {
-            dueMillis = rowsSinceMillis + settings.sealIntervalMillis();
+            dueMillis = Math.min(rowsSinceMillis + settings.sealIntervalMillis(), nextTurnMillis());
             return nowMillis >= dueMillis;
         }
         // The first rows of a fast stream look like a trickle too, so they get a moment to be joined by more.
@@ -212,6 +223,16 @@ public final class SealQueue {
         dueMillis = ripeAtMillis + Math.floorMod(-(ripeAtMillis + phaseMillis), periodMillis);
         trickleDue = nowMillis >= dueMillis;
         return trickleDue;
+    }
+
+    /** The first that comes while the waiting rows are many. */
+    private long nextTurnMillis() {
+        long intervalMillis = Math.max(1, settings.sealIntervalMillis());
+        return largeSinceMillis == NEVER
+                ? NEVER
+                : largeSinceMillis
+                        + Math.floorMod(
+                                (long) (turn * intervalMillis) - largeSinceMillis - phaseMillis, intervalMillis);
     }
 
     /** True once after {@link #shouldTake} has begun to hold awaited rows back for the next commit. */
@@ -250,8 +271,10 @@ public final class SealQueue {
         // What is left may never reach the size at which it would be due, or may have waited its time already.
         hasRest = isCutShort
                 && (bytes < settings.sealMaxBytes() / 2
-                        || rowsSinceMillis <= nowMillis - settings.sealIntervalMillis());
+                        || rowsSinceMillis <= nowMillis - settings.sealIntervalMillis()
+                        || nextTurnMillis() <= nowMillis);
         rowsSinceMillis = NEVER;
+        largeSinceMillis = NEVER;
         urgent &= isCutShort;
         isCommitDue &= isCutShort;
         isHolding = false;

@@ -259,6 +259,9 @@ public final class TableSealer implements AutoCloseable {
         boolean isQuick = chain.isHurried || load.pressure() >= SealQueue.PRESSURE;
         // The ID is random, so different tables take their turns at different times.
         queue.align(System.currentTimeMillis() - Threads.nowMillis() + (int) tableId);
+        if (load.tableBytes() >= SealQueue.LARGE_BYTES) {
+            queue.setTurn(shareOfNodesBefore(state));
+        }
         // During an outage the backlog waits in the log, so that it drains in large files afterward.
         boolean blocked =
                 !chains.isEmpty() && services.catalog().store().objects().isKnownDown();
@@ -362,6 +365,14 @@ public final class TableSealer implements AutoCloseable {
                     && (now.leader().equals(self)
                             || (old != null && old.leader().equals(self)));
         });
+    }
+
+    private double shareOfNodesBefore(ClusterState state) {
+        String self = services.node().nodeId();
+        long before = state.members().keySet().stream()
+                .filter(id -> id.compareTo(self) < 0)
+                .count();
+        return (double) before / Math.max(1, state.members().size());
     }
 
     private SealQueue.Load load(ClusterState state, IntPredicate partitions) {

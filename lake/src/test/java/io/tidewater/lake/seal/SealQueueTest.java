@@ -8,6 +8,7 @@ import io.tidewater.lake.format.Root;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +87,26 @@ class SealQueueTest {
         assertThat(node.shouldTake(SOME_ROWS, 0)).isFalse();
         assertThat(node.shouldTake(stream, 14_999)).isFalse();
         assertThat(node.shouldTake(stream, 15_000)).isTrue();
+    }
+
+    @Test
+    void nodesThatBeganAFastStreamTogetherTakeTurns() {
+        for (int number = 0; number < 3; number++) {
+            SealQueue node = new SealQueue(Tables.settings("seal.interval", "15s"), 0);
+            node.align(1_000);
+            node.setTurn(number / 3.0);
+            List<Long> takes = new ArrayList<>(List.of(0L));
+            for (long nowMillis = 0; takes.size() < 5; nowMillis += 100) {
+                long bytes = (nowMillis - takes.getLast()) * 10_000;
+                if (node.shouldTake(new SealQueue.Load(bytes, bytes, 0), nowMillis)) {
+                    node.taken(List.of(), bytes, false, nowMillis);
+                    takes.add(nowMillis);
+                }
+            }
+            assertThat(takes.get(1)).isLessThanOrEqualTo(15_000);
+            assertThat((takes.getLast() + 1_000) % 15_000).isEqualTo(5_000L * number);
+            assertThat(takes.get(4) - takes.get(3)).isEqualTo(15_000);
+        }
     }
 
     @Test
