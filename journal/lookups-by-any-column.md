@@ -37,8 +37,13 @@ The first two rows have all of the workload's rows, and a quarter of its reads, 
 | Before | A quarter | 510; 5,276 | 1,386 | 0.63 |
 | Sought columns | A quarter | 108; 2,363 | 488 | 0.35 |
 | Also batches for any statement over a few recent rows, and time buckets and CTEs in Java | All | 81; 1,640 | 1,936 | 0.30 |
+| Also [one rule for refusals](one-rule-for-reads.md), and hot batches skipped by their bounds | All | 31; 320 | 501 | 0.27 |
 
-The last run also had less inlining. Every answer was right in all three.
+The third run also had less inlining. Every answer was right in all of them.
+
+The fourth run held every limit of `panels` but that of write-to-answer, on 3.1 cores. Its build had packed batches and sealing once too, so the gain is not that of reads alone.
+It refused 2,643 attempts, which the client repeated. We did not record when, and no measured read took over a second at p99.9, so they were probably all in the cold warm-up.
+Compiling took about a third of the cores. Of what reads cost, the largest part was now the upkeep of mirrors, which answered a quarter of the lookups and view reads.
 
 ## Statements of any shape
 

@@ -43,6 +43,11 @@ The load's one core left up to a third of the flood's reads unsent, so the nodes
 But with the waiting gone, batches were refusing a third of half the peak. A profile showed the nodes a third idle, and lookups waiting for memory.
 Every task that read a file reserved 10 MiB, and on a node of this size that let one task run at a time. So each lookup of 0.2 ms waited behind every rollup. A lookup of a few pages now reserves what it can need, from a part of its own.
 
+## What a log node spends on others' scans
+
+On 60 saturated log nodes of two cores, batched scans of recent rows kept six threads of each busy, and writes got what was left. Each table had four threads for them.
+All tables' scans now share half as many threads as the node has cores. They also pass over packed batches by their bounds, so a window of 10 s no longer costs as much as the whole backlog. Neither was measured on such a cluster.
+
 ## Left
 
 - Nodes with an eighth of a core were not run. Without `StarvationGate`, a queue that serves nothing at all is taken for a failover, and is bounded only by its memory and its reads' timeouts.

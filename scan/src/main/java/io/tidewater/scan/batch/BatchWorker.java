@@ -38,12 +38,15 @@ public final class BatchWorker<S, P> implements AutoCloseable {
     /** Coordinators send few tasks each and wait for them, so this is reached only if they keep giving up. */
     private static final int MAX_WAITING_TASKS = 4_096;
 
-    private record Pool(long tableId, boolean scans) {}
+    private record Pool(long tableId, boolean scans) {
+        /** Scans only compute, so all tables' share it. With more threads they would take the cores that the log needs. */
+        static final Pool OF_SCANS = new Pool(0, true);
+    }
 
     private final ReadSource<S, P> source;
     private final Cluster cluster;
     private final PositionProver prover;
-    private final int threadCount;
+    private final int cores;
 
     /** By table, since reads may wait for a stage that is behind. */
     private final Map<Pool, Threads> threads = new HashMap<>();
@@ -58,7 +61,7 @@ public final class BatchWorker<S, P> implements AutoCloseable {
         this.source = source;
         this.cluster = cluster;
         this.prover = new PositionProver(node.nodeId(), cluster, logs);
-        this.threadCount = Math.max(4, node.cores());
+        this.cores = node.cores();
         node.peers().fanout().serve(source.method(), (request, task, _) -> new Run(request, task).start());
     }
 
@@ -95,7 +98,7 @@ public final class BatchWorker<S, P> implements AutoCloseable {
             if (request.fetches()) {
                 return fetchAll(proved);
             }
-            Threads own = threadsOf(new Pool(request.tableId(), source.scans(request.shape())));
+            Threads own = threadsOf(source.scans(request.shape()) ? Pool.OF_SCANS : new Pool(request.tableId(), false));
             if (!places.tryAcquire()) {
                 return CompletableFuture.failedFuture(QueryErrors.overloaded("A node has too many reads waiting"));
             }
@@ -158,9 +161,11 @@ public final class BatchWorker<S, P> implements AutoCloseable {
         }
         if (!threads.containsKey(pool)) {
             // Those of a table that has gone end by themselves.
-            threads.keySet().removeIf(old -> !cluster.state().tables().containsKey(old.tableId()));
+            threads.keySet()
+                    .removeIf(old -> !old.scans() && !cluster.state().tables().containsKey(old.tableId()));
         }
-        return threads.computeIfAbsent(pool, _ -> Threads.platform("batch-read", threadCount));
+        return threads.computeIfAbsent(
+                pool, _ -> Threads.platform("batch-read", pool.scans() ? Math.ceilDiv(cores, 2) : Math.max(4, cores)));
     }
 
     /** It waits for the reads, since they use the log's memory. */

@@ -6,11 +6,15 @@ import io.tidewater.columns.filter.TopN;
 import io.tidewater.columns.parquet.FileRead;
 import io.tidewater.columns.parquet.FileStatistics;
 import io.tidewater.columns.parquet.Footer;
+import io.tidewater.columns.vector.ColumnValues;
+import io.tidewater.columns.vector.ValueRange;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.core.batch.Packing;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.OpenLists;
 import io.tidewater.scan.RowMask;
@@ -63,6 +67,8 @@ final class TaskRun {
 
     private static final long FEW_BYTES = 64 << 10;
 
+    /** Fewer rows are read as quickly as their bounds are. */
+    private static final int LEAST_SKIPPED_ROWS = 32;
     /** A lookup decodes little but the keys of its pages, and must not wait among long tasks for having met a few more. */
     private static final int LOOKUP_DISCOUNT = 32;
 
@@ -293,7 +299,7 @@ final class TaskRun {
                 new RangeCoverage(unread).cover(rows.covered());
                 unread = unread.minus(rows.covered());
                 found = !rows.covered().isEmpty();
-                readHot(rows.batches(), wantedRows);
+                readHot(thatMayMatch(rows.batches()), wantedRows);
             }
         }
         if (!isIndexed) {
@@ -373,6 +379,30 @@ final class TaskRun {
     private void send(ColumnBatch batch) {
         memory.grow(batch.sizeBytes());
         exchange.add(batch);
+    }
+
+    /** A packed batch has bounds, so a query of recent time passes over a backlog or a backfill without decoding it. */
+    private List<HotBatch> thatMayMatch(List<HotBatch> batches) {
+        if (job.filters().isEmpty()) {
+            return batches;
+        }
+        List<HotBatch> kept = new ArrayList<>(batches.size());
+        for (HotBatch rows : batches) {
+            if (rows.rowCount() < LEAST_SKIPPED_ROWS
+                    || filter.mayMatch(fieldId -> extentOf(rows.batch(), fieldId), _ -> true)) {
+                kept.add(rows);
+            }
+        }
+        return kept;
+    }
+
+    private static ValueRange extentOf(ColumnBatch batch, int fieldId) {
+        int index = batch.indexOf(fieldId);
+        ColumnVector column = index < 0 ? null : batch.column(index);
+        Packing packing = column != null && ColumnValues.isIntegral(column.type()) ? column.packing() : null;
+        return packing == null
+                ? ValueRange.Special.UNKNOWN
+                : new ValueRange.Numbers(packing.least(), packing.greatest());
     }
 
     private void readHot(List<HotBatch> batches, long wantedRows) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.BatchPacker;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.ScanStatistics;
 import io.tidewater.scan.Scans;
@@ -88,6 +89,22 @@ class SoughtScanTest extends ScanFixture {
         assertThat(copies()).isEmpty();
         IntStream.range(0, 3 * SortedCopies.COPYING_COST).forEach(_ -> assertFinds(7));
         assertThat(nodes.get(1).worker.sorted.sizeBytes()).isZero();
+    }
+
+    @Test
+    void packedHotBatchesOutsideARangeAreNotRead() {
+        BatchBuilder builder = new BatchBuilder(SCHEMA.columns());
+        for (int amount = 0; amount < 2_000; amount++) {
+            builder.addRow(1L, Instant.EPOCH, amount % 10 == 3 ? null : amount, "");
+            if (amount % 100 == 99) {
+                table.append(amount / 100 % PARTITIONS, BatchPacker.pack(builder.buildForWrite()));
+            }
+        }
+        ColumnFilter range = new ColumnFilter(AMOUNT.fieldId(), 499L, 600L, List.of());
+        String sql = "FROM r WHERE \"%s\" BETWEEN 499 AND 600".formatted(AMOUNT.name());
+        Scans.Result result = scan(new ScanRequest(table.cut(), null, COLUMNS, List.of(range), fragment(sql)));
+        assertThat(sorted(result)).hasSize(92);
+        assertThat(result.statistics().hot().rows()).isEqualTo(300);
     }
 
     private void copyOneFile() {
