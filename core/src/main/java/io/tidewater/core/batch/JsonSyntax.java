@@ -3,13 +3,15 @@ package io.tidewater.core.batch;
 import io.tidewater.core.schema.Column;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that UTF-8 text is one JSON value by RFC 8259, where it lies. A parser would also decode each name and number, on the path of
+ * Checks that UTF-8 text is one JSON value by RFC 8259. A parser would also decode each name and number, on the path of
  * every write. See journal/json-type.md. One thread uses an instance.
  */
 public final class JsonSyntax {
@@ -19,16 +21,17 @@ public final class JsonSyntax {
     /** A {@code jsonb} spells its numbers out, so a short one must not stand for megabytes of zeros. */
     private static final int MAX_JSONB_EXPONENT_DIGITS = 3;
 
+    private static final byte[] NO_BYTES = {};
     private static final int END = -1;
-    private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long ONES = 0x0101_0101_0101_0101L;
     private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
 
     private final boolean isJsonb;
     private boolean[] isObject = new boolean[8];
-    private MemorySegment text = MemorySegment.NULL;
-    private long end;
-    private long faultAt;
+    private byte[] text = NO_BYTES;
+    private int end;
+    private int faultAt;
     private String fault = "";
 
     public JsonSyntax(Column.Syntax syntax) {
@@ -43,26 +46,30 @@ public final class JsonSyntax {
         JsonSyntax syntax = new JsonSyntax(column.syntax());
         MemorySegment bytes = values.bytes();
         long data = values.dataOffset();
+        // A copy costs less than the checks of a segment's bounds for each byte.
+        byte[] copy = NO_BYTES;
         for (int row = 0; row < values.rowCount(); row++) {
-            String cause = values.isNull(row)
-                    ? null
-                    : syntax.faultIn(bytes, data + values.intAt(row), data + values.intAt(row + 1));
+            int start = values.intAt(row);
+            int length = values.intAt(row + 1) - start;
+            copy = length <= copy.length ? copy : new byte[length + length / 8];
+            MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, data + start, copy, 0, length);
+            String cause = values.isNull(row) ? null : syntax.faultIn(copy, length);
             if (cause != null) {
                 throw BatchCheck.invalidValue(row, column, cause);
             }
         }
     }
 
-    /** Null if these bytes are one value. */
-    public @Nullable String faultIn(MemorySegment bytes, long from, long to) {
+    /** Null if so many of the first bytes are one value. */
+    public @Nullable String faultIn(byte[] bytes, int length) {
         text = bytes;
-        end = to;
-        return isValue(from) ? null : "the text is not valid JSON: %s at byte %s".formatted(fault, faultAt - from + 1);
+        end = length;
+        return isValue() ? null : "the text is not valid JSON: %s at byte %s".formatted(fault, faultAt + 1);
     }
 
-    private boolean isValue(long from) {
+    private boolean isValue() {
         int depth = 0;
-        long at = from;
+        int at = 0;
         while (at >= 0) {
             at = afterSpace(at);
             int first = byteAt(at);
@@ -101,8 +108,8 @@ public final class JsonSyntax {
     }
 
     /** Like the others, it gives a negative number on a fault. The colon is part of the name. */
-    private long afterName(long from) {
-        long at = byteAt(from) == '"' ? afterString(from + 1) : fail(from, "a name in double quotes is expected");
+    private int afterName(int from) {
+        int at = byteAt(from) == '"' ? afterString(from + 1) : fail(from, "a name in double quotes is expected");
         if (at < 0) {
             return at;
         }
@@ -110,8 +117,8 @@ public final class JsonSyntax {
         return byteAt(at) == ':' ? at + 1 : fail(at, "a colon is expected");
     }
 
-    private long afterString(long from) {
-        long at = from;
+    private int afterString(int from) {
+        int at = from;
         while (at >= 0) {
             at = atSpecial(at);
             int next = byteAt(at++);
@@ -128,10 +135,10 @@ public final class JsonSyntax {
     }
 
     /** Skips, eight at a time, bytes that are no quote, backslash or control character. */
-    private long atSpecial(long from) {
-        long at = from;
+    private int atSpecial(int from) {
+        int at = from;
         for (; at <= end - Long.BYTES; at += Long.BYTES) {
-            long word = text.get(WORD, at);
+            long word = (long) WORD.get(text, at);
             long below = ((word ^ ONES * '"') - ONES) | ((word ^ ONES * '\\') - ONES) | (word - ONES * ' ');
             long special = below & ~word & HIGH_BITS;
             if (special != 0) {
@@ -141,7 +148,7 @@ public final class JsonSyntax {
         return at;
     }
 
-    private long afterEscape(long at) {
+    private int afterEscape(int at) {
         if (byteAt(at) != 'u') {
             return "\"\\/bfnrt".indexOf(byteAt(at)) >= 0 ? at + 1 : fail(at, "an escape is unknown");
         }
@@ -158,25 +165,25 @@ public final class JsonSyntax {
         return isPair ? at + 11 : fail(at, "it has half of a surrogate pair");
     }
 
-    private int hexAt(long from) {
+    private int hexAt(int from) {
         int value = 0;
-        for (long at = from; at < from + 4 && value >= 0; at++) {
+        for (int at = from; at < from + 4 && value >= 0; at++) {
             value = HexFormat.isHexDigit(byteAt(at)) ? value << 4 | HexFormat.fromHexDigit(byteAt(at)) : -1;
         }
         return value;
     }
 
-    private long afterBareValue(long from, int first) {
+    private int afterBareValue(int from, int first) {
         if (first > '9') {
             return afterWord(from, first == 't' ? "true" : first == 'f' ? "false" : "null");
         }
-        long at = first == '-' ? from + 1 : from;
+        int at = first == '-' ? from + 1 : from;
         at = byteAt(at) == '0' ? at + 1 : afterDigits(at, "a value is expected");
         if (at >= 0 && byteAt(at) == '.') {
             at = afterDigits(at + 1, "a digit is expected");
         }
         if (at >= 0 && (byteAt(at) | ' ') == 'e') {
-            long digits = byteAt(at + 1) == '-' || byteAt(at + 1) == '+' ? at + 2 : at + 1;
+            int digits = byteAt(at + 1) == '-' || byteAt(at + 1) == '+' ? at + 2 : at + 1;
             at = afterDigits(digits, "a digit is expected");
             if (isJsonb && at - digits > MAX_JSONB_EXPONENT_DIGITS) {
                 return fail(digits, "JSONB takes an exponent of at most three digits");
@@ -185,7 +192,7 @@ public final class JsonSyntax {
         return at;
     }
 
-    private long afterWord(long from, String word) {
+    private int afterWord(int from, String word) {
         for (int index = 0; index < word.length(); index++) {
             if (byteAt(from + index) != word.charAt(index)) {
                 return fail(from, "a value is expected");
@@ -194,16 +201,16 @@ public final class JsonSyntax {
         return from + word.length();
     }
 
-    private long afterDigits(long from, String ifNone) {
-        long at = from;
+    private int afterDigits(int from, String ifNone) {
+        int at = from;
         while (Integer.compareUnsigned(byteAt(at) - '0', 9) <= 0) {
             at++;
         }
         return at > from ? at : fail(from, ifNone);
     }
 
-    private long afterSpace(long from) {
-        long at = from;
+    private int afterSpace(int from) {
+        int at = from;
         for (int next = byteAt(at);
                 next <= ' ' && (next == ' ' || next == '\n' || next == '\t' || next == '\r');
                 next = byteAt(at)) {
@@ -212,11 +219,11 @@ public final class JsonSyntax {
         return at;
     }
 
-    private int byteAt(long at) {
-        return at < end ? text.get(ValueLayout.JAVA_BYTE, at) & 0xFF : END;
+    private int byteAt(int at) {
+        return at < end ? text[at] & 0xFF : END;
     }
 
-    private long fail(long at, String cause) {
+    private int fail(int at, String cause) {
         faultAt = at;
         fault = cause;
         return -1;

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import io.tidewater.core.schema.Column;
-import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.time.temporal.Temporal;
 
@@ -27,7 +26,7 @@ public final class JsonText {
     public static String of(Object value, Column.Syntax syntax) {
         String text = value instanceof String given ? given : spelled(value);
         byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-        String fault = new JsonSyntax(syntax).faultIn(MemorySegment.ofArray(bytes), 0, bytes.length);
+        String fault = new JsonSyntax(syntax).faultIn(bytes, bytes.length);
         if (fault != null) {
             throw new IllegalArgumentException(fault);
         }

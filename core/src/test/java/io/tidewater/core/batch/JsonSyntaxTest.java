@@ -10,7 +10,6 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -62,10 +61,10 @@ class JsonSyntaxTest {
                 .hasMessageEndingWith("at byte 3");
     }
 
-    /** What lies around the text must not count. */
+    /** What lies after the text must not count. */
     private static boolean isValid(String text, Column.Syntax syntax) {
-        byte[] bytes = ("[" + text + "\"]1").getBytes(UTF_8);
-        return new JsonSyntax(syntax).faultIn(MemorySegment.ofArray(bytes), 1, bytes.length - 3) == null;
+        byte[] bytes = (text + "\"]1").getBytes(UTF_8);
+        return new JsonSyntax(syntax).faultIn(bytes, bytes.length - 3) == null;
     }
 
     private static boolean parses(String text) {

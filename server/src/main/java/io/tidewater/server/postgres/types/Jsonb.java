@@ -9,7 +9,6 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.tidewater.core.batch.JsonSyntax;
 import io.tidewater.core.schema.Column;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -63,7 +62,7 @@ public sealed interface Jsonb {
     /** @throws IllegalArgumentException if the text is no such value */
     static Jsonb parse(String text) {
         byte[] bytes = text.getBytes(UTF_8);
-        String fault = new JsonSyntax(Column.Syntax.JSONB).faultIn(MemorySegment.ofArray(bytes), 0, bytes.length);
+        String fault = new JsonSyntax(Column.Syntax.JSONB).faultIn(bytes, bytes.length);
         if (fault != null) {
             throw new IllegalArgumentException(fault);
         }
