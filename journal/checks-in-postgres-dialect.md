@@ -56,8 +56,19 @@ The mark that stands for an untyped string has an `e` in it, so it was taken for
 | `\s` | Leaves out the three no-break spaces and U+0085 | PostgreSQL itself differs by locale. The comparison ran under its built-in one, but most databases use the C library's |
 | `ALTER ... TYPE varchar(n)` of `text` | `0A000` | Stored rows may be longer, and the retry of a written batch must still pass |
 
-**What stays.** A result that is too small becomes 0, and a `sum` or `avg` of floats that passes 1e308 is infinite. Telling that from an infinite input needs a second aggregate in every sum, which the paths without DuckDB do not have.
-A star stays over a join with `USING` that repeats a name, since no list of names stands for it. A `NATURAL JOIN` stays if a side repeats a name or needs the query around it, or if shared names differ in case.
+## Underflows, aggregates and stars
+
+These three stayed at first, and were then closed. Their cost was not timed.
+
+| Difference | Now | Why not otherwise |
+|---|---|---|
+| A result that is too small became 0 | Each product, quotient, power and `exp` adds a test to its formula's `CASE`: the step is 0, and its operands are not. A cast to a float has its own | Unlike infinity, a zero does not show in the result, as in `x * x + 1` |
+| An aggregate that overflows was infinite | It fails unless the least or the greatest value was not finite already. A sum of a formula asks only for the greatest absolute value, since DuckDB computes the formula for each aggregate | Refusing every infinite result needs no second aggregate, but a NaN can come from two overflows or from one stored NaN, and stored ones are common. `min` and `max` of a bare column still roll up in Java, but the statement now finishes in DuckDB |
+| A view's star over `USING` with a repeated name, and some `NATURAL` joins, took in later columns | The view is refused, unless the star is in an `EXISTS` | No list of names stands for them |
+
+**What failed.** The check made `HAVING sum(x) > 0` dearer in DuckDB's eyes than an outer `WHERE ln_of_sum > 1`, so that ran first and failed. The order had been luck. The second plan now runs all conditions over a `HAVING` last.
+
+**What stays.** Whether numbers beyond 1e150 overflow on the way depends on the order of the rows, in PostgreSQL too.
 Views that exist keep their stars, and columns their capitals.
 
 **Test.** `postgres_domains.sql` against PostgreSQL, `PostgresLeniencyTest`, `PostgresLengthsTest` and `TranslatorTest`.
