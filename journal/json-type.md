@@ -39,8 +39,9 @@ HTTP and `load` take a value's bytes as they came, by the parser's offsets. Spel
 | `load` of 300,000 rows: CSV, JSON, Parquet | 2,458, 1,989, 1,823 | 2,705, 2,054, 2,134 | 1.1, 1.0, 1.2 |
 | The Kafka sink's conversion alone, ns a row | 2,649, 2,346 | 2,917, 2,856 | 1.1, 1.2 |
 | Java's `add`, 600,000 rows, three runs | 402, 370, 366 | 514, 623, 656 | 1.3, 1.7, **1.8** |
-JAVA_AFTER
-All but the last row are from before the copy into an array. The last three rows' programs were not kept.
+| The same with the copy into an array, six runs | 468, 259, 332, 362, 311, 433 | 760, 511, 443, 414, 481, 466 | 1.1 to **2.0**, and 1.4 in all |
+
+All but the last row are from before the copy into an array. The last three rows' programs were not kept. Java's client is the closest to the aim of 1.5, since TEXT costs it only a copy and JSON is checked twice.
 
 ## `jsonb`
 

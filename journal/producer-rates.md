@@ -14,3 +14,5 @@ All other rows still count for their table.
 `/metrics` takes any key, so a label with a table's name would tell a key of tables that it may not read. Each answer is filtered by the caller's rights.
 
 The console's "headroom" was the time until the log is full, which rises when full cores slow the writes. It is now called "room in the log", and CPU and refusals stand beside it.
+
+**A wrong guess.** The share of the CPU that a node reports to the controller seemed fit to show. It leaves out the compiler and looks at the whole machine, so three nodes under a flood on four pinned cores showed 7 to 18%. The console now takes the cores on which the node may run.

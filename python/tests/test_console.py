@@ -1,16 +1,20 @@
 """The console, in a real browser."""
 
 import os
+import re
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
+import pyarrow
 import pytest
 import urllib3
 from browsing import open_console, paste, run, wait_for_text
 from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import Select, WebDriverWait
+
+from tidewater import TidewaterError
 
 # The pixels, as fractions of the chart's width and height, that have the first series' colour.
 FIRST_SERIES_PIXELS = """
@@ -91,6 +95,7 @@ def one_browser(cluster):
 
 @pytest.fixture
 def browser(one_browser):
+    one_browser.execute_script("addEventListener('pagehide', () => sessionStorage.clear())")
     one_browser.refresh()
     return one_browser
 
@@ -259,11 +264,13 @@ def test_nodes_that_hang_are_not_shown_as_well(browser, cluster, client, table):
     with frozen(cluster, "n2", "n3"):
         wait_for_text(browser, "behind", "durable: 3 of 3 partitions behind; partition")
         wait_for_text(browser, "summary", "1 of 3 nodes up")
+        assert "null" not in text_of(browser, "nodes")
     wait_for_text(browser, "summary", "3 of 3 nodes up")
 
     with frozen(cluster, "n1"):
         run(browser, f"INSERT INTO {table} VALUES (1)")
-        wait_for_text(browser, "trouble", "This node does not answer")
+        wait_for_text(browser, "trouble", "This node does not answer. It is n1. Try n2 n3")
+        assert browser.find_element(By.LINK_TEXT, "n2").get_attribute("href") == f"{cluster.urls[1]}/"
         assert not text_of(browser, "summary") + text_of(browser, "stages")
         browser.find_element(By.ID, "cancel").click()
         wait_for_text(browser, "query-status", "Outcome unknown")
@@ -348,6 +355,90 @@ def test_a_node_that_cannot_prove_its_leads_does_not_claim_that_nothing_lags(bro
         WebDriverWait(browser, 30).until(lag_is_unknown)
     WebDriverWait(browser, 60).until_not(lag_is_unknown)
     wait_for_text(browser, "summary", "3 of 3 nodes up")
+
+
+def test_the_busiest_table_and_producer_are_named(browser, cluster, client, table):
+    client.query(f"CREATE TABLE {table} (id BIGINT) WITH (partitions = 3)")
+    client.producer(table, "quiet").write([{"id": 1}] * 200)
+    client.producer(table, "<b>loud</b>").write(pyarrow.table({"id": range(300_000)}))
+
+    found = client.query(
+        "FROM system.producers WHERE table_name = $1 ORDER BY rows_per_second DESC", [table]
+    ).to_dicts()
+    assert [row["producer"] for row in found] == ["<b>loud</b>", "quiet"]
+    written = client.query(f"SELECT _partition AS number FROM {table} WHERE id = 2").to_dicts()
+    assert found[0]["partition_id"] == written[0]["number"]
+    assert 10_000 < found[0]["rows_per_second"] <= 300_000
+    wait_for_text(browser, "producer-load", f"rows/s share\n<b>loud</b> {table} admin")
+    wait_for_text(browser, "table-load", f"rows/s share\n{table}")
+    metrics = "".join(urllib3.request("GET", f"{url}/metrics").data.decode() for url in cluster.urls)
+    assert sum(map(float, re.findall(rf'table_rows_total{{table="{table}"}} (\S+)', metrics))) == 300_200
+
+
+def test_an_outage_of_the_store_is_shown_whichever_table_is_chosen(browser, cluster, client, table):
+    client.query(f"CREATE TABLE {table} (id BIGINT) WITH (partitions = 3)")
+    client.query(f"CREATE TABLE {table}_idle (id BIGINT) WITH (partitions = 1)")
+    choose(browser, f"{table}_idle")
+    cluster.set_store_faults(down=True)
+    try:
+        with pytest.raises(TidewaterError):
+            client.wait(client.producer(table).write([{"id": 1}]), "durable", timeout=1)
+        wait_for_text(browser, "warnings", "The object store is down")
+        wait_for_text(browser, "failure-count", "failing")
+        wait_for_text(browser, "failures", table)
+    finally:
+        cluster.set_store_faults()
+    WebDriverWait(browser, 60).until(lambda _: "store" not in text_of(browser, "warnings"))
+
+
+def test_nodes_at_their_limit_are_named(browser):
+    wait_for_text(browser, "nodes", "%")
+    shown = browser.execute_script(
+        """return import("/console/nodes.js").then(({ showNodes }) => {
+             showNodes([{ node_id: "a", state: "up", leaders: 1, cpu_percent: 97, refusals_per_second: 0 },
+                        { node_id: "b", state: "up", leaders: 1, cpu_percent: 20, refusals_per_second: 0.4 }]);
+             return document.querySelector("#warnings").textContent;
+           })"""
+    )
+    assert shown == "The CPU is at its limit on a. Requests are being refused by b."
+
+
+def test_followers_come_last_and_a_delete_is_listed_once(browser, cluster, client, table):
+    client.query(f"CREATE TABLE {table} (id BIGINT) WITH (partitions = 1)")
+    client.query(f"INSERT INTO {table} VALUES (1)")
+    delete = f"DELETE FROM {table} WHERE id = 1"
+    cluster.set_store_faults(latency_ms=100)
+    try:
+        client.query(delete)
+    finally:
+        cluster.set_store_faults()
+    listed = client.query("SELECT part_of FROM system.queries WHERE sql = $1", [delete]).to_dicts()
+    assert len(listed) > listed.count({"part_of": None}) == 1
+    wait_for_text(browser, "queries", delete)
+    assert text_of(browser, "queries").count(delete) == 1
+
+    rounds = client.follow(f"FROM {table}", since=client.query(f"FROM {table}").cut)
+    with ThreadPoolExecutor(1) as pool:
+        waiting = pool.submit(next, rounds)
+        try:
+            wait_for_text(browser, "followers", "Following new rows: 1")
+        finally:
+            client.query(f"INSERT INTO {table} VALUES (2)")
+        waiting.result()
+
+
+def test_a_reload_keeps_the_table_and_the_statement(browser, client, table):
+    client.query(f"CREATE TABLE zz_{table} (id BIGINT) WITH (partitions = 1)")
+    choose(browser, f"zz_{table}")
+    run(browser, "SELECT 'label ' || n AS label, nullif(n, 0) AS n FROM range(61) r(n) ORDER BY r.n")
+    wait_for_text(browser, "chart", "at most 60 labels")
+    assert browser.find_element(By.CSS_SELECTOR, "#result .null").value_of_css_property("text-align") == "right"
+
+    browser.refresh()
+
+    wait_for_text(browser, "summary", "nodes up")
+    assert "range(61)" in browser.find_element(By.ID, "sql").get_attribute("value")
+    assert Select(browser.find_element(By.ID, "table")).first_selected_option.text == f"zz_{table}"
 
 
 def test_ample_headroom_does_not_claim_that_nothing_fills(browser):

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
+import urllib3
 from browsing import open_console, paste, run, wait_for_text
 from conftest import ROOT, Cluster, free_ports
 from pyiceberg.catalog import load_catalog
@@ -296,9 +297,14 @@ def test_a_right_on_a_view_gives_its_rows_and_nothing_else(secure, table, dashbo
                 client.query(sql)
             assert "secret" not in str(failure.value)
         assert len(client.query("FROM system.tables").to_dicts()) == 4
-        system = ("tables", "columns", "queries", "partitions", "watermarks", "files", "failures")
+        system = ("tables", "columns", "queries", "partitions", "watermarks", "files", "failures", "producers")
         for sql in "SHOW TABLES", "SHOW CREATE ALL", *(f"FROM system.{name}" for name in system):
             assert "secret" not in str(client.query(sql).to_dicts()), sql
+
+        http = urllib3.PoolManager(ca_certs=secure.ca_file, headers={"Authorization": f"Bearer {dashboard}"})
+        for path in "/metrics", "/iceberg/v1/namespaces/default/tables":
+            answers = [http.request("GET", url + path) for url in secure.urls]
+            assert all(answer.status == 200 and b"secret_" not in answer.data for answer in answers), path
 
         secure.run("sql", f"CREATE OR REPLACE VIEW {table}_plain AS FROM secret_{table}")
         assert code_of(lambda: client.query(f"FROM {table}_plain")) == "FORBIDDEN"

@@ -29,6 +29,7 @@ import io.tidewater.server.auth.Authenticator;
 import io.tidewater.server.auth.KeyRing;
 import io.tidewater.server.binary.NativeEndpoints;
 import io.tidewater.server.console.ConsoleActivity;
+import io.tidewater.server.console.ConsoleLoad;
 import io.tidewater.server.console.ConsoleOverview;
 import io.tidewater.server.console.ConsolePages;
 import io.tidewater.server.erase.ErasureService;
@@ -41,6 +42,8 @@ import io.tidewater.server.observe.LoadMeter;
 import io.tidewater.server.observe.MachineLoad;
 import io.tidewater.server.observe.MetricHistory;
 import io.tidewater.server.observe.NodeReports;
+import io.tidewater.server.observe.ProducersTable;
+import io.tidewater.server.observe.Strain;
 import io.tidewater.server.observe.Trials;
 import io.tidewater.server.observe.UtilizationReporter;
 import io.tidewater.server.postgres.PostgresServer;
@@ -206,6 +209,8 @@ public final class Node implements AutoCloseable {
 
         NodeReports reports = new NodeReports(context, cluster);
         List<SystemTable> systemTables = new ArrayList<>(new ClusterTables(cluster, reports, laterStages::join).all());
+        ProducersTable producers = new ProducersTable(context, cluster);
+        systemTables.add(producers);
         systemTables.addAll(lake.systemTables());
         RowWriter inserts =
                 (table, batch, level, deadline) -> laterWrites.join().write(table, batch, level, deadline);
@@ -246,7 +251,8 @@ public final class Node implements AutoCloseable {
                 timer,
                 UtilizationReporter.PERIOD_MILLIS,
                 new UtilizationReporter(
-                        UtilizationReporter.cpuShare(own.cores(), background.pacer()::noteCpu),
+                        UtilizationReporter.cpuShare(
+                                own.cores(), new Strain(context.metrics()).andThen(background.pacer()::noteCpu)),
                         log::fill,
                         control::reportPressure));
         background.repeat(
@@ -269,7 +275,7 @@ public final class Node implements AutoCloseable {
         Stages stages = new Stages(context, interposer.clusterForEdits(cluster), tables, router, sources, timer);
         laterStages.complete(stages);
         lake.useCuts(stages);
-        FairLogs fairLogs = own(new FairLogs(context, log.logs()));
+        FairLogs fairLogs = own(new FairLogs(context, log.logs(), producers.start(background, timer)));
         WriteGateway writes =
                 new WriteGateway(context, cluster, fairLogs, lake.catalog(), router, stages, stages.writeGate());
         laterWrites.complete(writes);
@@ -295,7 +301,8 @@ public final class Node implements AutoCloseable {
         new IcebergEndpoints(services, lake, routes);
         operators = new OperatorEndpoints(self, control, context.metrics(), routes);
         new KeyEndpoints(services, authenticator, keys, routes);
-        new ConsoleOverview(services, systemTables, routes);
+        new ConsoleOverview(services, systemTables, context.nodeId(), routes);
+        new ConsoleLoad(producers, systemTables, routes);
         new ConsoleActivity(new MetricHistory(context, cluster, timer), query.queries(), routes);
         ConsolePages.addTo(routes);
 

@@ -78,7 +78,10 @@ public final class OperatorEndpoints {
         routes.addForOperators(
                 "GET",
                 "/metrics",
-                (exchange, _) -> exchange.send(200, PrometheusText.CONTENT_TYPE, PrometheusText.of(metrics)));
+                (exchange, _) -> exchange.send(
+                        200,
+                        PrometheusText.CONTENT_TYPE,
+                        PrometheusText.of(metrics, table -> exchange.access().allows(Access.Right.READ, table))));
         routes.addForOperators("POST", "/v1/cluster/*", this::act);
     }
 

@@ -13,7 +13,9 @@ import io.tidewater.spi.sql.SystemTable;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** What the console polls less often: the last hour, and the running and slow statements. */
 public final class ConsoleActivity {
@@ -39,15 +41,23 @@ public final class ConsoleActivity {
         Json.send(exchange, 200, body);
     }
 
-    /** Those that have not ended come first, the oldest on top. Then come the slow ones, the latest on top. */
+    /** Those that have not ended come first, the oldest on top. Then come the slow ones, the latest on top, and last the followers. */
     private void queries(Exchange exchange) throws IOException {
         Deadline deadline = RequestArguments.ofBody(exchange).deadline();
         ObjectNode body = Json.object().put("may_cancel", exchange.access().allows(Access.Right.ADMIN, ""));
-        ConsoleRows.of(queries, exchange.access(), deadline)
+        List<ObjectNode> all =
+                ConsoleRows.of(queries, exchange.access(), deadline).toList();
+        body.put("followers", all.stream().filter(ConsoleActivity::isFollower).count());
+        Set<String> ids =
+                all.stream().map(query -> query.get("query_id").asText()).collect(Collectors.toSet());
+        all.stream()
+                .filter(query -> !ids.contains(query.get("part_of").asText()))
                 .filter(query -> isActive(query) || query.hasNonNull("waited_for"))
-                .sorted(Comparator.comparing((ObjectNode query) -> !isActive(query))
+                .sorted(Comparator.comparing(ConsoleActivity::isFollower)
+                        .thenComparing(query -> !isActive(query))
                         .thenComparingLong(query -> (isActive(query) ? 1 : -1) * startMillis(query)))
                 .limit(MAX_QUERIES)
+                .map(query -> isFollower(query) ? query.put("state", "following") : query)
                 .map(query -> query.put("active", isActive(query))
                         .put("in_doubt", query.path("error").asText().endsWith(SqlService.OUTCOME_UNKNOWN)))
                 .forEach(body.putArray("queries")::add);
@@ -56,6 +66,10 @@ public final class ConsoleActivity {
 
     private static boolean isActive(ObjectNode query) {
         return !ENDED.contains(query.get("state").asText());
+    }
+
+    private static boolean isFollower(ObjectNode query) {
+        return isActive(query) && query.get("follows").asBoolean();
     }
 
     private static long startMillis(ObjectNode query) {

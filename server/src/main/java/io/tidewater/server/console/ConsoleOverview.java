@@ -27,8 +27,10 @@ public final class ConsoleOverview {
 
     private final Services services;
     private final SystemTable nodes;
+    private final String nodeId;
 
-    public ConsoleOverview(Services services, List<SystemTable> systemTables, HttpRoutes routes) {
+    public ConsoleOverview(Services services, List<SystemTable> systemTables, String nodeId, HttpRoutes routes) {
+        this.nodeId = nodeId;
         this.services = services;
         this.nodes = systemTables.stream()
                 .filter(table -> table.name().equals("nodes"))
@@ -57,6 +59,7 @@ public final class ConsoleOverview {
 
         ObjectNode body = Json.object()
                 .putPOJO("tables", tables.stream().map(TableDefinition::name).toList())
+                .put("node_id", nodeId)
                 .put("reads_all", exchange.access().allows(Access.Right.READ, ""));
         ConsoleRows.of(nodes, exchange.access(), deadline).forEach(body.putArray("nodes")::add);
         progress.ifPresent(asked -> addStages(body, asked.join()));

@@ -78,7 +78,11 @@ public final class ClusterTables {
                                 "release TEXT",
                                 "feature_level INTEGER",
                                 "newest_level INTEGER",
-                                "slow_at TEXT"),
+                                "slow_at TEXT",
+                                "cpu_percent BIGINT",
+                                "refusals_per_second DOUBLE",
+                                "write_queue_bytes BIGINT",
+                                "store_down BOOLEAN"),
                         (_, deadline) -> nodes(deadline)),
                 new Table(
                         "partitions",
@@ -148,8 +152,21 @@ public final class ClusterTables {
                             member.build().release(),
                             cluster.featureLevel(),
                             member.build().newestLevel(),
-                            member.slowAt() == null ? null : lowerCase(member.slowAt()));
+                            member.slowAt() == null ? null : lowerCase(member.slowAt()),
+                            whole(values.get(Strain.CPU_PERCENT)),
+                            values.get(Strain.REFUSALS_PER_SECOND),
+                            whole(values.get("write_queue_bytes")),
+                            isStoreDown(values));
                 });
+    }
+
+    /** Whether all of a node's endpoints are down, or null if it has not said. */
+    private static @Nullable Boolean isStoreDown(Map<String, Double> values) {
+        return values.entrySet().stream()
+                .filter(metric -> metric.getKey().startsWith("store_down"))
+                .map(metric -> metric.getValue() > 0)
+                .reduce(Boolean::logicalAnd)
+                .orElse(null);
     }
 
     /** A replica that is moving away is needed until the new set is active, and an operator stops a node that has none. */
@@ -220,7 +237,7 @@ public final class ClusterTables {
                 .sorted(Comparator.comparing(table -> table.definition().name()));
     }
 
-    private static List<SystemTable.Field> fields(String... declarations) {
+    static List<SystemTable.Field> fields(String... declarations) {
         return Arrays.stream(declarations)
                 .map(text -> text.split(" ", 2))
                 .map(parts -> new SystemTable.Field(parts[0], parts[1]))

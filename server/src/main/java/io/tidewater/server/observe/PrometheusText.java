@@ -16,6 +16,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -28,11 +29,16 @@ public final class PrometheusText {
 
     private PrometheusText() {}
 
-    public static byte[] of(Metrics metrics) throws IOException {
+    /** A metric of one table is left out unless its name passes the test. */
+    public static byte[] of(Metrics metrics, Predicate<String> isShown) throws IOException {
         Map<String, CounterSnapshot.Builder> counters = new TreeMap<>();
         Map<String, GaugeSnapshot.Builder> gauges = new TreeMap<>();
         Map<String, HistogramSnapshot.Builder> histograms = new TreeMap<>();
         metrics.all().forEach((name, metric) -> {
+            String table = labelsOf(name).get("table");
+            if (table != null && !isShown.test(table)) {
+                return;
+            }
             String family = familyOf(name);
             double value = metric.value().getAsDouble();
             if (family.endsWith(COUNTER_SUFFIX)) {

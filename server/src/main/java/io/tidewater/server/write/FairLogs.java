@@ -60,6 +60,7 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
     private final MemoryPool pool;
     private final AtomicLong openBytes = new AtomicLong();
     private final LongAdder refusals;
+    private final ProducerRates rates;
 
     /** Answers come on the log's thread, which should not also do the work of passing on the next writes. */
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
@@ -72,7 +73,8 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
     private boolean ticking;
     private int lastWaitMillis;
 
-    public FairLogs(NodeContext node, PartitionLogs logs) {
+    public FairLogs(NodeContext node, PartitionLogs logs, ProducerRates rates) {
+        this.rates = rates;
         this.nodeId = node.nodeId();
         this.logs = logs;
         this.peersLoop = node.peers().loopOf(Method.Lane.BULK);
@@ -207,10 +209,16 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
 
     private CompletableFuture<WriteAck> pass(WriteRequest request, boolean counted, long nowNanos) {
         int bytes = costBytes(request);
+        int rows = request.batch().rowCount();
+        ProducerRates.Count written = rates.countOf(
+                new ProducerRates.Source(request.tableId(), request.producer(), request.partition()), rows);
         CompletableFuture<WriteAck> answer = logs.append(request);
         openBytes.addAndGet(bytes);
         answer.whenComplete((ack, _) -> {
             openBytes.addAndGet(-bytes);
+            if (ack != null && !ack.duplicate()) {
+                written.add(rows);
+            }
             if (!counted) {
                 return;
             }

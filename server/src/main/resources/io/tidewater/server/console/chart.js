@@ -3,7 +3,7 @@
 import { isNumber } from "./api.js";
 import { byId, element } from "./dom.js";
 import { scaleOf } from "./scale.js";
-import { hasNonFinite, MAX_ROWS, seriesOf } from "./series.js";
+import { hasNonFinite, MAX_BARS, MAX_ROWS, seriesOf } from "./series.js";
 import uPlot from "./uplot.js";
 
 export const COLOURS = [
@@ -189,6 +189,8 @@ export function showChart(columns, rows) {
   const chart = seriesOf(columns, rows);
   if (rows.length > MAX_ROWS) {
     byId("chart").append(element("p", "", `A chart takes at most ${MAX_ROWS.toLocaleString("en")} rows.`));
+  } else if (rows.length > MAX_BARS && columns[0].type === "TEXT" && rows.some((row) => row.some(isNumber))) {
+    byId("chart").append(element("p", "", `A chart takes at most ${MAX_BARS} labels of text.`));
   }
   if (chart.series.length) {
     if (chart.keys && columns.length > 2) {

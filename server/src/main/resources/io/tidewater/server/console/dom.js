@@ -35,9 +35,9 @@ export function textOf(value) {
   return typeof value === "string" ? value : jsonOf(value);
 }
 
-function cell(value) {
+function cell(value, isAmongNumbers) {
   if (value === null) {
-    return element("td", "null", "null");
+    return element("td", isAmongNumbers ? "null number" : "null", "null");
   }
   if (value instanceof Element) {
     return element("td", "", value);
@@ -46,8 +46,10 @@ function cell(value) {
 }
 
 export function table(names, rows) {
-  const heads = names.map((name, index) => element("th", isNumber(rows[0]?.[index]) ? "number" : "", name));
-  return element("table", "", element("tr", "", ...heads), ...rows.map((row) => element("tr", "", ...row.map(cell))));
+  const numeric = names.map((_, index) => rows.some((row) => isNumber(row[index])));
+  const heads = names.map((name, index) => element("th", numeric[index] ? "number" : "", name));
+  const lines = rows.map((row) => element("tr", "", ...row.map((value, index) => cell(value, numeric[index]))));
+  return element("table", "", element("tr", "", ...heads), ...lines);
 }
 
 export function duration(millis) {

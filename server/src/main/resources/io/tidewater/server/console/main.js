@@ -1,7 +1,8 @@
-import { forgetKey, hasKey, poll, useKey } from "./api.js";
+import { forgetKey, hasKey, isRefusal, poll, useKey } from "./api.js";
 import { byId, resetField } from "./dom.js";
 import { cancelQuery, forgetQuery, repeatQuery, runQuery } from "./editor.js";
-import { showNodes } from "./nodes.js";
+import { clearLoad, refreshLoad } from "./load.js";
+import { forgetNodes, otherNodes, showNodes } from "./nodes.js";
 import { refreshQueries } from "./queries.js";
 import { drawLegend, showStages } from "./stages.js";
 import { refreshToken, setToken, tokenChanged } from "./token.js";
@@ -14,11 +15,18 @@ const TRENDS_MILLIS = 10_000;
 /** Whether the key in use has been refused, so that the page is cleared only once for it. */
 let isKeyRefused = false;
 
-const clearQueries = () => byId("queries").replaceChildren();
+/** The tab keeps these through a reload, unless it has a key, whose holder may not be the next to come. */
+const KEPT_SQL = "tidewater.sql";
+const KEPT_TABLE = "tidewater.table";
+
+function clearQueries() {
+  byId("queries").replaceChildren();
+  byId("followers").replaceChildren();
+}
 
 /** Figures that cannot be renewed are taken down, so that none passes for current. */
 function clearFigures() {
-  for (const id of ["summary", "nodes", "stages", "behind"]) {
+  for (const id of ["summary", "warnings", "nodes", "stages", "behind"]) {
     byId(id).replaceChildren();
   }
 }
@@ -32,14 +40,20 @@ function clearPage() {
   clearFigures();
   clearQueries();
   clearTrends();
+  clearLoad();
+  forgetNodes();
+  sessionStorage.removeItem(KEPT_SQL);
+  sessionStorage.removeItem(KEPT_TABLE);
   byId("table").replaceChildren();
 }
 
 async function refreshOverview() {
   const table = byId("table").value;
   try {
-    const overview = await poll("/console/data/overview", { table });
-    showNodes(overview.nodes);
+    const overview = await poll("/console/data/overview", {
+      table: table || (sessionStorage.getItem(KEPT_TABLE) ?? ""),
+    });
+    showNodes(overview.nodes, overview.node_id);
     if (table === byId("table").value) {
       showStages(overview);
     }
@@ -47,7 +61,7 @@ async function refreshOverview() {
     byId("sign-in").hidden = true;
   } catch (error) {
     clearFigures();
-    byId("trouble").textContent = error.message;
+    byId("trouble").replaceChildren(error.message, ...(isRefusal(error) ? [] : otherNodes()));
     if (error.code === "UNAUTHENTICATED") {
       byId("sign-in").hidden = false;
       if (hasKey() && !isKeyRefused) {
@@ -112,7 +126,15 @@ byId("sign-out").addEventListener("click", () => {
   byId("sign-in").hidden = false;
 });
 // The browser may keep a page that is left, and show it again after a sign-out.
-addEventListener("pagehide", () => hasKey() && clearPage());
+addEventListener("pagehide", () => {
+  if (hasKey()) {
+    clearPage();
+  } else {
+    sessionStorage.setItem(KEPT_SQL, byId("sql").value);
+    sessionStorage.setItem(KEPT_TABLE, byId("table").value);
+  }
+});
+byId("sql").value = sessionStorage.getItem(KEPT_SQL) ?? byId("sql").value;
 onSubmit("query", runQuery);
 byId("run-again").addEventListener("click", repeatQuery);
 byId("cancel").addEventListener("click", cancelQuery);
@@ -133,4 +155,5 @@ byId("table").addEventListener("change", () => {
 drawLegend();
 refresh();
 repeat(refreshQueries, clearQueries, QUERIES_MILLIS);
+repeat(refreshLoad, clearLoad, QUERIES_MILLIS);
 repeat(refreshTrends, clearTrends, TRENDS_MILLIS);

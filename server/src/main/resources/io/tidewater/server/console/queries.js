@@ -53,7 +53,10 @@ function update(row, query) {
 }
 
 export async function refreshQueries() {
-  const { queries, may_cancel: mayCancel } = await poll("/console/data/queries", {});
+  const { queries, followers, may_cancel: mayCancel } = await poll("/console/data/queries", {});
+  byId("followers").textContent = followers
+    ? `Following new rows: ${followers}. They come last, if there is room.`
+    : "";
   const box = byId("queries");
   const listed = new Map(queries.map((query) => [query.query_id, query]));
   // While someone may be aiming at a button, no row moves, and new ones come last.

@@ -4,7 +4,7 @@ import { isNumber } from "./api.js";
 import { textOf } from "./dom.js";
 import { scaleOf } from "./scale.js";
 
-const MAX_BARS = 60;
+export const MAX_BARS = 60;
 export const MAX_ROWS = 20_000;
 
 /** A time without an offset is UTC, as everywhere in Tidewater, and not the browser's time. */

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -57,7 +58,9 @@ class FairLogsTest implements PartitionLogs {
 
     @AutoClose
     private final FairLogs logs = new FairLogs(
-            new NodeContext("n1", 1, Path.of(""), 1, 16 << 20, new Settings(Map.of()), new Metrics(), PEERS), this);
+            new NodeContext("n1", 1, Path.of(""), 1, 16 << 20, new Settings(Map.of()), new Metrics(), PEERS),
+            this,
+            new ProducerRates(_ -> new LongAdder(), 0));
 
     @Test
     void aVirtualThreadNeverWaitsInLineForTheLockThatTheLogNeeds() throws InterruptedException {

@@ -27,6 +27,11 @@ public final class Metrics {
         metrics.put(name, new Metric(help, value));
     }
 
+    public void remove(String name) {
+        metrics.remove(name);
+        counters.remove(name);
+    }
+
     /** Its name ends in {@code _seconds}, before any labels. */
     public Latency latency(String name, String help) {
         return latencies.computeIfAbsent(name, _ -> new Latency(help));

@@ -3,6 +3,7 @@ package io.tidewater.sql.run;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
+import io.tidewater.core.Since;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.wire.Method;
@@ -30,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +59,8 @@ final class QueryLog implements AutoCloseable {
             long rows,
             @Nullable String error,
             @Nullable String waitedFor,
-            String principal) {}
+            String principal,
+            @Since(7) @Nullable Boolean follows) {}
 
     record Summaries(String nodeId, List<Summary> queries) {}
 
@@ -177,7 +180,8 @@ final class QueryLog implements AutoCloseable {
         return new ComputedTable(
                 "queries",
                 "query_id TEXT, node_id TEXT, state TEXT, sql TEXT, tables TEXT[], started_at TIMESTAMPTZ,"
-                        + " elapsed_ms DOUBLE, rows BIGINT, error TEXT, waited_for TEXT, principal TEXT",
+                        + " elapsed_ms DOUBLE, rows BIGINT, error TEXT, waited_for TEXT, principal TEXT, follows BOOLEAN,"
+                        + " part_of TEXT",
                 this::rows);
     }
 
@@ -209,7 +213,14 @@ final class QueryLog implements AutoCloseable {
                                 query.rows(),
                                 query.error(),
                                 query.waitedFor(),
-                                query.principal())));
+                                query.principal(),
+                                query.follows() != null,
+                                wholeOf(query.id()))));
+    }
+
+    private static @Nullable String wholeOf(String id) {
+        Matcher numbers = PART_NUMBERS.matcher(id);
+        return numbers.find() ? numbers.replaceFirst("") : null;
     }
 
     /** A statement's text and errors can hold values of its tables, whose names may have passed to others since. */
@@ -280,7 +291,7 @@ final class QueryLog implements AutoCloseable {
         }
     }
 
-    private static Summary summarize(RunningQuery query) {
+    private Summary summarize(RunningQuery query) {
         TidewaterException failure = query.failure();
         List<TableDefinition> tables = query.listedTables();
         String doubt = query.isInDoubt() ? SqlService.OUTCOME_UNKNOWN : "";
@@ -299,7 +310,8 @@ final class QueryLog implements AutoCloseable {
                 query.rows(),
                 failure == null ? null : shorten(failure.code() + (erases ? "" : ": " + failure.getMessage())) + doubt,
                 query.elapsedMicros() < SLOW_MICROS ? null : query.longestWait().describe(),
-                query.access().who());
+                query.access().who(),
+                (query.request().follow() != null && cluster.featureLevel() >= 7) ? true : null);
     }
 
     private static boolean isErase(String sql) {

@@ -88,7 +88,9 @@ public final class Parser {
             String message = answer.path("error_message").asText();
             if (!answer.path("error_type").asText().equals("parser")) {
                 throw SqlErrors.invalid(
-                        "Only a single SELECT can stand here, and a PIVOT must list its values with IN");
+                        select.matches("(?is).*\\bpivot\\b.*")
+                                ? "Only a single SELECT can stand here, and a PIVOT must list its values with IN"
+                                : "Only a single SELECT can stand here. Send one statement at a time, and put a WITH after INSERT INTO");
             }
             throw answer.has("position")
                     ? SqlErrors.at(
