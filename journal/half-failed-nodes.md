@@ -29,13 +29,16 @@ Three nodes on four busy cores, with twelve HTTP producers and a reader, and a f
 |---|---|---|---|
 | Large packets to and from its peers are lost; it is not the committer | `network` | 2.5 | 1.1 |
 | The same, and it leads the controller | `network` | 2.4 | 3.1 |
-| Only those that it sends; only those that it gets | `network` | 2.5; 1.6 | 3.3; 4.0 |
+| Only its writes to the disk take 400 ms | `disk` | 1.3 | 1.7 |
+| Only those large packets that it sends; only those that it gets | `network` | 2.5; 1.6 | 3.3; 4.0 |
 | 40% of its packets are lost | `answers`, then `network` | 2.2 | 3.8 |
 | Writes and syncs take 700 ms; it is not the committer; it leads the controller | `disk` | 2.2; 2.7 | 1.4; 5.3 |
 | Its writes to the store get 403; its reads do | `store` | 0.1; 0.2 | 13.6; 13.1 |
 | Large packets to the store are lost | `store` | 0.4 | 17.2 |
 | Each of its requests to the store takes 6 s | `store` | 0.1 | 14.4 |
 | All three disks take 700 ms; all nodes' writes get 403; all lose the store | Nobody | 5.1; 0.1; 0.1 | Until it ended |
+
+With a tenth of all packets lost on every link, nobody was found slow, but one node was taken for down for a moment.
 
 ## What went wrong
 
@@ -46,7 +49,10 @@ Three nodes on four busy cores, with twelve HTTP producers and a reader, and a f
 ## Spares
 
 A slow or starved log node gives its very place in the ring to an idle node of its zone, so only its own replicas move, and it does not come back. A machine that its rows fill is left alone, since its successor would be as full.
-This has run only in the simulation, where two robbed nodes of 24 hold nothing after 30 s.
+In the simulation, two robbed nodes of 24 hold nothing after 30 s.
+
+On eight running nodes with six in the ring, a disk of 700 ms lost its leaderships after 3 s, and its 60 replicas after 8. The longest write took 4.1 s, and 1.9 in another run.
+In that first run no spare was taken, since a spare had to be under 50% and all shared one busy machine. It may now also be as busy as the ring's median node.
 
 ## Left
 

@@ -27,6 +27,8 @@ The plan is made whole on paper before anything moves. A partition of 187,000 fi
 | Rounds with moves | 4 | 4 |
 | Epochs issued | 390 | 502 |
 
+On eight running nodes of one machine, six producers of about 11,000 rows a second each began on one leader. Each had a leader of its own after 9 s and after 7, in two runs, and the longest write took 0.24 s.
+
 ## What went wrong
 
 - **Small partitions moved for nothing.** The first limit for a heavy partition was absolute, 135 rows a second here, and filling a node took all of its neighbours' small ones first: 656 to 810 epochs. They also cost more in messages than their rows say. With a limit of a quarter of the mean partition, the same seeds took 381 to 454.

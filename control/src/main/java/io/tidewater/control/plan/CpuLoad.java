@@ -23,6 +23,12 @@ public record CpuLoad(int percent, boolean saturated, boolean latelySaturated, b
         return percent > BUSY_PERCENT;
     }
 
+    /** Whether it is mostly idle, or as well off as a machine that is this busy, as when the two are one. */
+    boolean isSpareBeside(int otherPercent) {
+        return (!isBusy() || percent <= otherPercent + NOISE_PERCENT)
+                && (!latelySaturated || otherPercent >= SATURATED_PERCENT - NOISE_PERCENT);
+    }
+
     /** Whether it has room, or at least no less than the other. */
     boolean mayTakeFrom(CpuLoad other) {
         return percent <= SPARE_PERCENT || percent <= other.percent + NOISE_PERCENT;

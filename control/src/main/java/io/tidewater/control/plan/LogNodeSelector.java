@@ -78,14 +78,14 @@ final class LogNodeSelector {
 
     /** Gives the node's very place to a sound spare of its zone, so that no other replica has to move. It returns whether there is one. */
     boolean replaceBySpare(String nodeId, Predicate<String> isListed) {
+        int usualPercent = nodes.medianCpuPercent();
         Optional<String> spare = draft.members().values().stream()
                 .filter(member -> member.zone().equals(draft.member(nodeId).zone())
                         && !draft.ring().contains(member.id())
                         && isListed.test(member.id())
                         && member.isOnDuty()
                         && nodes.mayGainReplicas(member.id())
-                        && !nodes.isWeak(member.id())
-                        && !nodes.health().cpu(member.id()).isBusy()
+                        && nodes.health().cpu(member.id()).isSpareBeside(usualPercent)
                         && !isSpared(member))
                 .min(preference(draft.reads(), nodes.committers())
                         .thenComparingInt(

@@ -4,6 +4,7 @@ import io.tidewater.control.state.StateDraft;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -35,6 +36,16 @@ record NodeEligibility(StateDraft draft, ObservedHealth health) {
     /** Whether work may be moved to it for balance, once it has caught up. */
     boolean mayGainReplicas(String nodeId) {
         return isStaying(nodeId) && !health.isSlow(nodeId) && health.isSteady(nodeId) && !health.isStrained(nodeId);
+    }
+
+    /** Of the ring's nodes that run. */
+    int medianCpuPercent() {
+        List<Integer> percents = draft.ring().stream()
+                .filter(this::isLive)
+                .map(id -> health.cpu(id).percent())
+                .sorted()
+                .toList();
+        return percents.isEmpty() ? 0 : percents.get(percents.size() / 2);
     }
 
     /** Whether it is slow, or has lately been out of CPU, and so is the last choice for any role. */

@@ -60,18 +60,13 @@ public final class WeakNodes {
         if (!cpu.latelySaturated() || cpu.percent() <= CpuLoad.SPARE_PERCENT || !nodes.isWarm(nodeId)) {
             return false;
         }
-        List<String> ring = nodes.draft().ring();
-        List<Integer> percents = ring.stream()
-                .filter(nodes::isLive)
-                .map(id -> nodes.health().cpu(id).percent())
-                .sorted()
-                .toList();
-        if (cpu.percent() < percents.get(percents.size() / 2) + STARVED_EXCESS_PERCENT) {
+        if (cpu.percent() < nodes.medianCpuPercent() + STARVED_EXCESS_PERCENT) {
             return false;
         }
         Map<String, Double> costs = costsOfRows(nodes);
         double total = costs.values().stream().mapToDouble(cost -> cost).sum();
-        return costs.getOrDefault(nodeId, 0.0) <= USUAL_ROWS_RATIO * total / percents.size();
+        return costs.getOrDefault(nodeId, 0.0)
+                <= USUAL_ROWS_RATIO * total / nodes.draft().ring().size();
     }
 
     private static Map<String, Double> costsOfRows(NodeEligibility nodes) {

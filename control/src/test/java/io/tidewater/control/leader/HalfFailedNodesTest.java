@@ -156,6 +156,15 @@ class HalfFailedNodesTest {
     }
 
     @Test
+    void aSpareThatSharesTheRingsBusyMachineIsTakenToo() {
+        start(36);
+        String victim = cluster.state().ring().get(4);
+        cluster.nodes.values().forEach(node -> node.link.setCpuPercent(100));
+        fail(DISK, List.of(victim));
+        runUntil(15_000, () -> replicaSets().stream().noneMatch(set -> set.contains(victim)));
+    }
+
+    @Test
     void robbedMachinesLeaveTheRingAndOneThatItsRowsFillDoesNot() {
         cluster = RolesByLoadTest.withDefaults(120, 256, 2_000);
         Traffic traffic = new Traffic(cluster).burst(1.6e6, "").add(2, "giant", 1, 700_000, 0);
