@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -117,6 +118,38 @@ class LayersTest {
         cluster.awaitSaved(MINUTES_STORAGE, INDEX_STORAGE);
         check(Readings.PER_MINUTE, table.cut());
         assertThat(table.queriedRows).hasValue(0);
+    }
+
+    @Test
+    void aLeaderReadsNoHistoryThatAnotherHasSkippedMeanwhile() {
+        start(0);
+        int rows = writeHistory(60);
+        table.move(0, "n1");
+        table.move(1, "n2");
+        table.write(0, Readings.randomBatch(random, BATCH_ROWS));
+        table.seal();
+        table.seal();
+        // All leaders but one look up their gaps' epochs only once the history is made.
+        AtomicBoolean isFirst = new AtomicBoolean(true);
+        ThreadLocal<Boolean> goesOn = ThreadLocal.withInitial(() -> isFirst.getAndSet(false));
+        table.beforeLookingUpEpochs = () -> StageCluster.await(
+                "the history is made",
+                () -> goesOn.get() || cluster.running().stream().allMatch(this::hasHeardOfAMadeLayer));
+        define(List.of(Readings.PER_MINUTE), List.of());
+        cluster.awaitSaved(MINUTES_STORAGE);
+        cluster.running().forEach(cluster::kill);
+
+        assertThat(table.backfilledRows).hasValue(rows + BATCH_ROWS);
+    }
+
+    private boolean hasHeardOfAMadeLayer(String node) {
+        return table.backfilledRows.get() > 0
+                && cluster.node(node)
+                        .derived()
+                        .stages()
+                        .progress(7, Readings.PER_MINUTE.id())
+                        .reason()
+                        .isEmpty();
     }
 
     @Test

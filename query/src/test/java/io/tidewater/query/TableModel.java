@@ -67,6 +67,8 @@ final class TableModel {
     /** A scan may leave out the rows that fail its filters, or may not. */
     volatile boolean appliesFilters;
 
+    volatile Runnable beforeLookingUpEpochs = () -> {};
+
     private final ReadOnlyCluster controller = new ReadOnlyCluster(() -> this.state);
     private final List<LongConsumer> progressListeners = new CopyOnWriteArrayList<>();
     private final List<LongConsumer> versionListeners = new CopyOnWriteArrayList<>();
@@ -397,6 +399,7 @@ final class TableModel {
 
             @Override
             public Map<Token.Mark, Long> lastRowsBefore(long tableId, List<Token.Mark> starts, Deadline deadline) {
+                beforeLookingUpEpochs.run();
                 return starts.stream()
                         .filter(start -> start.position() <= durable[start.partition()])
                         .collect(Collectors.toMap(

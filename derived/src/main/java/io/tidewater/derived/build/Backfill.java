@@ -47,6 +47,9 @@ final class Backfill implements Task.Step {
     /** A job has at least this share of a step's rows, however many nodes are idle. */
     private static final int SMALLEST_JOB_DIVISOR = 16;
 
+    /** With fewer in a job, an index's pieces would be small enough to be merged, and so be written twice. */
+    private static final long FULL_PIECE_ROWS = 1_000_000;
+
     private static final long CATALOG_MILLIS = 20_000;
 
     private final StageId id;
@@ -154,7 +157,7 @@ final class Backfill implements Task.Step {
         long jobRows = Math.clamp(
                 files.stream().mapToLong(DataFile::rowCount).sum() / workers.capacity() + 1,
                 stepRows / SMALLEST_JOB_DIVISOR,
-                stepRows);
+                Math.max(stepRows, FULL_PIECE_ROWS));
         Map<Boolean, List<DataFile>> byFit = files.stream()
                 .sorted(Comparator.comparing(DataFile::writer))
                 .collect(Collectors.partitioningBy(file -> slice.days().encloses(Days.of(time, file))));

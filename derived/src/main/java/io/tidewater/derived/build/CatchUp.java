@@ -135,7 +135,8 @@ final class CatchUp implements Task.Step {
             if (!large.isEmpty() && listener.leaveToBackfill(large)) {
                 return;
             }
-            backlog = backlog.plus(found);
+            // Another leader may have left these rows to the backfill while they were measured.
+            backlog = backlog.plus(found.only(unplanned()));
         }
         noteProgress(backlog.rowCount());
         if (!backlog.ranges().isEmpty()) {
@@ -157,9 +158,8 @@ final class CatchUp implements Task.Step {
         PositionRanges unsaved = PositionRanges.between(boundary, Arrays.copyOf(durable, boundary.length));
         PositionRanges own = gaps.ranges().intersect(unsaved);
         IntPredicate isNew = partition -> boundary[partition] == Position.NONE;
-        PositionRanges first = gaps.only(own.onlyPartitions(isNew)).rowCount() > 0
-                ? unsaved.onlyPartitions(isNew)
-                : PositionRanges.EMPTY;
+        PositionRanges first =
+                own.onlyPartitions(isNew).isEmpty() ? PositionRanges.EMPTY : unsaved.onlyPartitions(isNew);
         PositionRanges.Builder adjoining = new PositionRanges.Builder();
         for (int range = 0; range < own.size(); range++) {
             if (own.after(range) == boundary[own.partition(range)]) {

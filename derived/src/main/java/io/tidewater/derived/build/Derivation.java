@@ -27,6 +27,7 @@ import io.tidewater.spi.task.Threads;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -59,6 +60,8 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private static final int FREE_TAIL_DIVISOR = 16;
 
     private record OwnPieces(long manifestVersion, List<Manifest.Entry> pieces) {}
+
+    private record LayerKeys(List<Layer> layers, Set<String> keys) {}
 
     private final StageId id;
     private final String name;
@@ -106,6 +109,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private volatile boolean isClosed;
     private volatile long restMillis;
     private volatile OwnPieces ownPieces = new OwnPieces(0, List.of());
+    private volatile LayerKeys layerKeys = new LayerKeys(List.of(), Set.of());
     private volatile List<Handoff> heardHandoffs = List.of();
 
     /** Until when reads wait for the present gaps, or null if there are none. */
@@ -270,6 +274,21 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
             ownPieces = known;
         }
         return known.pieces;
+    }
+
+    /** Every read may ask, so they are gathered only when the layers have changed. */
+    public Set<String> keysInLayers(Manifest manifest) {
+        LayerKeys known = layerKeys;
+        if (!known.layers.equals(manifest.allLayers())) {
+            known = new LayerKeys(
+                    manifest.allLayers(),
+                    manifest.allLayers().stream()
+                            .flatMap(Layer::pieces)
+                            .map(Manifest.Entry::key)
+                            .collect(Collectors.toSet()));
+            layerKeys = known;
+        }
+        return known.keys;
     }
 
     private long mark() {

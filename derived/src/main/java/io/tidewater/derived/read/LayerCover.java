@@ -1,11 +1,13 @@
 package io.tidewater.derived.read;
 
 import io.tidewater.core.PositionRanges;
+import io.tidewater.derived.piece.PieceSelection;
 import io.tidewater.derived.piece.RangeFilter;
 import io.tidewater.derived.store.Layer;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.Slice;
 import io.tidewater.spi.lake.Days;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,17 +21,19 @@ record LayerCover(List<Manifest.Entry> pieces, List<Unmade> unmade) {
     /** The rows of these ranges in these days. */
     record Unmade(PositionRanges ranges, Days days) {}
 
-    /** @param divisible whether a part of a piece can be used */
-    static LayerCover of(Manifest manifest, long[] cut, RangeFilter filter, boolean divisible) {
+    static LayerCover of(Manifest manifest, long[] cut, PieceSelection selection, TableDefinition table) {
+        RangeFilter filter = new RangeFilter(selection);
+        boolean divisible = selection.search() != null;
+        Days days = daysOf(selection, table);
         LayerCover cover = new LayerCover(new ArrayList<>(), new ArrayList<>());
         PositionRanges within = manifest.layers() == null ? PositionRanges.EMPTY : PositionRanges.upTo(cut);
         for (Layer layer : manifest.allLayers()) {
             if (within.encloses(layer.ranges())) {
-                cover.add(layer, layer.ranges(), filter);
+                cover.add(layer, layer.ranges(), days, filter);
             } else {
                 PositionRanges ranges = layer.ranges().intersect(within);
                 if ((divisible || layer.gathered()) && !ranges.isEmpty()) {
-                    cover.add(layer, ranges, filter);
+                    cover.add(layer, ranges, days, filter);
                 } else if (!ranges.isEmpty()) {
                     cover.addAsRows(layer, ranges, filter);
                 }
@@ -38,8 +42,15 @@ record LayerCover(List<Manifest.Entry> pieces, List<Unmade> unmade) {
         return cover;
     }
 
-    private void add(Layer layer, PositionRanges ranges, RangeFilter filter) {
-        layer.pieces().filter(piece -> filter.mayMatch(piece.bounds())).forEach(pieces::add);
+    /** An index's pieces have the table's own columns, and a view's have others. */
+    static Days daysOf(PieceSelection selection, TableDefinition table) {
+        return Days.wantedBy(
+                table.timeColumn().orElse(null),
+                selection.search() != null ? selection.filters() : selection.rowFilters());
+    }
+
+    private void add(Layer layer, PositionRanges ranges, Days wanted, RangeFilter filter) {
+        layer.piecesIn(wanted).filter(piece -> filter.mayMatch(piece.bounds())).forEach(pieces::add);
         layer.unmadeDays().forEach(days -> unmade.add(new Unmade(ranges, days)));
     }
 

@@ -28,6 +28,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,10 +174,14 @@ final class PieceCursor implements AutoCloseable {
     /** The saved pieces of the share that the manifest no longer names. */
     private List<Manifest.Entry> replaced(Manifest manifest) {
         List<Manifest.Entry> replaced = new ArrayList<>(share.saved());
+        Set<String> layered = stage.keysInLayers(manifest);
+        replaced.removeIf(entry -> layered.contains(entry.key()));
         stage.ownPieces(manifest)
                 .forEach(own -> replaced.removeIf(entry -> entry.key().equals(own.key())));
+
         if (replaced.stream().anyMatch(entry -> !saved.isRetiring(entry))) {
-            Set<String> keys = manifest.keys();
+            Set<String> keys =
+                    manifest.pieces().stream().map(Manifest.Entry::key).collect(Collectors.toSet());
             replaced.removeIf(entry -> keys.contains(entry.key()));
         }
         return replaced;

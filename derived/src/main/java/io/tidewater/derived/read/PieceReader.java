@@ -107,7 +107,7 @@ public final class PieceReader {
         PositionRanges tail = PositionRanges.upTo(positions).minus(PositionRanges.upTo(manifest.ends()));
         // If no row of a piece is wanted, then nothing made from a part of its ranges is wanted either.
         RangeFilter rangeFilter = new RangeFilter(request.selection);
-        LayerCover layers = LayerCover.of(manifest, positions, rangeFilter, request.selection.search() != null);
+        LayerCover layers = LayerCover.of(manifest, positions, request.selection, stage.table());
         List<Manifest.Entry> saved = Stream.concat(
                         layers.pieces().stream(),
                         manifest.pieces().stream().filter(piece -> rangeFilter.mayMatch(piece.bounds())))

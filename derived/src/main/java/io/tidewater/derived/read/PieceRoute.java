@@ -23,7 +23,9 @@ import io.tidewater.scan.batch.ReadParameters;
 import io.tidewater.scan.batch.ReadRequest;
 import io.tidewater.scan.batch.ReadSource;
 import io.tidewater.scan.batch.ReadSource.BaseSnapshot;
+import io.tidewater.spi.lake.Days;
 import io.tidewater.spi.node.GroupMethod;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lets reads of views and indexes run in batches. Their base snapshot is the manifest, so they visit only leaders and owners of pieces. */
@@ -93,7 +96,7 @@ public final class PieceRoute implements ReadSource<PieceRoute.Shape, Manifest.E
         return manifest.floorMicros() > first.shape().floorMicros()
                         || !manifest.allLayers().stream().allMatch(Layer::made)
                 ? null
-                : new Saved(manifest, first.shape().selection(), parts);
+                : new Saved(manifest, first.shape().selection(), stage.table(), parts);
     }
 
     @Override
@@ -150,7 +153,7 @@ public final class PieceRoute implements ReadSource<PieceRoute.Shape, Manifest.E
         }
     }
 
-    private record Saved(Manifest manifest, PieceSelection selection, StageDependencies parts)
+    private record Saved(Manifest manifest, PieceSelection selection, TableDefinition table, StageDependencies parts)
             implements BaseSnapshot<Manifest.Entry> {
         @Override
         public long[] positions() {
@@ -165,8 +168,12 @@ public final class PieceRoute implements ReadSource<PieceRoute.Shape, Manifest.E
         /** Newest first. */
         @Override
         public List<Manifest.Entry> splitsFor(ReadParameters parameters) {
-            RangeFilter rangeFilter = new RangeFilter(with(selection, parameters));
-            return manifest.allPieces()
+            PieceSelection wanted = with(selection, parameters);
+            RangeFilter rangeFilter = new RangeFilter(wanted);
+            Days days = LayerCover.daysOf(wanted, table);
+            return Stream.concat(
+                            manifest.allLayers().stream().flatMap(layer -> layer.piecesIn(days)),
+                            manifest.pieces().stream())
                     .filter(piece -> rangeFilter.mayMatch(piece.bounds()))
                     .toList()
                     .reversed();

@@ -40,6 +40,11 @@ public record Layer(long id, PositionRanges ranges, long sinceMillis, long until
         return slices.stream().flatMap(slice -> slice.pieces().stream());
     }
 
+    /** Those of the slices in these days. A read of one day thus passes over years without a look at their pieces. */
+    public Stream<Manifest.Entry> piecesIn(Days days) {
+        return slicesIn(days).stream().flatMap(slice -> slice.pieces().stream());
+    }
+
     public List<Slice> slicesIn(Days days) {
         return slices.stream().filter(slice -> slice.days().overlaps(days)).toList();
     }

@@ -49,6 +49,19 @@ public record Days(int first, int last) {
         return ALL;
     }
 
+    /** The days in which rows that pass the filters may lie. */
+    public static Days wantedBy(@Nullable Column time, List<ColumnFilter> filters) {
+        int first = EARLIEST;
+        int last = NO_TIME;
+        for (ColumnFilter filter : filters) {
+            if (time != null && filter.fieldId() == time.fieldId()) {
+                first = filter.lower() instanceof Long lower ? Math.max(first, dayOf(time, lower)) : first;
+                last = filter.upper() instanceof Long upper ? Math.min(last, dayOf(time, upper)) : last;
+            }
+        }
+        return new Days(first, last);
+    }
+
     private static long unitsPerDay(Column time) {
         return time.type().kind() == ColumnType.Kind.DATE ? 1 : DAY_MICROS;
     }
