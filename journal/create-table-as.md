@@ -2,6 +2,7 @@
 
 **Problem.** A day's bill could be computed ([split-by-key.md](split-by-key.md)), but not stored. An INSERT is one batch of 32 MiB, and readers see a series of them one by one.
 Formats were frozen, and nodes of an earlier build of the same feature level had to stay safe in the cluster.
+The staging table is still used, but it is now filled by [an edit](edits.md#added-rows), and no longer through the logs.
 
 ## Options
 

@@ -58,6 +58,54 @@ The test first took 93 s for 600 seeds. It paused an actor by yielding 40 times,
 | Sets by day, with each row's edit number | A read at any cut must filter by the number, so no set can be sent as it is |
 | Runs that fold by eight, and keep their parts | Chosen. After 10,000 edits a fresh cut has at most 32 sets, and any range under 64 sets and 8 pages. Positions are stored once for each level |
 
+### What DELETEs cost
+
+Three nodes of 2 GiB and the store shared four cores of a busy machine, at times with a test run. The table had 4M rows in 16 partitions, and no primary key. Each statement deleted one row by its `key`. It is one run, so trust the CPU, which is that of all nodes and engines.
+
+| DELETEs | Median ms | p99 ms | CPU ms |
+|---|---|---|---|
+| 1 to 500, on cold nodes | 59 | 113 | 121 |
+| 3,001 to 3,500 | 23 | 36 | 33 |
+| 9,501 to 10,000 | 35 | 75 | 33 |
+| 100 more, with a producer | 81 | 351 | 81 |
+
+Scans of that table then ran in turn with those of a fresh copy, three times each:
+
+| Scan | CPU ms | The copy's | Median ms | The copy's |
+|---|---|---|---|---|
+| A filtered sum of squares | 105 to 121 | 42 to 51 | 69 to 83 | 26 to 27 |
+| A GROUP BY of an expression | 126 to 136 | 66 to 77 | 87 to 98 | 40 to 48 |
+| A filtered sum | 79 to 84 | 67 to 85 | 65 to 76 | 57 to 68 |
+
+**The first two miss the aim of twice the copy's time.** The edits' number is not the cause: planning took 14 ms against 11, and the mask is one set. Any mask makes a worker decode the file in Java and send the rows to the engine, where DuckDB otherwise reads the file itself.
+That is 12 ns a row, beside 5 ns for the whole scan of these very regular columns. The third scan is decoded in Java either way.
+
+### Added rows
+
+Rows that an edit adds lie in one more partition. These ways to avoid that were reasoned about:
+
+| Way | Why not |
+|---|---|
+| Reserve a range of positions in a log, and fill it later | Rows would appear below cuts that were already read, and pieces would have holes |
+| Write ahead of a log's end, and let the log leap there at the commit | A stream that passes the range fails the edit, and `since` counts on positions without gaps |
+| Epoch 0 of the ordinary partitions | It serves only a new table |
+
+The extra position appears only once a table has such rows, so no other table's cuts, roots or tokens change. The price is that arrays of two lengths meet.
+The model test found one place that was missed: a scan of given ranges first asks the hot tier for all of them.
+
+An INSERT with a producer is always an edit. Otherwise its retry could be a batch once and an edit the next time, and the two would need one checksum.
+An INSERT that outgrows its batch keeps its running SELECT, so nothing is computed twice. It then holds a place among the running queries while it waits for its turn, which the edit before it may need, and so it waits only 5 s.
+
+What is not built:
+
+| Gap | What it takes |
+|---|---|
+| Writing on many nodes | Files hold positions, and a part's count of rows is not known beforehand. Parts could draw ranges from the coordinator, one buffer at a time |
+| Tables with a primary key | The commit must be refused during an ERASE's hold and while a floor is due, and a pending edit must be finished before either. Without a version column, a row must rank just after its basis |
+| Over 2^32 added rows | A position whose low half is 0 is taken for a start record, by tokens and by the count of expired rows |
+| Mirrors and batched reads | They could go on for the times that no added row has, as they do for deleted ones |
+| CREATE TABLE AS with a producer | A status call must also fence the naming of the table |
+
 ## The first protocol
 
 Edits' rows lie in one more partition, which has no log. Its positions are a counter in the catalog: each edit takes one for each row, and one for itself.

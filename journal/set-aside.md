@@ -16,7 +16,7 @@ Revert a commit to bring its work back. The entries named describe the code with
 
 | Commit | Work | Entry |
 |---|---|---|
-| `0a87eba1` | `CREATE TABLE AS`. An ERASE does not reach its staging table | [create-table-as](create-table-as.md) |
+| `0a87eba1` | `CREATE TABLE AS`. An ERASE did not reach its staging table. It is back as [an edit](edits.md#added-rows), which an ERASE fails | [create-table-as](create-table-as.md) |
 | `a7a7c845`, and the two later commits on pacing a backfill | A surging log's short ring, late writeback, held merges, spare files that go one a second, and fewer seals after a leader's move | [disk-traffic](disk-traffic.md), [runs-scenes](runs-scenes.md) |
 | `f2f70b68` | Less inlining, and task queues that cannot spin. All three cold starts with those queues had frozen | [row-path-roofline](row-path-roofline.md), [priority-inversion](priority-inversion.md) |
 | `a0fc56c2` | Lookups that go on while a mirror is made | [runs-scenes](runs-scenes.md) |

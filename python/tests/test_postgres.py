@@ -339,17 +339,18 @@ def test_executemany_and_a_pipeline_write_all_of_their_rows_or_none(connection, 
     assert connection.execute(f"FROM {table} ORDER BY n").fetchall() == [(1,), (2,), (3,)]
 
 
-def test_nothing_may_follow_a_delete_in_a_pipeline(connection, table):
-    connection.execute(f"CREATE TABLE {table} (n INTEGER); INSERT INTO {table} VALUES (1), (2)")
+def test_the_deletes_of_a_pipeline_take_effect_together_or_not_at_all(connection, table):
+    connection.execute(f"CREATE TABLE {table} (n INTEGER); INSERT INTO {table} VALUES (1), (2), (4), (5), (6)")
     delete = f"DELETE FROM {table} WHERE n = %s"
-    with pytest.raises(psycopg.errors.ActiveSqlTransaction), connection.pipeline():
+    with pytest.raises(psycopg.errors.FeatureNotSupported), connection.pipeline():
         connection.execute(delete, [1])
         connection.execute(f"INSERT INTO {table} VALUES (3)")
     with pytest.raises(psycopg.errors.ActiveSqlTransaction):
-        connection.cursor().executemany(delete, [[1], [2]])
+        connection.cursor().executemany(delete.replace("DELETE", "ERASE"), [[1], [2]])
+    connection.cursor().executemany(delete, [[4], [5]])
     # This asks for the answer with a Flush, and could go on without a Sync.
-    with pytest.raises(psycopg.errors.ActiveSqlTransaction), connection.pipeline():
-        connection.execute(delete, [1]).fetchall()
+    with connection.pipeline(), pytest.raises(psycopg.ProgrammingError, match="didn't produce"):
+        connection.execute(delete, [6]).fetchall()
     assert connection.execute(f"FROM {table} ORDER BY n").fetchall() == [(1,), (2,)]
 
     with connection.pipeline() as pipeline:
@@ -429,3 +430,15 @@ def test_asyncpg_is_told_the_columns_of_the_cut_that_it_reads(cluster, connectio
         return [dict(row) for row in found]
 
     assert asyncio.run(read()) == [{"a": 1, "b": "x"}, {"a": 1, "b": "x"}, {"b": "x"}, {"a": 1, "c": None}]
+
+
+def test_a_delete_with_a_sequence_takes_effect_once(client, table):
+    client.query(f"CREATE TABLE {table} (n INTEGER)")
+    client.query(f"INSERT INTO {table} VALUES (1)")
+    first = client.query(f"DELETE FROM {table}", producer="cleanup", sequence=0)
+    client.query(f"INSERT INTO {table} VALUES (2)")
+
+    assert client.query(f"DELETE FROM {table}", producer="cleanup", sequence=0).to_dicts() == first.to_dicts()
+    assert client.status(table, "cleanup", 0)["token"] == first.cut
+    assert client.status(table, "cleanup", 1)["state"] == "not_written"
+    assert client.query(f"FROM {table}").to_dicts() == [{"n": 2}]

@@ -60,7 +60,7 @@ final class SqlCommand extends Subcommand {
     @Option(
             names = "--producer",
             paramLabel = "ID",
-            description = "With --sequence, makes one DELETE safe to run again.")
+            description = "With --sequence, makes one DELETE or INSERT safe to run again.")
     private @Nullable String producer;
 
     @Option(names = "--sequence", paramLabel = "N", description = "The producer's next number in the table, from 0.")

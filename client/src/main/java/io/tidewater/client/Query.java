@@ -140,7 +140,7 @@ public final class Query {
     }
 
     /**
-     * Makes a DELETE take effect once, so that the client can send it again until it has an answer. If it fails with an unknown outcome,
+     * Makes a DELETE or an INSERT take effect once, so that the client can send it again until it has an answer. If it fails with an unknown outcome,
      * {@link Table#status(String, long, int)} settles it. Sequences count from 0 in each table, and no open {@link Producer} may have this ID.
      *
      * @param generation 0, or the one that the last status call gave

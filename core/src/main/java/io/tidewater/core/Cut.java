@@ -7,7 +7,7 @@ import java.util.Locale;
 import java.util.stream.IntStream;
 
 /**
- * One position for each partition of a table. Nobody changes the array once the cut is made.
+ * One position for each partition of a table. Once edits have added rows, one more follows for those. A cut that lacks it has none of them. Nobody changes the array once the cut is made.
  *
  * @param schemaVersion the schema under which the cut is read. No row up to the positions has a later one
  * @param floors the rows that these remove are outside the cut
@@ -31,7 +31,12 @@ public record Cut(
     }
 
     public long position(int partition) {
-        return positions[partition];
+        return at(positions, partition);
+    }
+
+    /** The position in an array of them, which may end before the partition of the rows that edits have added. */
+    public static long at(long[] positions, int partition) {
+        return partition < positions.length ? positions[partition] : Position.NONE;
     }
 
     public Cut withPositions(long[] others) {
@@ -51,12 +56,12 @@ public record Cut(
     }
 
     /**
-     * The least cut that has all of both, which must have the same partitions. It reads no row under a schema older than the
+     * The least cut that has all of both. It reads no row under a schema older than the
      * one that came with its position, and has none that either's floors remove.
      */
     public Cut join(Cut other) {
-        long[] higher = new long[positions.length];
-        Arrays.setAll(higher, partition -> Math.max(positions[partition], other.positions[partition]));
+        long[] higher = new long[Math.max(positions.length, other.positions.length)];
+        Arrays.setAll(higher, partition -> Math.max(position(partition), other.position(partition)));
         return new Cut(
                 tableId,
                 higher,
@@ -67,8 +72,8 @@ public record Cut(
 
     /** Whether every position is at or past the given one. */
     public boolean covers(long[] others) {
-        for (int partition = 0; partition < positions.length; partition++) {
-            if (positions[partition] < others[partition]) {
+        for (int partition = 0; partition < others.length; partition++) {
+            if (position(partition) < others[partition]) {
                 return false;
             }
         }
@@ -102,7 +107,7 @@ public record Cut(
     /** The lower position in each partition. */
     public long[] min(long[] others) {
         long[] lower = new long[positions.length];
-        Arrays.setAll(lower, partition -> Math.min(positions[partition], others[partition]));
+        Arrays.setAll(lower, partition -> Math.min(positions[partition], at(others, partition)));
         return lower;
     }
 

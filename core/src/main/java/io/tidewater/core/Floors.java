@@ -29,8 +29,8 @@ public record Floors(List<Floor> all) {
     public record Floor(long time, long[] through) {
         /** Whether it removes every row that the other does. */
         public boolean includes(Floor other) {
-            for (int partition = 0; partition < through.length; partition++) {
-                if (through[partition] < other.through[partition]) {
+            for (int partition = 0; partition < other.through.length; partition++) {
+                if (Cut.at(through, partition) < other.through[partition]) {
                     return false;
                 }
             }

@@ -33,7 +33,7 @@ public final class PositionRanges {
     public static PositionRanges between(long[] after, long[] through) {
         Builder builder = new Builder(through.length);
         for (int partition = 0; partition < through.length; partition++) {
-            builder.add(partition, after[partition], through[partition]);
+            builder.add(partition, Cut.at(after, partition), through[partition]);
         }
         return builder.build();
     }

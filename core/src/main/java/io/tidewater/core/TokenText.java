@@ -87,7 +87,10 @@ final class TokenText {
         if (hasFloors || flags != 0) {
             for (Cut cut : token.cuts()) {
                 putVarint(out, cut.floors().all().size());
-                cut.floors().all().forEach(floor -> putPositions(out.putLong(floor.time()), floor.through()));
+                cut.floors()
+                        .all()
+                        .forEach(floor -> putPositions(
+                                out.putLong(floor.time()), Arrays.copyOf(floor.through(), cut.partitionCount())));
             }
         }
         if (flags != 0) {

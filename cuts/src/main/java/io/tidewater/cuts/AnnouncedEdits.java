@@ -47,6 +47,13 @@ final class AnnouncedEdits {
                 : get(cut.tableId(), count, deadline).thenApply(last -> cut.join(last.cutIn(cut.tableId())));
     }
 
+    /** The logs' positions, with that of the rows which so many edits have added. */
+    CompletableFuture<long[]> extend(long tableId, long[] ofLogs, int count, Deadline deadline) {
+        return count == 0
+                ? CompletableFuture.completedFuture(ofLogs)
+                : get(tableId, count, deadline).thenApply(last -> last.extend(ofLogs));
+    }
+
     CompletableFuture<Edit> get(long tableId, int number, Deadline deadline) {
         EditStore edits = catalog.edits();
         EditLog known = edits.known(tableId).log();

@@ -11,6 +11,7 @@ import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.lake.Catalog;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
@@ -68,6 +69,25 @@ final class CountedEdits {
                 .exceptionally(_ -> false);
     }
 
+    /** The same figures, each stage with the rows that its edits have added. Views and indexes have those at once, since a read computes what no piece covers. */
+    CompletableFuture<TableProgress> withAddedRows(TableProgress progress, Deadline deadline) {
+        long tableId = progress.table().definition().id();
+        CompletableFuture<TableProgress> all = CompletableFuture.completedFuture(progress);
+        for (TableProgress.OfStage stage : progress.stages()) {
+            if (stage.edits() > 0) {
+                all = all.thenCombine(
+                        announced
+                                .get(tableId, stage.edits(), deadline.atMostMillis(WATERMARK_MILLIS))
+                                .handle((last, _) -> Optional.ofNullable(last)),
+                        (figures, last) -> figures.with(
+                                stage.stage(),
+                                same -> last.map(same::through)
+                                        .orElseGet(() -> same.withEdits(TableProgress.OfStage.UNKNOWN_EDITS))));
+            }
+        }
+        return all;
+    }
+
     /** The same figures, each stage with the edits whose rows it has passed. One for which that cannot be told has no token. */
     CompletableFuture<TableProgress> count(TableProgress progress, Deadline deadline) {
         long tableId = progress.table().definition().id();
@@ -117,7 +137,7 @@ final class CountedEdits {
                 if (!edits.shares(highestIn(List.of(part), tableId), historyId, history)) {
                     throw new TidewaterException(
                             ErrorCode.POSITION_LOST,
-                            "The token is from after a DELETE that the table has not had here: it is not in the backup"
+                            "The token is from after a DELETE or INSERT that the table has not had here: it is not in the backup"
                                     + " or copy that this cluster was restored from. Run that statement again");
                 }
             }));
@@ -131,7 +151,9 @@ final class CountedEdits {
     CompletableFuture<Cut> exact(Cut given, List<Token> after, List<Token> at, Deadline deadline) {
         return announced
                 .within(given.tableId(), given.positions(), Integer.MAX_VALUE, given.edits(), deadline)
-                .thenApply(given::withEdits)
+                .thenCompose(count -> announced
+                        .extend(given.tableId(), given.positions(), count, deadline)
+                        .thenApply(given.withEdits(count)::withPositions))
                 .thenCompose(cut -> requireNamed(cut, after, at, deadline).thenApply(_ -> cut));
     }
 
@@ -153,8 +175,9 @@ final class CountedEdits {
                         ? CompletableFuture.<Void>completedFuture(null)
                         : announced.get(tableId, cut.edits() + 1, deadline).thenAccept(next -> {
                             if (writes.stream()
-                                    .anyMatch(mark ->
-                                            mark.position() > next.basis().get(mark.partition()))) {
+                                    .anyMatch(mark -> mark.partition()
+                                                    < next.basis().size()
+                                            && mark.position() > next.basis().get(mark.partition()))) {
                                 throw CountedDeletions.unnamed();
                             }
                         }));

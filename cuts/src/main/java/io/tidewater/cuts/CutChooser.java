@@ -212,7 +212,7 @@ final class CutChooser {
     private CompletableFuture<Cut> durable(long tableId, Deadline deadline) {
         return catalog.pin(tableId, deadline).thenApply(version -> {
             try (version) {
-                return new Cut(tableId, version.boundary(), version.schemaVersion(), Floors.NONE);
+                return new Cut(tableId, version.boundaryOfLogs(), version.schemaVersion(), Floors.NONE);
             }
         });
     }

@@ -138,9 +138,10 @@ final class EditCommitter implements EditCommits {
     }
 
     @Override
-    public Optional<Edit> commit(long tableId, EditLog next, List<String> uploads, Deadline deadline) {
+    public Optional<Edit> commit(
+            long tableId, EditLog next, List<TableEdits.AddedFile> files, List<String> uploads, Deadline deadline) {
         TableEdits.Pending proposed =
-                new TableEdits.Pending(next, cluster.state().incarnation());
+                new TableEdits.Pending(next, cluster.state().incarnation(), files);
         Edit edit = proposed.edit();
         TableEdits.Verdict first = edit.origin() == null ? TableEdits.Verdict.COMMIT : TableEdits.Verdict.HOLD;
         EditLog log = finishPending(tableId, change(tableId, proposed, first, uploads, deadline), deadline)

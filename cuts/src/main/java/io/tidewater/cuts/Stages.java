@@ -288,7 +288,8 @@ public final class Stages implements Cuts {
                 .thenCompose(figures -> figures.table().definition().isEdited()
                         ? countedEdits.count(figures, deadline)
                         : CompletableFuture.completedFuture(figures))
-                .thenCompose(figures -> resolvedDeletes.hold(figures, deadline));
+                .thenCompose(figures -> resolvedDeletes.hold(figures, deadline))
+                .thenCompose(figures -> countedEdits.withAddedRows(figures, deadline));
     }
 
     private CompletableFuture<TableProgress> collect(long tableId, Deadline deadline) {

@@ -7,6 +7,7 @@ import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.table.Edit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -37,6 +38,7 @@ public record TableProgress(
      * @param reasons what the stage says holds it up; empty or null if nothing does
      * @param maxSchemaVersion the stage's cut has no later one
      * @param edits those that count at the stage's cut
+     * @param lastEdit the last of those, once it has been looked up
      */
     public record OfStage(
             Stage stage,
@@ -44,11 +46,16 @@ public record TableProgress(
             int[] lagMillis,
             @Nullable String[] reasons,
             int maxSchemaVersion,
-            int edits) {
+            int edits,
+            @Nullable Edit lastEdit) {
         static final int UNKNOWN_EDITS = -1;
 
         public OfStage(Stage stage, long[] positions, int[] lagMillis, @Nullable String[] reasons) {
-            this(stage, positions, lagMillis, reasons, Integer.MAX_VALUE, 0);
+            this(stage, positions, lagMillis, reasons, Integer.MAX_VALUE, 0, null);
+        }
+
+        OfStage through(Edit last) {
+            return new OfStage(stage, positions, lagMillis, reasons, maxSchemaVersion, edits, last);
         }
 
         boolean isProven() {
@@ -57,11 +64,11 @@ public record TableProgress(
         }
 
         OfStage withEdits(int count) {
-            return new OfStage(stage, positions, lagMillis, reasons, maxSchemaVersion, count);
+            return new OfStage(stage, positions, lagMillis, reasons, maxSchemaVersion, count, null);
         }
 
         OfStage upToSchema(int version) {
-            return new OfStage(stage, positions, lagMillis, reasons, version, edits);
+            return new OfStage(stage, positions, lagMillis, reasons, version, edits, lastEdit);
         }
 
         OfStage unproven(String reason) {
@@ -103,7 +110,13 @@ public record TableProgress(
             }
         }
         return new OfStage(
-                stage.stage(), stage.positions(), stage.lagMillis(), reasons, stage.maxSchemaVersion(), stage.edits());
+                stage.stage(),
+                stage.positions(),
+                stage.lagMillis(),
+                reasons,
+                stage.maxSchemaVersion(),
+                stage.edits(),
+                stage.lastEdit());
     }
 
     public Watermarks toWatermarks() {
@@ -138,7 +151,9 @@ public record TableProgress(
                 ? null
                 : Token.of(List.of(new Cut(
                         table.definition().id(),
-                        stage.positions(),
+                        stage.lastEdit() == null
+                                ? stage.positions()
+                                : stage.lastEdit().extend(stage.positions()),
                         Math.min(schemaVersion, stage.maxSchemaVersion()),
                         floors,
                         stage.edits())));

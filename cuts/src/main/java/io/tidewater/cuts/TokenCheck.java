@@ -83,7 +83,9 @@ record TokenCheck(ClusterState state) {
         Map<Token.Mark, Long> lastRows = token.lastRows();
         Map<Token.Mark, Long> lowered = new HashMap<>();
         Stream<Token.Mark> foreign = token.allMarks()
-                .filter(mark -> mark.tableId() == tableId && !history.shares(historyId, mark.position()));
+                .filter(mark -> mark.tableId() == tableId
+                        && Position.epoch(mark.position()) > 0
+                        && !history.shares(historyId, mark.position()));
         foreign.forEach(mark -> {
             Long lastRow = lastRows.get(mark);
             if (lastRow == null || !history.shares(historyId, lastRow)) {

@@ -24,20 +24,25 @@ final class TokenMarks {
         return tables;
     }
 
-    /** The tokens' positions in one table. Only the highest of each partition and epoch is kept. */
+    /** The tokens' positions in one table's logs. A cut's count of edits stands for the rows that those added. Only the highest of each partition and epoch is kept. */
     static List<Token.Mark> in(TableDefinition table, List<Token> tokens) {
         record Key(int partition, int epoch) {}
+        int room = table.partitionCount() + (table.isEdited() ? 1 : 0);
         Map<Key, Token.Mark> highest = new HashMap<>();
         for (Token token : tokens) {
             if (token.cuts().stream()
-                    .anyMatch(cut -> cut.tableId() == table.id() && cut.partitionCount() != table.partitionCount())) {
+                    .anyMatch(cut -> cut.tableId() == table.id()
+                            && (cut.partitionCount() < table.partitionCount() || cut.partitionCount() > room))) {
                 throw misfit(table);
             }
             token.allMarks()
                     .filter(mark -> mark.tableId() == table.id() && mark.position() != Position.NONE)
                     .forEach(mark -> {
-                        if (mark.partition() >= table.partitionCount()) {
+                        if (mark.partition() >= room) {
                             throw misfit(table);
+                        }
+                        if (mark.partition() == table.partitionCount()) {
+                            return;
                         }
                         highest.merge(
                                 new Key(mark.partition(), Position.epoch(mark.position())),

@@ -144,8 +144,8 @@ final class WatermarkFollowers {
 
     private static boolean hasRowsBeyond(Cut cut, long @Nullable [] positions) {
         return IntStream.range(0, cut.partitionCount())
-                .anyMatch(partition -> (positions == null || positions.length != cut.partitionCount())
+                .anyMatch(partition -> (positions == null || positions.length > cut.partitionCount() + 1)
                         ? Position.index(cut.position(partition)) > 0
-                        : cut.position(partition) > positions[partition]);
+                        : cut.position(partition) > Cut.at(positions, partition));
     }
 }

@@ -273,8 +273,10 @@ class EditCommitterTest {
                     return;
                 }
                 proposed = edits.count() + 1;
-                EditLog next = edits.log().with(new Edit(proposed, id, 1, List.of(0L), 1, List.of(), origin), this);
-                if (node.commits.commit(TABLE, next, List.of(), never()).isPresent()) {
+                EditLog next = edits.log().with(new Edit(proposed, id, 1, List.of(0L), 1, List.of(), 0, origin), this);
+                if (node.commits
+                        .commit(TABLE, next, List.of(), List.of(), never())
+                        .isPresent()) {
                     promised = Math.max(promised, proposed);
                     return;
                 }

@@ -1,5 +1,6 @@
 package io.tidewater.lake;
 
+import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
@@ -26,6 +27,7 @@ import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,8 +57,9 @@ final class LakeCatalog implements Catalog {
             Threads threads,
             Supplier<OptionalLong> clock,
             Cluster cluster,
-            Peers peers) {
-        this.edits = new LakeEdits(peers, cluster, this, versions, roles, threads);
+            Peers peers,
+            LakeEdits.Writing writing) {
+        this.edits = new LakeEdits(peers, cluster, this, versions, roles, threads, writing);
         this.cluster = cluster;
         this.clock = clock;
         this.versions = versions;
@@ -219,11 +222,15 @@ final class LakeCatalog implements Catalog {
     public boolean isDurable(long tableId, long[] positions, Deadline deadline) {
         long[] known = knownBoundary(tableId);
         if (known != null
-                && IntStream.range(0, positions.length).allMatch(at -> Position.proves(known[at], positions[at]))) {
+                && IntStream.range(0, positions.length)
+                        .allMatch(at -> Position.proves(Cut.at(known, at), positions[at]))) {
             return true;
         }
         try (PinnedVersion current = versions.pinCurrent(tableId, deadline)) {
-            return versions.store().hasRecordsAt(current.root(), positions, deadline.remainingMillis());
+            int logs = current.root().boundary().length;
+            return Cut.at(positions, logs) <= Cut.at(current.boundary(), logs)
+                    && versions.store()
+                            .hasRecordsAt(current.root(), Arrays.copyOf(positions, logs), deadline.remainingMillis());
         }
     }
 

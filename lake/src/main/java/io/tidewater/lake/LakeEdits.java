@@ -2,28 +2,48 @@ package io.tidewater.lake;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.commit.Committer;
 import io.tidewater.lake.commit.EditTurns;
 import io.tidewater.lake.commit.TableUpdate;
+import io.tidewater.lake.commit.Uploader;
+import io.tidewater.lake.format.FileEntry;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.EditStore;
+import io.tidewater.spi.lake.ParquetFiles;
+import io.tidewater.spi.lake.SortedFileWriter;
 import io.tidewater.spi.lake.TableEdits;
+import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.node.Peers;
+import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.DeletedPositions;
 import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.StoredObject;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /** The {@link EditStore} that the rest of the node sees. */
-record LakeEdits(Peers peers, Cluster cluster, Catalog catalog, NodeCatalog versions, TableRoles roles, Threads threads)
+record LakeEdits(
+        Peers peers,
+        Cluster cluster,
+        Catalog catalog,
+        NodeCatalog versions,
+        TableRoles roles,
+        Threads threads,
+        Writing writing)
         implements EditStore {
+    /** What it takes to write data files. */
+    record Writing(ParquetFiles parquet, Uploader uploader, long targetFileBytes) {}
+
     /** A statement asks for its turn this often, also while it has it. */
     static final long ASK_MILLIS = 500;
 
@@ -74,6 +94,39 @@ record LakeEdits(Peers peers, Cluster cluster, Catalog catalog, NodeCatalog vers
     @Override
     public DeletedPositions storePositions(long tableId, long version, byte[] positions, Deadline deadline) {
         return versions.definitionObjects().putOfEdits(tableId, version, positions, deadline);
+    }
+
+    @Override
+    public RowFiles writeRows(TableDefinition table, long version, long after) {
+        List<TableEdits.AddedFile> files = new ArrayList<>();
+        SortedFileWriter writer = new SortedFileWriter(
+                writing.parquet,
+                table,
+                writing.targetFileBytes,
+                RowFiles.BUFFER_BYTES,
+                written -> files.add(new TableEdits.AddedFile(
+                        writing.uploader.upload(table.id(), version, 1, written, ObjectStore.Priority.BACKGROUND),
+                        Objects.requireNonNullElse(written.day(), FileEntry.UNSPLIT))));
+        return new RowFiles() {
+            private long last = after;
+
+            @Override
+            public void add(ColumnBatch rows) {
+                writer.add(new HotBatch(table.partitionCount(), last + 1, rows, 0, rows.rowCount()));
+                last += rows.rowCount();
+            }
+
+            @Override
+            public List<TableEdits.AddedFile> finish() {
+                writer.finish();
+                return List.copyOf(files);
+            }
+
+            @Override
+            public void close() {
+                writer.close();
+            }
+        };
     }
 
     @Override

@@ -147,7 +147,13 @@ public final class LakePart implements AutoCloseable {
                 new KeyProbe(parquet, cache.at(ObjectStore.Priority.BACKGROUND)));
         this.cleaner = new DroppedTableCleaner(node, cluster, store, settings, threads);
         this.catalog = new LakeCatalog(
-                versions, roles, threads, () -> ClusterClock.nowMillis(node.peers(), cluster), cluster, node.peers());
+                versions,
+                roles,
+                threads,
+                () -> ClusterClock.nowMillis(node.peers(), cluster),
+                cluster,
+                node.peers(),
+                new LakeEdits.Writing(parquet, uploader, settings.targetFileBytes()));
         this.durableTables = new StoredTables(cluster, node, versions, settings, cleaner::onDrop);
         this.systemTables = List.of(new FilesTable(cluster, catalog, store));
     }

@@ -101,7 +101,8 @@ class EditsTest {
         models.keySet().forEach(EditsTest::create);
         for (int round = 0; round < ROUNDS; round++) {
             for (String table : models.keySet()) {
-                write(table);
+                write(table, false);
+                write(table, table.equals("plain") && round > 0);
                 for (int count = 0; count < DELETES_PER_ROUND; count++) {
                     delete(table);
                     models.get(table)
@@ -157,19 +158,26 @@ class EditsTest {
         }
     }
 
-    private void write(String table) {
+    private void write(String table, boolean asEdit) {
         List<Row> rows = Stream.generate(() -> new Row(
                         random.nextInt(IDS),
                         List.of(0, 2, OLD_DAYS).get(random.nextInt(3)),
                         random.nextInt(4),
                         (int) (written / 400) + random.nextInt(2),
                         ++written))
-                .limit(90)
+                .limit(45)
                 .toList();
-        client.query(Query.of(rows.stream()
+        String sql = rows.stream()
                 .map(row -> row.asValues(today))
                 .collect(Collectors.joining(
-                        ", ", "INSERT INTO %s (id, day, kind, v, n, note) VALUES ".formatted(table), ""))));
+                        ", ", "INSERT INTO %s (id, day, kind, v, n, note) VALUES ".formatted(table), ""));
+        if (asEdit) {
+            send(table, sql, 1 + random.nextInt(300));
+            assertThat(sendUntilAnswered(table, sql).get("rows").asInt()).isEqualTo(rows.size());
+            sequences.merge(table, 1L, Long::sum);
+        } else {
+            client.query(sql);
+        }
         rows.forEach(models.get(table)::write);
     }
 

@@ -226,7 +226,7 @@ class SqlStatementsTest {
         failure(ErrorCode.INVALID_ROW, "INSERT INTO strict VALUES (NULL, NULL)");
         failure(ErrorCode.INVALID_SQL, "INSERT INTO strict VALUES (1)");
         failure(ErrorCode.INVALID_SQL, "INSERT INTO strict (id, id) VALUES (1, 2)");
-        failure(ErrorCode.TOO_LARGE, "INSERT INTO strict (id) SELECT 1 FROM range(10000000)");
+        failure(ErrorCode.INVALID_ROW, "INSERT INTO strict (id) SELECT nullif(range, 9999999) FROM range(10000000)");
         rows("INSERT INTO strict SELECT * FROM strict");
         assertThat(rows("SELECT count(*) FROM strict")).isEqualTo("[[0]]");
     }

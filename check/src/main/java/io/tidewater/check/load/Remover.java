@@ -11,7 +11,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Deletes and erases by awkward conditions, and then writes rows on which the first of them would fail. */
+/** Deletes and erases by awkward conditions, and then writes rows on which the first of them would fail. Some rows come as edits. */
 final class Remover {
     private static final int ROUNDS = 4;
     private static final int BATCHES = 3;
@@ -58,6 +58,9 @@ final class Remover {
             for (int batch = 0; batch < BATCHES; batch++) {
                 write(trial, round > 0);
             }
+            if (!keyed) {
+                insertAsEdit(trial);
+            }
             // A table that a fragile condition has spoilt would hide what the others do.
             String condition = round == 0 && random.nextBoolean()
                     ? trial.inTurn(FRAGILE)
@@ -84,6 +87,35 @@ final class Remover {
                                 any("-1", "2", "3", "5", "")))
                 .collect(Collectors.joining("", "id,version,ts,zone,code,name,wh\n", ""));
         trial.write(AckLevel.REPLICATED, csv, call -> new TrialWrite(call, trial.table, ids, false));
+    }
+
+    /** It is sent twice, and must take effect once. Below feature level 7 it is refused. */
+    private void insertAsEdit(Trial trial) {
+        List<String> ids = IntStream.range(nextId, nextId + ROWS)
+                .mapToObj(Integer::toString)
+                .toList();
+        Map<String, Object> body = Map.of(
+                "producer",
+                "edit" + nextId,
+                "sequence",
+                0,
+                "sql",
+                "INSERT INTO %s SELECT range, 1, '2027-01-0%s 03:00:00Z', 'UTC', '7', 'north', range %% 5 FROM range(%s, %s)"
+                        .formatted(trial.table, random.nextInt(1, 5), nextId, nextId + ROWS));
+        nextId += ROWS;
+        boolean isKnown = false;
+        for (int attempt = 0; attempt < 2; attempt++) {
+            Call call = session.administer(
+                            random,
+                            "/v1/sql",
+                            body,
+                            reply -> trial.isRestored()
+                                    ? new Step(reply.call(), "INSERT")
+                                    : new TrialWrite(reply.call(), trial.table, ids, false))
+                    .call();
+            isKnown |= call.succeeded() || call.failedWith("INVALID_REQUEST");
+        }
+        Trial.require(isKnown);
     }
 
     private String any(String... values) {

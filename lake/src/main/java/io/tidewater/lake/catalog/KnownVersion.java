@@ -1,5 +1,6 @@
 package io.tidewater.lake.catalog;
 
+import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
@@ -57,7 +58,7 @@ public final class KnownVersion {
         this.residentKeys = residentKeys;
         this.root = root;
         this.cache = cache;
-        this.sharedBoundary = root.boundary().clone();
+        this.sharedBoundary = root.extent().clone();
         this.recent = Stream.concat(Stream.of(root), previous == null ? Stream.empty() : previous.recent.stream())
                 .limit(REMEMBERED_ROOTS)
                 .toList();
@@ -187,7 +188,7 @@ public final class KnownVersion {
     /** A late version whose boundary lies within the given positions, or 0. */
     long versionWithin(long[] positions, Deadline deadline) {
         for (Root old : recent) {
-            if (liesWithin(old.boundary(), positions)) {
+            if (liesWithin(old.extent(), positions)) {
                 // The store may have lost a merge since, and its number may be that of later rows now.
                 return old.manifests().stream()
                         .mapToLong(ManifestRef::lastSourceVersion)
@@ -212,7 +213,7 @@ public final class KnownVersion {
 
     private static boolean liesWithin(long[] boundary, long[] positions) {
         for (int partition = 0; partition < boundary.length; partition++) {
-            if (boundary[partition] > Math.max(Position.NONE, positions[partition])) {
+            if (boundary[partition] > Math.max(Position.NONE, Cut.at(positions, partition))) {
                 return false;
             }
         }

@@ -98,7 +98,7 @@ final class ManifestCache {
         String key = ObjectKeys.root(tableId, landmark);
         long[] boundary = boundaries.getIfPresent(key);
         if (boundary == null && !store.objects().isKnownDown()) {
-            boundary = store.root(tableId, landmark, deadline).boundary();
+            boundary = store.root(tableId, landmark, deadline).extent();
             boundaries.put(key, boundary);
         }
         return boundary;

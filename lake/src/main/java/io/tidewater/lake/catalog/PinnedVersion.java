@@ -51,6 +51,11 @@ public final class PinnedVersion implements TableVersion {
 
     @Override
     public long[] boundary() {
+        return root().extent().clone();
+    }
+
+    @Override
+    public long[] boundaryOfLogs() {
         return root().boundary().clone();
     }
 

@@ -197,6 +197,14 @@ public final class CommitPlan {
         if (next == null || !table.isEdited() || update.keys().stream().anyMatch(this::isCondemned)) {
             return false;
         }
+        if (update.change().verdict() == TableEdits.Verdict.COMMIT) {
+            TableEdits.Pending held = edits == null ? null : edits.pending();
+            for (TableEdits.AddedFile added :
+                    Objects.requireNonNullElse(held, update.change().proposed()).files()) {
+                layout.add(new FileEntry(added.file(), added.day(), version, version));
+                addsRows = true;
+            }
+        }
         edits = next;
         return true;
     }

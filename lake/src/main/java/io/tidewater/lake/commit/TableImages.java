@@ -18,6 +18,7 @@ import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.SideFile;
 import io.tidewater.lake.settings.LakeSettings;
+import io.tidewater.spi.lake.TableEdits;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.StoredObject;
@@ -116,6 +117,10 @@ public final class TableImages {
                 .map(commit -> ObjectKeys.root(image.tableId(), commit))
                 .forEach(key -> checks.put(key, copy -> SideFile.ROOT.unwrap(key, Files.readAllBytes(copy))));
         Set<String> keys = root.metadataKeys();
+        for (TableEdits.AddedFile added : root.editsOrNone().pendingFiles()) {
+            keys.add(added.file().key());
+            checks.put(added.file().key(), ofContent);
+        }
         for (StoredObject object : new EditPages(store.objects()).objectsOf(root, REQUEST_MILLIS)) {
             keys.add(object.key());
             checks.put(object.key(), copy -> DefinitionCopies.mapChecked(object, copy));

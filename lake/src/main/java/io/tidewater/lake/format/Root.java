@@ -129,6 +129,13 @@ public record Root(
         return snapshot.version();
     }
 
+    /** The positions up to which its files have every row: the boundary, and that of the rows which edits have added. */
+    public long[] extent() {
+        return edits == null || edits.count() == 0
+                ? boundary
+                : edits.log().recent().getLast().extend(boundary);
+    }
+
     public TableEdits editsOrNone() {
         return edits == null ? TableEdits.NONE : edits;
     }

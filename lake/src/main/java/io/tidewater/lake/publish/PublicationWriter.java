@@ -112,7 +112,7 @@ final class PublicationWriter {
         Deadline deadline = Deadline.afterMillis(FIND_MILLIS);
         Cut cut = new Cut(
                 tableId,
-                root.boundary(),
+                root.extent(),
                 root.table().schema().version(),
                 floors,
                 root.editsOrNone().count());

@@ -14,6 +14,7 @@ import io.tidewater.spi.objects.FailedDeletes;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.AuditLog;
+import io.tidewater.spi.table.StagingTables;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Background;
 import io.tidewater.spi.task.FailureTracker;
@@ -110,7 +111,9 @@ public final class DroppedTableCleaner implements AutoCloseable {
         for (TablePlacement placement : cluster.state().tables().values()) {
             TableDefinition table = placement.definition();
             TableDefinition.Dropped dropped = table.dropped();
-            if (dropped != null && dropped.unconfirmed()) {
+            if (StagingTables.isStaging(table) && !isBeingFilled(table)) {
+                erase(table, "erase the unfinished table %s, whose node has stopped".formatted(table.name()));
+            } else if (dropped != null && dropped.unconfirmed()) {
                 ClusterClock.nowMillis(node.peers(), cluster).ifPresent(nowMillis -> {
                     Deadline deadline = Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS);
                     deadline.await(cluster.alterTable(table.withDropped(dropped.confirmedAt(nowMillis)), deadline));
@@ -118,14 +121,23 @@ public final class DroppedTableCleaner implements AutoCloseable {
             } else if (dropped != null
                     && dropped.untilMillis() <= System.currentTimeMillis()
                     && dropped.untilMillis() <= ClusterClock.agreedMillis(node.peers(), cluster)) {
-                // The revision keeps a table that has just been brought back from being erased.
-                Deadline deadline = Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS);
-                AuditLog.run(
-                        Access.ALL,
-                        "erase table %s, which %s dropped, since its time is up".formatted(table.name(), dropped.by()),
-                        () -> deadline.await(cluster.dropTable(table.id(), table.revision(), deadline)));
+                erase(
+                        table,
+                        "erase table %s, which %s dropped, since its time is up".formatted(table.name(), dropped.by()));
             }
         }
+    }
+
+    private boolean isBeingFilled(TableDefinition staging) {
+        return cluster.state().members().values().stream()
+                .anyMatch(member -> member.state().isRunning() && StagingTables.isFilledBy(staging, member.runId()));
+    }
+
+    /** The revision keeps a table that has just been named or brought back from being erased. */
+    private void erase(TableDefinition table, String auditLine) {
+        Deadline deadline = Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS);
+        AuditLog.run(
+                Access.ALL, auditLine, () -> deadline.await(cluster.dropTable(table.id(), table.revision(), deadline)));
     }
 
     /** Returns whether the table is finished with. */

@@ -134,7 +134,11 @@ final class OrphanFileSweeper implements AutoCloseable {
         // Hashes keep millions of names small. A collision only spares an object.
         long[] named = Stream.concat(
                         Stream.concat(
-                                root.metadataKeys().stream(), ofEdits.stream().map(StoredObject::key)),
+                                root.metadataKeys().stream(),
+                                Stream.concat(
+                                        ofEdits.stream().map(StoredObject::key),
+                                        root.editsOrNone().pendingFiles().stream()
+                                                .map(added -> added.file().key()))),
                         version.stream(
                                         root.manifests(),
                                         _ -> true,

@@ -56,7 +56,7 @@ record Retention(Root root, Column time, long targetMicros) {
 
     TableUpdate.ProposeFloor newFloor() {
         return new TableUpdate.ProposeFloor(
-                targetMicros, root.boundary(), root.version(), root.table().retentionMillis());
+                targetMicros, root.extent(), root.version(), root.table().retentionMillis());
     }
 
     boolean mayConcern(ManifestRef ref) {

@@ -147,7 +147,8 @@ public final class MirrorStatement {
     public @Nullable Bound bind(List<@Nullable Object> params, Arguments arguments, Catalog catalog) {
         EditLog edits = table.isEdited() ? catalog.edits().known(table.id()).log() : EditLog.EMPTY;
         LiveRows live = this.live.with(edits);
-        if (!live.areKnown() || (edits.count() > 0 && subject.timeIndex() < 0)) {
+        // A mirror follows the logs alone.
+        if (!live.areKnown() || edits.addedThrough() > 0 || (edits.count() > 0 && subject.timeIndex() < 0)) {
             return null;
         }
         Pruning pruning = Pruning.inJava(arguments);

@@ -1,6 +1,7 @@
 package io.tidewater.scan.coordinator;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.scan.CutExpiry;
@@ -182,7 +183,7 @@ final class Scan {
                 }
             }
         }
-        return await(dependencies.catalog().pin(table.id(), deadline), deadline);
+        return await(dependencies.catalog().pinFor(request.cut(), deadline), deadline);
     }
 
     private static TableVersion await(CompletableFuture<TableVersion> version, Deadline limit) {
@@ -251,8 +252,14 @@ final class Scan {
     private Map<String, PositionRanges> assignHot(PositionRanges hot, int attempt) {
         ClusterState state = dependencies.cluster().state();
         Set<String> late = attempt == 0 ? lateNodes().late() : Set.of();
+        // The rows that edits have added are in no log.
+        PositionRanges inLogs = hot.minus(PositionRanges.of(table.partitionCount(), Position.NONE, Long.MAX_VALUE));
         return ReplicaSelector.assign(
-                table.erasures().hotPartOf(hot), state.table(table.id()).assignments(), state.members(), late, attempt);
+                table.erasures().hotPartOf(inLogs),
+                state.table(table.id()).assignments(),
+                state.members(),
+                late,
+                attempt);
     }
 
     private LateNodes lateNodes() {

@@ -124,8 +124,10 @@ public record ConditionTester(
                     BitSet open = new BitSet();
                     IntStream.range(0, firstMet.length)
                             .filter(isOpen)
-                            .filter(row -> positions.longAt(row)
-                                    <= condition.boundary().get(partitions.intAt(row)))
+                            .filter(row ->
+                                    partitions.intAt(row) < condition.boundary().size()
+                                            && positions.longAt(row)
+                                                    <= condition.boundary().get(partitions.intAt(row)))
                             .forEach(open::set);
                     List<Column> named = columns.stream()
                             .filter(column -> condition.fieldIds().contains(column.fieldId()))

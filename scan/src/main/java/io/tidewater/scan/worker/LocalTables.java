@@ -60,7 +60,7 @@ public final class LocalTables {
         }
 
         TableVersion pin(TableRead read, Deadline deadline) {
-            CompletableFuture<TableVersion> version = catalog.pin(read.cut().tableId(), deadline);
+            CompletableFuture<TableVersion> version = catalog.pinFor(read.cut(), deadline);
             try {
                 return deadline.await(version);
             } catch (TidewaterException e) {

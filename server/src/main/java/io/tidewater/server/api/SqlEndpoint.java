@@ -158,7 +158,7 @@ public final class SqlEndpoint {
     }
 
     private static void answer(Exchange exchange, SqlResult result, RowFormat format) throws IOException {
-        if (result.command().equals("DELETE") || result.command().equals("ERASE")) {
+        if (result.isOfEdit()) {
             String token = result.head().cut().toString();
             Json.send(
                     exchange,
@@ -166,7 +166,7 @@ public final class SqlEndpoint {
                     Json.object()
                             .put("command", result.command())
                             .put("level", Level.DURABLE.label())
-                            .put("rows", result.readDeletedRows())
+                            .put("rows", result.readChangedRows())
                             .put("token", token)
                             .put("cut", token));
             return;

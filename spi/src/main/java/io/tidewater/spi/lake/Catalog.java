@@ -1,8 +1,11 @@
 package io.tidewater.spi.lake;
 
+import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.spi.table.DeletedPositions;
 import io.tidewater.spi.table.Erasure;
@@ -27,6 +30,18 @@ public interface Catalog {
      */
     default CompletableFuture<?> whenCurrent(long tableId, Deadline deadline) {
         return CompletableFuture.completedFuture(null);
+    }
+
+    /** The newest version that this node knows, once that has the cut's edits, whose rows no log has. */
+    default CompletableFuture<TableVersion> pinFor(Cut cut, Deadline deadline) {
+        return cut.edits() == 0
+                ? pin(cut.tableId(), deadline)
+                : edits().atLeast(cut.tableId(), cut.edits(), deadline).thenCompose(known -> {
+                    if (known.count() < cut.edits()) {
+                        throw new TidewaterException(ErrorCode.UNAVAILABLE, "The catalog lacks the table's last edit");
+                    }
+                    return pin(cut.tableId(), deadline);
+                });
     }
 
     /** A version with every commit made before this call. */

@@ -3,9 +3,11 @@ package io.tidewater.spi.lake;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.spi.table.DeletedPositions;
 import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.StoredObject;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -47,7 +49,24 @@ public interface EditStore {
     /** Stores positions for an edit whose turn began at this version, unless they are few enough to lie in the edit. */
     DeletedPositions storePositions(long tableId, long version, byte[] positions, Deadline deadline);
 
-    /** Likewise for a page. */
+    /** Writes rows as data files, which no version names yet. One thread uses it, and closes it. */
+    interface RowFiles extends AutoCloseable {
+        /** About what it holds on the heap, which the caller reserves. */
+        long BUFFER_BYTES = 32 << 20;
+
+        /** The batch must have passed {@code BatchCheck}, and stay as it is. */
+        void add(ColumnBatch rows);
+
+        List<TableEdits.AddedFile> finish();
+
+        @Override
+        void close();
+    }
+
+    /** For an edit whose turn began at this version. Its rows get the positions after the given one. */
+    RowFiles writeRows(TableDefinition table, long version, long after);
+
+    /** Like {@link #storePositions}, for a page. */
     StoredObject storePage(long tableId, long version, EditLog page, Deadline deadline);
 
     /**

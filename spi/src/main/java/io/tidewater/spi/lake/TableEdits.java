@@ -7,6 +7,7 @@ import io.tidewater.spi.table.Edit;
 import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.StoredObject;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +25,20 @@ public record TableEdits(EditLog log, @Nullable Pending pending, List<Era> eras)
     /**
      * @param next the log with the edit
      * @param incarnation of the cluster that proposed it. No other takes its sequence
+     * @param files those with the rows that it adds
      */
-    public record Pending(EditLog next, long incarnation) {
+    public record Pending(EditLog next, long incarnation, List<AddedFile> files) {
+        public Pending {
+            files = Objects.requireNonNullElse(files, List.of());
+        }
+
         public Edit edit() {
             return next.recent().getLast();
         }
     }
+
+    /** @param day that of all its rows, or {@link ParquetFiles#OTHER_DAYS} */
+    public record AddedFile(DataFile file, int day) {}
 
     /** The edits from {@code first} on were committed in this history. */
     public record Era(long historyId, int first) {}
@@ -61,6 +70,11 @@ public record TableEdits(EditLog log, @Nullable Pending pending, List<Era> eras)
             case COMMIT -> ready == null ? null : new TableEdits(ready.next, null, erasWith(change.historyId));
             case DROP -> isPending ? new TableEdits(log, null, eras) : null;
         };
+    }
+
+    /** The files that wait for their edit's commit. */
+    public List<AddedFile> pendingFiles() {
+        return pending == null ? List.of() : pending.files;
     }
 
     private List<Era> erasWith(long historyId) {

@@ -15,6 +15,11 @@ public interface TableVersion extends AutoCloseable {
     /** By partition, the position up to which the files hold every row, and beyond which they hold none. */
     long[] boundary();
 
+    /** The same without the partition of the rows that edits have added. */
+    default long[] boundaryOfLogs() {
+        return boundary();
+    }
+
     /** No row up to the boundary has a later schema. An {@code ALTER} gets here just before any node hears of it. */
     int schemaVersion();
 

@@ -3,6 +3,7 @@ package io.tidewater.spi.sql;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.QueryPage;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A running statement. One thread reads it; any may close it, which cancels it. */
@@ -12,8 +13,14 @@ public interface SqlResult extends AutoCloseable {
     /** What kind of statement it is, as PostgreSQL would tag it: SELECT, INSERT, CREATE TABLE and so on. */
     String command();
 
+    /** Whether it is the one row of a DELETE, an ERASE or another edit: a count, and the token that is also its cut. */
+    default boolean isOfEdit() {
+        return Set.of("DELETE", "ERASE", "INSERT", "CREATE TABLE AS").contains(command())
+                && !head().columns().isEmpty();
+    }
+
     /** For a DELETE, whose one row has that count and then its token. */
-    default long readDeletedRows() {
+    default long readChangedRows() {
         return Objects.requireNonNull(next()).column(0).longAt(0);
     }
 

@@ -42,7 +42,8 @@ public interface EditCommits {
      * Commits the last edit of a log that is one longer than the table's. If it has an origin, {@link #lookUp} must have found nothing
      * since the table had that log and no pending edit. Empty if it was refused. If this fails, it may be committed all the same.
      */
-    Optional<Edit> commit(long tableId, EditLog next, List<String> uploads, Deadline deadline);
+    Optional<Edit> commit(
+            long tableId, EditLog next, List<TableEdits.AddedFile> files, List<String> uploads, Deadline deadline);
 
     /** Uses up the sequence of a statement that found no row to change, durably. */
     void commitNoRows(long tableId, Edit.Origin origin, Deadline deadline);

@@ -117,7 +117,7 @@ public record Deletion(
     /** A cut that lacks some of the rows that it saw could not tell which of them were live. */
     public boolean countsAt(Cut cut) {
         return cut.schemaVersion() >= schemaVersion
-                && cut.partitionCount() == boundary.size()
+                && cut.partitionCount() >= boundary.size()
                 && IntStream.range(0, boundary.size())
                         .allMatch(partition -> cut.position(partition) >= boundary.get(partition));
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Floors;
 import io.tidewater.core.Since;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param basis by partition, the last row that it or an earlier edit could read. All are durable, and every cut with the edit has them
  * @param rows the count that its statement reported
  * @param removed the rows that it marks
+ * @param addedThrough the last position that it or an earlier edit has given a row, or 0. Those rows lie in one more partition, which has no log
  * @param origin null if it came without a producer
  */
 @Since(Edit.LEVEL)
@@ -30,6 +32,7 @@ public record Edit(
 
         long rows,
         List<Deletion> removed,
+        long addedThrough,
         @Nullable Origin origin) {
     /** The feature level that has edits. */
     public static final int LEVEL = 7;
@@ -49,7 +52,20 @@ public record Edit(
     /** The least cut that has it. */
     public Cut cutIn(long tableId) {
         return new Cut(
-                tableId, basis.stream().mapToLong(Long::longValue).toArray(), schemaVersion, Floors.NONE, number);
+                tableId,
+                extend(basis.stream().mapToLong(Long::longValue).toArray()),
+                schemaVersion,
+                Floors.NONE,
+                number);
+    }
+
+    /** The logs' positions, and then that of the rows which edits up to this one have added, if there are any. */
+    public long[] extend(long[] ofLogs) {
+        long[] all = Arrays.copyOf(ofLogs, basis.size() + (addedThrough > 0 ? 1 : 0));
+        if (addedThrough > 0) {
+            all[basis.size()] = addedThrough;
+        }
+        return all;
     }
 
     /** Whether it could count at a cut with these positions and this version. */

@@ -47,6 +47,11 @@ public record EditLog(List<Run> runs, List<Edit> recent) {
         return !recent.isEmpty() ? recent.getLast().number() : runs.isEmpty() ? 0 : runs.getLast().last;
     }
 
+    /** See {@link Edit#addedThrough}. */
+    public long addedThrough() {
+        return recent.isEmpty() ? 0 : recent.getLast().addedThrough();
+    }
+
     /** The log with one more edit, whose number must be the next. */
     public EditLog with(Edit edit, Folder folder) {
         if (edit.number() != count() + 1) {

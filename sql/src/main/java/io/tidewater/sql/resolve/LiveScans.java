@@ -374,9 +374,12 @@ public final class LiveScans implements Scans {
     }
 
     /** Whether the changes up to this cut can have rows that went. */
-    public boolean mayLoseRows(Cut cut) {
+    public boolean mayLoseRows(Cut cut, Deadline deadline) {
         Start start = startOf(cut);
-        return start.table.primaryKey() != null || start.table.deleteCountAt(cut) > start.deletions;
+        return start.table.primaryKey() != null
+                || (start.table.deleteCountAt(cut) > start.deletions
+                        && !tools.deletedBetween(start.table, start.deletions, start.table.deleteCountAt(cut), deadline)
+                                .isEmpty());
     }
 
     public Start startOf(Cut cut) {

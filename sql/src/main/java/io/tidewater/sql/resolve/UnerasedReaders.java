@@ -282,6 +282,7 @@ public final class UnerasedReaders implements Scans, Views, Searches {
                         && tokens.stream()
                                 .flatMap(token -> token.marks().stream())
                                 .anyMatch(mark -> mark.tableId() == table.id()
+                                        && mark.partition() < fence.positions().size()
                                         && mark.position() > fence.positions().get(mark.partition())))
                 .mapToInt(Erasures.Fence::schemaVersion)
                 .reduce(0, Math::max);

@@ -172,7 +172,9 @@ public final class BatchedReads implements ShortReadPath {
                     : EditLog.EMPTY;
             // A batch gives rows as they were written, also those that have since been replaced or deleted.
             if (!table.isAppendOnly()) {
-                if (!(read instanceof Read.Scan scan) || DeadRows.mayBeDeleted(table, edits, pruned.filters())) {
+                if (!(read instanceof Read.Scan scan)
+                        || edits.addedThrough() > 0
+                        || DeadRows.mayBeDeleted(table, edits, pruned.filters())) {
                     return null;
                 }
                 if (table.primaryKey() != null) {

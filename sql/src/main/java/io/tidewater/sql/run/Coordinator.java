@@ -55,7 +55,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
     private static final long RESUME_RETRY_MILLIS = 20;
 
     private static final List<ResultColumn> PLAN_COLUMNS = List.of(text("plan"));
-    private static final List<ResultColumn> DELETE_COLUMNS =
+    private static final List<ResultColumn> EDIT_COLUMNS =
             List.of(ResultColumn.of("rows", ColumnType.BIGINT), text("token"));
     private static final List<ResultColumn> STATEMENT_COLUMNS = List.of(text("statement"));
     private static final List<ResultColumn> TABLE_COLUMNS = List.of(text("name"), text("kind"));
@@ -71,6 +71,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
     private final Selects selects;
     private final Inserts inserts;
     private final Ddl ddl;
+    private final CreateTableAs.Services creating;
     private final ShowCreate showCreate;
     private final PausePlaces pauses;
 
@@ -101,6 +102,8 @@ public final class Coordinator implements SqlService, AutoCloseable {
         inserts = new Inserts(names, parser, selects, writer, node.memory());
         showCreate = new ShowCreate(names, parser, views);
         ddl = new Ddl(cluster, readers, names, parser, views, selects, log, engine, node.settings());
+        creating = new CreateTableAs.Services(
+                node.runId(), cluster, readers.catalog(), ddl, parser, selects, node.memory(), readers.cuts());
     }
 
     @Override
@@ -161,7 +164,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
                 answer.complete(reader.apply(guarded(query, _ -> {
                     ParsedCommand command = query.once(ParsedCommand.class, this::begin);
                     writes = command instanceof ParsedCommand.Insert;
-                    if (writes || command instanceof ParsedCommand.Select) {
+                    if ((writes && query.request().sequence() == null) || command instanceof ParsedCommand.Select) {
                         query.allowPauses(pauses);
                     }
                     return Coordinator.this.run(command, query);
@@ -261,6 +264,9 @@ public final class Coordinator implements SqlService, AutoCloseable {
                             describe(request, explain.start(), access, deadline).parameters(), PLAN_COLUMNS);
                 case ParsedCommand.Insert insert ->
                     new Description(inserts.describeParameters(insert, request, access, deadline), List.of());
+                case ParsedCommand.CreateTableAs create ->
+                    new Description(
+                            describe(request, create.start(), access, deadline).parameters(), List.of());
                 case ParsedCommand.Delete delete ->
                     new Description(
                             describe(request, delete.start(), access, deadline).parameters(), List.of());
@@ -303,6 +309,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
                         case ParsedCommand.DescribeSelect(int start) -> shown.apply(start);
                         case ParsedCommand.Explain explain -> shown.apply(explain.start());
                         case ParsedCommand.Delete delete -> shown.apply(delete.start());
+                        case ParsedCommand.CreateTableAs create -> shown.apply(create.start());
                         case ParsedCommand.CreateView view -> shown.apply(view.start());
                         case ParsedCommand.Insert insert -> inserts.sourceOf(insert, sql, access, deadline);
                         default -> null;
@@ -368,12 +375,13 @@ public final class Coordinator implements SqlService, AutoCloseable {
         if (query.request().sequence() != null && !ddl.isEdit(command)) {
             throw Problem.of(
                             ErrorCode.INVALID_REQUEST,
-                            "Only a DELETE takes a producer and a sequence, and only from feature level 7 on")
+                            "Only DELETE and INSERT take a producer and a sequence, and only from feature level 7 on")
                     .withOutcome(Outcome.NOT_WRITTEN)
                     .toException();
         }
         if (command instanceof ParsedCommand.Insert
                 || command instanceof ParsedCommand.Delete
+                || command instanceof ParsedCommand.CreateTableAs
                 || command instanceof ParsedCommand.Definition) {
             query.noteChange();
         }
@@ -394,19 +402,20 @@ public final class Coordinator implements SqlService, AutoCloseable {
                         () -> new FileRowSpool(engine));
             }
             case ParsedCommand.Explain explain -> explain(explain, query);
-            case ParsedCommand.Insert insert -> done("INSERT", inserts.run(insert, query), query);
+            case ParsedCommand.Insert insert ->
+                inserts.runAsEdit(insert, ddl.edits(), query)
+                        .map(edit -> edited("INSERT", edit, query))
+                        .orElseGet(() -> done("INSERT", inserts.run(insert, query), query));
             case ParsedCommand.Delete delete -> {
                 Deletes.Done deleted = ddl.delete(delete, query);
                 query.addRows(deleted.rows());
-                query.end(null);
-                yield new FinishedResult(
-                        delete.tag(),
-                        new QueryPage.Head(DELETE_COLUMNS, deleted.token(), List.of(), null),
-                        new ValuesStream(
-                                DELETE_COLUMNS,
-                                Stream.of(
-                                        List.of(deleted.rows(), deleted.token().toString()))));
+                yield edited(delete.tag(), deleted, query);
             }
+            case ParsedCommand.CreateTableAs create ->
+                new CreateTableAs(creating, create, query)
+                        .run()
+                        .map(edit -> edited("CREATE TABLE AS", edit, query))
+                        .orElseGet(() -> done("CREATE TABLE", head(List.of()), query));
             case ParsedCommand.Definition definition -> {
                 ddl.run(definition, query);
                 yield done(definition.tag(), head(List.of()), query);
@@ -437,6 +446,16 @@ public final class Coordinator implements SqlService, AutoCloseable {
                                 .columns()),
                         query);
         };
+    }
+
+    private static SqlResult edited(String tag, Deletes.Done done, RunningQuery query) {
+        query.end(null);
+        return new FinishedResult(
+                tag,
+                new QueryPage.Head(EDIT_COLUMNS, done.token(), List.of(), null),
+                new ValuesStream(
+                        EDIT_COLUMNS,
+                        Stream.of(List.of(done.rows(), done.token().toString()))));
     }
 
     private SqlResult explain(ParsedCommand.Explain explain, RunningQuery query) {

@@ -164,7 +164,27 @@ final class Ddl {
 
     /** Whether the command can take a producer and a sequence. */
     boolean isEdit(ParsedCommand command) {
-        return command instanceof ParsedCommand.Delete delete && !delete.erases() && edits.areOn();
+        return edits.areOn()
+                && (command instanceof ParsedCommand.Insert
+                        || (command instanceof ParsedCommand.Delete delete && !delete.erases()));
+    }
+
+    Edits edits() {
+        return edits;
+    }
+
+    /** False if the table exists and that is allowed. */
+    boolean mayCreate(ParsedCommand.CreateTable create, RunningQuery query) {
+        query.access().require(Access.Right.ADMIN, create.name());
+        boolean isFree = isFree(create.name(), create.ifNotExists(), ObjectKind.TABLE);
+        if (isFree) {
+            requireRightToName(query);
+        }
+        return isFree;
+    }
+
+    void runUntilJudged(Runnable change, RunningQuery query) {
+        proposals.runUntilJudged(change, query);
     }
 
     Deletes.Done delete(ParsedCommand.Delete command, RunningQuery query) {
@@ -284,7 +304,7 @@ final class Ddl {
      * A new partition reads the catalog once before it serves, so until then an outage of the store would stop its writes. The
      * table exists whether or not they all start in time.
      */
-    private void awaitPartitions(TableDefinition table, RunningQuery query) {
+    void awaitPartitions(TableDefinition table, RunningQuery query) {
         Deadline patience = query.deadline()
                 .atMostMillis(Math.min(START_PATIENCE_MILLIS, query.deadline().remainingMillis() / 2));
         awaitChange(
@@ -299,8 +319,7 @@ final class Ddl {
             case ParsedCommand.CreateTable create -> {
                 query.access().require(Access.Right.ADMIN, create.name());
                 TableDefinition table = TableDefinitions.create(create, newId());
-                if (isFree(create.name(), create.ifNotExists(), ObjectKind.TABLE)) {
-                    requireRightToName(query);
+                if (mayCreate(create, query)) {
                     propose(() -> cluster.createTable(table, query.deadline()), query);
                     awaitPartitions(table, query);
                 }
@@ -571,7 +590,7 @@ final class Ddl {
         query.access().require(Access.Right.ADMIN, "");
     }
 
-    private long newId() {
+    long newId() {
         return random.nextLong(1, Long.MAX_VALUE);
     }
 }

@@ -2,6 +2,8 @@ package io.tidewater.sql.run;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.lake.EditStore;
 import io.tidewater.spi.lake.TableEdits;
@@ -11,12 +13,14 @@ import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.Edit;
 import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.StoredObject;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.resolve.ResolveTools;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One statement's turn at editing a table, in which it makes any number of attempts. One thread uses it, and its calls block. */
@@ -26,6 +30,7 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
 
     private final long id = ThreadLocalRandom.current().nextLong();
     private final long tableId;
+    private final int partitionCount;
     private final EditStore store;
     private final EditCommits commits;
     private final ResolveTools tools;
@@ -39,8 +44,9 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
     /** The number under which it last proposed its edit, or 0. */
     private int proposed;
 
-    EditTurn(long tableId, EditCommits commits, ResolveTools tools, RunningQuery query) {
-        this.tableId = tableId;
+    EditTurn(TableDefinition table, EditCommits commits, ResolveTools tools, RunningQuery query) {
+        this.tableId = table.id();
+        this.partitionCount = table.partitionCount();
         this.store = tools.catalog().edits();
         this.commits = commits;
         this.tools = tools;
@@ -49,8 +55,19 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
         this.turn = store.takeTurn(tableId, deadline);
     }
 
-    /** Waits for the turn, and finishes any pending edit. It gives the statement's own edit, if an earlier attempt has landed late. */
-    Optional<Edit> beginAttempt() {
+    /** Waits for the turn, and finishes any pending edit. It gives the statement's own edit, if an earlier attempt has landed late.
+     *
+     * @param patience if given, it waits no longer
+     */
+    Optional<Edit> beginAttempt(@Nullable Deadline patience) {
+        if (patience != null) {
+            query.await(turn.start().copy().completeOnTimeout(0L, patience.remainingMillis(), TimeUnit.MILLISECONDS));
+            if (!turn.start().isDone()) {
+                throw Problem.of(ErrorCode.OVERLOADED, "Another statement is editing the table; run this one again")
+                        .withRetryHint()
+                        .toException();
+            }
+        }
         version = query.await(turn.start());
         TableEdits edits = store.ofVersion(tableId, version, deadline);
         while (edits.pending() != null) {
@@ -73,6 +90,11 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
         return proposed > 0;
     }
 
+    /** The rows get the positions that follow those of the earlier edits. */
+    EditStore.RowFiles writeRows(TableDefinition table) {
+        return store.writeRows(table, version, log.addedThrough());
+    }
+
     DeletedPositions storePositions(byte[] positions) {
         DeletedPositions stored = store.storePositions(tableId, version, positions, deadline);
         Optional.ofNullable(stored.object()).ifPresent(object -> uploads.add(object.key()));
@@ -84,10 +106,22 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
      *
      * @param basis the rows that it has read, which must be durable
      */
-    Optional<Edit> commit(Cut basis, long rows, List<Deletion> removed, Edit.@Nullable Origin origin) {
+    Optional<Edit> commit(Cut basis, Edits.Found found, Edit.@Nullable Origin origin) {
         Cut all = log.count() == 0 ? basis : basis.join(log.recent().getLast().cutIn(tableId));
+        found.files().forEach(added -> uploads.add(added.file().key()));
+        long addedRows = found.files().stream()
+                .mapToLong(added -> added.file().rowCount())
+                .sum();
         EditLog next = log.with(
-                new Edit(log.count() + 1, id, all.schemaVersion(), Deletes.boundaryOf(all), rows, removed, origin),
+                new Edit(
+                        log.count() + 1,
+                        id,
+                        all.schemaVersion(),
+                        Deletes.boundaryOf(all).subList(0, partitionCount),
+                        found.rows(),
+                        found.removed().get(),
+                        log.addedThrough() + addedRows,
+                        origin),
                 this);
         query.access().requireValid();
         TidewaterException ended = query.failure();
@@ -95,7 +129,7 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
             throw ended;
         }
         proposed = next.count();
-        return commits.commit(tableId, next, List.copyOf(uploads), deadline);
+        return commits.commit(tableId, next, found.files(), List.copyOf(uploads), deadline);
     }
 
     @Override

@@ -1,12 +1,23 @@
 package io.tidewater.sql.run;
 
 import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Floors;
 import io.tidewater.core.Outcome;
+import io.tidewater.core.Position;
+import io.tidewater.core.Problem;
 import io.tidewater.core.ProducerNames;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.batch.BatchCheck;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.ProducerSequence;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.lake.EditStore;
+import io.tidewater.spi.lake.TableEdits;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.AuditLog;
 import io.tidewater.spi.stage.Cuts;
@@ -21,6 +32,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +45,15 @@ final class Edits {
      *
      * @param basis the cut that it read, without start records
      * @param removed stores the rows that go
+     * @param files with the rows that come
      * @param ifNoRows its answer if there are none
      */
-    record Found(Cut basis, long rows, Supplier<List<Deletion>> removed, Supplier<Deletes.Done> ifNoRows) {}
+    record Found(
+            Cut basis,
+            long rows,
+            Supplier<List<Deletion>> removed,
+            List<TableEdits.AddedFile> files,
+            Supplier<Deletes.Done> ifNoRows) {}
 
     /** Reads a table for an edit. */
     interface Attempt {
@@ -62,7 +82,7 @@ final class Edits {
     }
 
     Deletes.Done delete(ParsedCommand.Delete command, RunningQuery query) {
-        return run(command.table(), query, (table, turn) -> {
+        return run(command.table(), Access.Right.DELETE, null, query, (table, turn) -> {
             Deletes.Begun begun = deletes.begin(command, table, query);
             if (begun.cut().edits() != turn.log().count()) {
                 return Optional.empty();
@@ -78,37 +98,161 @@ final class Edits {
                                     ? examined.deletion().apply(basis)
                                     : found.asEdited(turn.storePositions(
                                             found.requirePositions().toBytes()))),
+                    List.of(),
                     () -> deletes.doneWithoutRows(begun, query)));
         });
     }
 
-    TableDefinition tableNamed(String name, RunningQuery query) {
-        return names.require(name, query.access(), Access.Right.DELETE, query.deadline())
+    /**
+     * Adds rows to a table without a primary key.
+     *
+     * @param source opens them for that table, once. They are read in the edit's turn, since files hold positions
+     */
+    Deletes.Done insert(
+            String name,
+            @Nullable Deadline patience,
+            Function<TableDefinition, Supplier<@Nullable ColumnBatch>> source,
+            RunningQuery query) {
+        AtomicBoolean isRead = new AtomicBoolean();
+        return run(name, Access.Right.WRITE, patience, query, (table, turn) -> {
+            if (isRead.getAndSet(true)) {
+                throw overtaken();
+            }
+            List<TableEdits.AddedFile> files = write(table, turn, source.apply(table), query);
+            Cut cut = query.await(cuts.get().choose(table.id(), List.of(), List.of(), false, query.deadline()))
+                    .cut();
+            Token seen = deletes.tokenOf(cut, query);
+            if (!cluster.state()
+                            .liveTable(table.id())
+                            .definition()
+                            .schema()
+                            .columns()
+                            .equals(table.schema().columns())
+                    || !seen.hasAllLastRows()) {
+                throw overtaken();
+            }
+            Cut basis =
+                    Token.of(List.of(cut)).withoutStarts(seen.lastRows()).cuts().getFirst();
+            return Optional.of(new Found(basis, rowsIn(files), List::of, files, () -> new Deletes.Done(0, seen)));
+        });
+    }
+
+    /** Call it before the statement reads. An ERASE that comes later cannot reach the rows that it has copied, so that fails it. */
+    void watchErasures(RunningQuery query) {
+        var _ = stateAtStart(query);
+    }
+
+    private ClusterState stateAtStart(RunningQuery query) {
+        return query.once(ClusterState.class, cluster::state);
+    }
+
+    void requireNoErasure(RunningQuery query) {
+        ClusterState then = stateAtStart(query);
+        ClusterState now = cluster.state();
+        for (TableDefinition table : query.tables()) {
+            if (latestErasure(now, table) > latestErasure(then, table)) {
+                throw Problem.of(
+                                ErrorCode.UNAVAILABLE,
+                                "Rows of %s were erased while the statement ran; run it again".formatted(table.name()))
+                        .withRetryHint()
+                        .toException();
+            }
+        }
+    }
+
+    private static int latestErasure(ClusterState state, TableDefinition table) {
+        TablePlacement known = state.tables().get(table.id());
+        return known == null ? 0 : known.definition().erasures().latest();
+    }
+
+    /** Gives a staging table its rows, and returns their count. Nobody else can edit it. */
+    long fill(TableDefinition staging, Supplier<@Nullable ColumnBatch> rows, RunningQuery query) {
+        try (EditTurn turn = new EditTurn(staging, cuts.get().editCommits(), tools, query)) {
+            var _ = turn.beginAttempt(null);
+            List<TableEdits.AddedFile> files = write(staging, turn, rows, query);
+            Cut basis = new Cut(
+                    staging.id(),
+                    new long[staging.partitionCount()],
+                    staging.schema().version(),
+                    Floors.NONE);
+            Found found = new Found(
+                    basis, rowsIn(files), List::of, files, () -> new Deletes.Done(0, Token.of(List.of(basis))));
+            return files.isEmpty()
+                    ? 0
+                    : turn.commit(basis, found, null)
+                            .orElseThrow(Edits::overtaken)
+                            .rows();
+        }
+    }
+
+    private List<TableEdits.AddedFile> write(
+            TableDefinition table, EditTurn turn, Supplier<@Nullable ColumnBatch> rows, RunningQuery query) {
+        long last = turn.log().addedThrough();
+        try (EditStore.RowFiles files = turn.writeRows(table)) {
+            for (ColumnBatch batch = rows.get(); batch != null; batch = rows.get()) {
+                BatchCheck.verify(batch, table.schemas());
+                last += batch.rowCount();
+                if (Position.epoch(last) > 0) {
+                    throw new TidewaterException(
+                            ErrorCode.TOO_LARGE,
+                            "Large INSERTs can add 4 billion rows to a table in all; write the others as batches");
+                }
+                files.add(batch);
+                query.addRows(batch.rowCount());
+                requireNoErasure(query);
+                requireTime(query);
+            }
+            return files.finish();
+        }
+    }
+
+    private static long rowsIn(List<TableEdits.AddedFile> files) {
+        return files.stream().mapToLong(added -> added.file().rowCount()).sum();
+    }
+
+    static TidewaterException overtaken() {
+        return Problem.of(
+                        ErrorCode.UNAVAILABLE,
+                        "The table changed while these rows were written; run the statement again")
+                .withRetryHint()
+                .toException();
+    }
+
+    TableDefinition tableNamed(String name, Access.Right right, RunningQuery query) {
+        return names.require(name, query.access(), right, query.deadline())
                 .require(ObjectKind.TABLE)
                 .table();
     }
 
     /** If the name passes to another table meanwhile, the statement starts again on that. */
-    Deletes.Done run(String name, RunningQuery query, Attempt attempt) {
+    Deletes.Done run(
+            String name, Access.Right right, @Nullable Deadline patience, RunningQuery query, Attempt attempt) {
         while (true) {
-            TableDefinition table = Proposals.withoutEffect(() -> tableNamed(name, query), query);
-            Deletes.Done done = runOn(table.id(), name, query, attempt);
+            TableDefinition table = Proposals.withoutEffect(() -> tableNamed(name, right, query), query);
+            Deletes.Done done =
+                    runOn(table, () -> tableNamed(name, right, query).id() == table.id(), patience, query, attempt);
             if (done != null) {
                 return done;
             }
         }
     }
 
-    private Deletes.@Nullable Done runOn(long tableId, String name, RunningQuery query, Attempt attempt) {
+    private Deletes.@Nullable Done runOn(
+            TableDefinition table,
+            BooleanSupplier hasName,
+            @Nullable Deadline patience,
+            RunningQuery query,
+            Attempt attempt) {
+        long tableId = table.id();
         Edit.Origin origin = originOf(query);
-        try (EditTurn turn = new EditTurn(tableId, cuts.get().editCommits(), tools, query)) {
+        try (EditTurn turn = new EditTurn(table, cuts.get().editCommits(), tools, query)) {
             try {
                 while (true) {
-                    Optional<Deletes.Done> done = turn.beginAttempt().map(own -> doneBy(tableId, own, query));
-                    if (done.isEmpty() && tableNamed(name, query).id() != tableId && !turn.hasProposed()) {
+                    Optional<Deletes.Done> done = turn.beginAttempt(patience).map(own -> doneBy(tableId, own, query));
+                    if (done.isEmpty() && !hasName.getAsBoolean() && !turn.hasProposed()) {
                         return null;
                     }
-                    done = done.or(() -> attemptOnce(tableId, name, origin, turn, query, attempt));
+                    done = done.or(() -> attemptOnce(tableId, hasName, origin, turn, query, attempt));
                     if (done.isPresent()) {
                         return done.get();
                     }
@@ -125,7 +269,7 @@ final class Edits {
         if (ended != null || query.deadline().hasPassed()) {
             throw ended != null
                     ? ended
-                    : new TidewaterException(ErrorCode.TIMEOUT, "The statement was overtaken until its time ran out");
+                    : new TidewaterException(ErrorCode.TIMEOUT, "The statement's time ran out before it could commit");
         }
     }
 
@@ -138,16 +282,14 @@ final class Edits {
 
     private Optional<Deletes.Done> attemptOnce(
             long tableId,
-            String name,
+            BooleanSupplier hasName,
             Edit.@Nullable Origin origin,
             EditTurn turn,
             RunningQuery query,
             Attempt attempt) {
         TableDefinition table = cluster.state().liveTable(tableId).definition();
-        if (tableNamed(name, query).id() != tableId) {
-            throw new TidewaterException(
-                    ErrorCode.UNAVAILABLE,
-                    "The name %s passed to another table while the statement ran".formatted(name));
+        if (!hasName.getAsBoolean()) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "The table lost its name while the statement ran");
         }
         Optional<Deletes.Done> earlier = origin == null ? Optional.empty() : earlierAnswer(table, origin, query);
         if (earlier.isPresent()) {
@@ -165,16 +307,22 @@ final class Edits {
                     : Optional.empty();
         }
         Cut basis = turn.log().count() == 0 ? opened(found.basis, query) : found.basis;
-        List<Deletion> removed = basis == null ? List.of() : found.removed.get();
-        if (basis == null || tableNamed(name, query).id() != tableId) {
+        if (basis == null || !hasName.getAsBoolean()) {
             return Optional.empty();
+        }
+        if (!found.files.isEmpty()) {
+            requireNoErasure(query);
         }
         List<Edit> made = new ArrayList<>();
         AuditLog.run(
                 query.access(),
-                "delete %s rows of %s as its edit %s"
-                        .formatted(found.rows, table.name(), turn.log().count() + 1),
-                () -> turn.commit(basis, found.rows, removed, origin).ifPresent(made::add));
+                "%s %s rows of %s as its edit %s"
+                        .formatted(
+                                found.files.isEmpty() ? "delete" : "insert",
+                                found.rows,
+                                table.name(),
+                                turn.log().count() + 1),
+                () -> turn.commit(basis, found, origin).ifPresent(made::add));
         return made.stream()
                 .findFirst()
                 .map(edit -> new Deletes.Done(

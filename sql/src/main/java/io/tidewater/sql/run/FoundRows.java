@@ -62,7 +62,7 @@ final class FoundRows {
         this.table = table;
         this.removal = Removal.of(table.timeColumn().orElse(null), floors);
         this.maxBytes = maxBytes;
-        this.byPartition = new LongSummaryStatistics[table.partitionCount()];
+        this.byPartition = new LongSummaryStatistics[table.partitionCount() + 1];
         Arrays.setAll(byPartition, _ -> new LongSummaryStatistics());
     }
 

@@ -7,9 +7,7 @@ import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.BatchBuilder;
-import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.QueryPage;
@@ -39,26 +37,47 @@ import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import io.tidewater.sql.tree.SqlErrors;
 import io.tidewater.sql.tree.SqlPrinter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs INSERT as one batch. A value that DuckDB computes is read twice: converted to its column's type or else NULL,
+ * Runs INSERT as one batch, or as an edit if it outgrows that or has a producer. A value that DuckDB computes is read twice: converted to its column's type or else NULL,
  * and whether it was NULL to begin with. That tells a bad value's row and column, which DuckDB's own error would not.
  */
 final class Inserts {
-    /** What to write, and the cut at which it was read. */
-    record Rows(TableDefinition table, ColumnBatch batch, Token cut, List<Laggard> behind) {}
+    /**
+     * What to write, and the cut at which it was read.
+     *
+     * @param rest those that follow the batch, if there are any
+     */
+    record Rows(
+            TableDefinition table,
+            ColumnBatch batch,
+            Token cut,
+            List<Laggard> behind,
+            @Nullable ConvertedRows rest) {
+        /** Gives each batch once, and then null. */
+        Supplier<@Nullable ColumnBatch> batches() {
+            Queue<ColumnBatch> first = new ArrayDeque<>(batch.rowCount() == 0 ? List.of() : List.of(batch));
+            return () -> !first.isEmpty() || rest == null ? first.poll() : rest.next();
+        }
+    }
+
+    /** An INSERT whose rows are on their way holds a place among the running queries, which the edit before it may need. */
+    private static final long TURN_PATIENCE_MILLIS = 5_000;
 
     private final NameResolver names;
     private final Parser parser;
@@ -74,6 +93,50 @@ final class Inserts {
         this.writer = writer;
     }
 
+    /** Empty if it fits one batch, and is left to {@link #run}. */
+    Optional<Deletes.Done> runAsEdit(ParsedCommand.Insert insert, Edits edits, RunningQuery query) {
+        edits.watchErasures(query);
+        if (query.request().sequence() != null) {
+            return Optional.of(
+                    edits.insert(insert.table(), null, table -> batchesFor(table, read(insert, query)), query));
+        }
+        Rows rows = query.once(Rows.class, () -> read(insert, query));
+        if (rows.rest == null) {
+            return Optional.empty();
+        }
+        requireEditable(rows.table, edits.areOn());
+        return Optional.of(edits.insert(
+                insert.table(), Deadline.afterMillis(TURN_PATIENCE_MILLIS), table -> batchesFor(table, rows), query));
+    }
+
+    private static Supplier<@Nullable ColumnBatch> batchesFor(TableDefinition table, Rows rows) {
+        if (table.id() != rows.table.id()
+                || !table.schema().columns().equals(rows.table.schema().columns())) {
+            throw Edits.overtaken();
+        }
+        if (table.primaryKey() != null) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_REQUEST,
+                    "An INSERT into a table with a primary key takes no producer; write its rows as batches");
+        }
+        return rows.batches();
+    }
+
+    private static void requireEditable(TableDefinition table, boolean hasEdits) {
+        if (!hasEdits || table.primaryKey() != null) {
+            throw tooLarge(hasEdits ? "into a table with a primary key" : "below feature level 7");
+        }
+    }
+
+    private static TidewaterException tooLarge(String where) {
+        return Problem.of(
+                        ErrorCode.TOO_LARGE,
+                        "An INSERT %s is one atomic batch of at most %s MiB; insert the rows in parts"
+                                .formatted(where, ColumnBatch.MAX_WRITE_BYTES >> 20))
+                .withOutcome(Outcome.NOT_WRITTEN)
+                .toException();
+    }
+
     /** The head has no acknowledgment if there were no rows to write. */
     QueryPage.Head run(ParsedCommand.Insert insert, RunningQuery query) {
         Rows rows = query.once(Rows.class, () -> evaluate(insert, query));
@@ -82,7 +145,16 @@ final class Inserts {
         return new QueryPage.Head(List.of(), rows.cut(), rows.behind(), ack);
     }
 
+    /** For a transaction, which holds one batch. */
     Rows evaluate(ParsedCommand.Insert insert, RunningQuery query) {
+        Rows rows = read(insert, query);
+        if (rows.rest != null) {
+            throw tooLarge("in a transaction");
+        }
+        return rows;
+    }
+
+    private Rows read(ParsedCommand.Insert insert, RunningQuery query) {
         try {
             TableDefinition table = target(insert, query.access(), query.deadline());
             List<Column> columns = columns(insert, table);
@@ -95,10 +167,12 @@ final class Inserts {
                                     query.request().params()))
                     .map(batch -> {
                         query.addTables(List.of(table));
-                        return new Rows(table, batch, Token.of(List.of()), List.of());
+                        return new Rows(table, batch, Token.of(List.of()), List.of(), null);
                     })
                     .orElseGet(() -> compute(insert, table, columns, query, memory));
-            memory.shrinkTo(rows.batch().sizeBytes());
+            if (rows.rest == null) {
+                memory.shrinkTo(rows.batch().sizeBytes());
+            }
             return rows;
         } catch (TidewaterException e) {
             throw new TidewaterException(e.problem().withOutcome(Outcome.NOT_WRITTEN), e);
@@ -168,11 +242,10 @@ final class Inserts {
             requireSameLayout(insert, written, table, planned.snapshot().token(), query.deadline());
         }
         BatchStream pairs = planned.startWithin(sql -> isValues ? sql : converting(sql, columns));
+        ConvertedRows rows = new ConvertedRows(pairs, columns);
+        ColumnBatch first = rows.firstBatch(memory);
         return new Rows(
-                table,
-                collect(pairs, columns, memory),
-                planned.snapshot().token(),
-                planned.snapshot().behind());
+                table, first, planned.snapshot().token(), planned.snapshot().behind(), rows.hasMore() ? rows : null);
     }
 
     /** A star over the target has the columns of the cut that was read, and without a list of names they fill today's in order. */
@@ -264,7 +337,7 @@ final class Inserts {
         return source.withBody(select.withItems(items));
     }
 
-    private static String converting(String sql, List<Column> columns) {
+    static String converting(String sql, List<Column> columns) {
         return pairs(index -> new Expr.Positional(index + 1), columns, InsertCasts::byDigits).stream()
                 .map(SqlPrinter::print)
                 .collect(Collectors.joining(", ", "SELECT ", " FROM (" + sql + ")"));
@@ -324,37 +397,6 @@ final class Inserts {
     private static void requireWidth(int width, List<Column> columns) {
         if (width != columns.size()) {
             throw SqlErrors.invalid("INSERT has %s values for %s columns", width, columns.size());
-        }
-    }
-
-    private static ColumnBatch collect(BatchStream pairs, List<Column> columns, RequestMemory memory) {
-        BatchBuilder rows = BatchBuilder.forWrite(columns, memory::growTo);
-        for (ColumnBatch batch = pairs.next(); batch != null; batch = pairs.next()) {
-            int before = rows.rowCount();
-            for (int index = 0; index < columns.size(); index++) {
-                ColumnVector converted = batch.column(2 * index);
-                requireConverted(converted, batch.column(2 * index + 1), columns.get(index), before);
-                rows.column(index).addRows(converted, 0, batch.rowCount());
-            }
-            if (rows.sizeBytes() > ColumnBatch.MAX_WRITE_BYTES) {
-                throw Problem.of(
-                                ErrorCode.TOO_LARGE,
-                                "An INSERT is one atomic batch of at most %s MiB; insert the rows in parts"
-                                        .formatted(ColumnBatch.MAX_WRITE_BYTES >> 20))
-                        .toException();
-            }
-        }
-        return rows.buildForWrite();
-    }
-
-    private static void requireConverted(ColumnVector converted, ColumnVector wasNull, Column column, int rowsBefore) {
-        for (int row = 0; converted.hasNulls() && row < converted.rowCount(); row++) {
-            if (converted.isNull(row) && !(wasNull.booleanAt(row) && column.nullable())) {
-                throw BatchCheck.invalidValue(
-                        rowsBefore + row,
-                        column,
-                        wasNull.booleanAt(row) ? "it cannot be NULL" : "the value is not a valid " + column.sqlType());
-            }
         }
     }
 }

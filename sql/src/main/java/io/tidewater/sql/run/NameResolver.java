@@ -9,6 +9,7 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.table.PlainView;
+import io.tidewater.spi.table.StagingTables;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.plan.NameSuggester;
@@ -154,7 +155,8 @@ final class NameResolver {
     Stream<TableDefinition> dropped(Access access) {
         return registered(cluster.state()).tables().values().stream()
                 .map(TablePlacement::definition)
-                .filter(table -> !table.isLive() && access.allows(Access.Right.ADMIN, table))
+                .filter(table ->
+                        !table.isLive() && !StagingTables.isStaging(table) && access.allows(Access.Right.ADMIN, table))
                 .sorted(Comparator.comparingLong(
                         table -> -Objects.requireNonNull(table.dropped()).atMillis()));
     }

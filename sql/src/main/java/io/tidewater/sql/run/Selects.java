@@ -183,7 +183,7 @@ final class Selects {
                 query.hold(scans.countLists(), HeapBudget.Claim::close);
             }
             if (!query.request().since().isEmpty() || query.request().follow() != null) {
-                PlainViewChanges.check(parsed, sources, table -> scans.mayLoseRows(snapshot.cut(table.id())));
+                PlainViewChanges.check(parsed, sources, table -> scans.mayLoseRows(snapshot.cut(table.id()), deadline));
             }
             ReadExpiry expiry = new ReadExpiry(
                     query,
@@ -203,7 +203,11 @@ final class Selects {
                     tables.stream()
                             .map(table -> withDeleted.contains(table.id())
                                     ? new LiveScans.Start(table, 0, true)
-                                    : SinceCuts.startOf(query, table, snapshot.cut(table.id())))
+                                    : SinceCuts.startOf(
+                                            query,
+                                            table,
+                                            snapshot.cut(table.id()),
+                                            new ResolveTools(engine, readers.catalog())))
                             .toList(),
                     withDeleted.isEmpty() ? readers.deadLists() : null);
         }

@@ -12,6 +12,7 @@ import io.tidewater.sql.plan.IncrementalCheck;
 import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.plan.Source;
 import io.tidewater.sql.resolve.LiveScans;
+import io.tidewater.sql.resolve.ResolveTools;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -66,7 +67,7 @@ final class SinceCuts {
     }
 
     /** Fails if rows were deleted between the start and this cut, and the request would not hear of it. */
-    static LiveScans.Start startOf(RunningQuery query, TableDefinition table, Cut end) {
+    static LiveScans.Start startOf(RunningQuery query, TableDefinition table, Cut end, ResolveTools tools) {
         QueryRequest request = query.request();
         Cut start = findStart(request, table).orElse(null);
         if (precedeMend(request.since(), table) || precedeMend(request.at(), table)) {
@@ -75,7 +76,10 @@ final class SinceCuts {
                             .formatted(table.name()));
         }
         int before = start == null ? 0 : table.deleteCountAt(start);
-        if (start != null && !request.changes() && table.deleteCountAt(end) > before) {
+        if (start != null
+                && !request.changes()
+                && !tools.deletedBetween(table, before, table.deleteCountAt(end), query.deadline())
+                        .isEmpty()) {
             throw new TidewaterException(
                     ErrorCode.INVALID_REQUEST,
                     "Rows of %s were deleted after the 'since' cut. To read on, ask for 'changes', and take each row's _sign into account"
@@ -123,7 +127,11 @@ final class SinceCuts {
     /** A cut that is not below the start. One that does not fit the table is refused when it is read. */
     Cut atLeastStart(Cut cut) {
         Cut start = cutOf(cut.tableId());
-        return start == null || start.partitionCount() != cut.partitionCount() ? cut : cut.join(start);
+        return start == null
+                        || Math.abs(start.partitionCount() - cut.partitionCount())
+                                > (cut.edits() + start.edits() > 0 ? 1 : 0)
+                ? cut
+                : cut.join(start);
     }
 
     /** Null if all of the table is read. */

@@ -69,7 +69,7 @@ final class TransactionDeletes implements SqlService.HeldDeletes {
             if (!(parser.apply(request.sql()) instanceof ParsedCommand.Delete delete) || delete.erases()) {
                 throw SqlErrors.invalid("Expected a DELETE");
             }
-            TableDefinition target = edits.tableNamed(delete.table(), query);
+            TableDefinition target = edits.tableNamed(delete.table(), Access.Right.DELETE, query);
             Deletes.Begun begun = deletes.beginHeld(delete, target, query);
             if (table != null && (table.id() != target.id() || begun.plan().readsOwnTable())) {
                 throw SqlErrors.invalid(
@@ -137,7 +137,7 @@ final class TransactionDeletes implements SqlService.HeldDeletes {
             Cut basis = parts.stream().map(Part::basis).reduce(Cut::join).orElseThrow();
             PositionSet rows = all.build();
             try {
-                Deletes.Done done = edits.run(target.name(), query, (now, turn) -> {
+                Deletes.Done done = edits.run(target.name(), Access.Right.DELETE, null, query, (now, turn) -> {
                     if (now.id() != target.id() || isOvertaken(now, turn.log(), rows, deadline)) {
                         throw new Overtaken();
                     }
@@ -154,6 +154,7 @@ final class TransactionDeletes implements SqlService.HeldDeletes {
                                             .mapToLong(Part::lastTime)
                                             .max()
                                             .orElseThrow())),
+                            List.of(),
                             () -> {
                                 throw new IllegalStateException("Only statements that found rows are held");
                             }));

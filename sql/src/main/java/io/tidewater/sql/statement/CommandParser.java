@@ -149,7 +149,7 @@ public final class CommandParser {
             throw tokens.errorAt(tokens.peek(), "Write OR REPLACE or IF NOT EXISTS, but not both");
         }
         if (tokens.accept("TABLE")) {
-            return ended(createTable());
+            return createTable();
         }
         boolean materialized = tokens.accept("MATERIALIZED VIEW");
         if (materialized || tokens.accept("VIEW")) {
@@ -183,6 +183,16 @@ public final class CommandParser {
     private ParsedCommand createTable() {
         boolean ifNotExists = tokens.accept("IF NOT EXISTS");
         String name = tableName(path());
+        if (tokens.hasAhead("AS")) {
+            if (tokens.isAt("(")) {
+                throw tokens.errorAt(
+                        tokens.peek(),
+                        "A list of columns is not supported in CREATE TABLE AS; name and cast them in its SELECT");
+            }
+            ParsedCommand.CreateTable table = tableOptions().create(name, ifNotExists, List.of(), List.of());
+            tokens.expect("AS");
+            return new ParsedCommand.CreateTableAs(table, queryStart());
+        }
         List<Column> columns = new ArrayList<>();
         List<List<String>> primaryKeys = list(() -> tableElement(columns)).stream()
                 .filter(names -> !names.isEmpty())
@@ -191,12 +201,20 @@ public final class CommandParser {
             throw SqlErrors.invalid(
                     "A table has only one primary key. For one of several columns, write PRIMARY KEY (a, b)");
         }
+        return ended(tableOptions()
+                .create(
+                        name,
+                        ifNotExists,
+                        List.copyOf(columns),
+                        primaryKeys.isEmpty() ? List.of() : primaryKeys.getFirst()));
+    }
+
+    private TableOptions tableOptions() {
         TableOptions options = new TableOptions(tokens, featureLevel);
         if (tokens.accept("WITH")) {
             list(options::read);
         }
-        return options.create(
-                name, ifNotExists, List.copyOf(columns), primaryKeys.isEmpty() ? List.of() : primaryKeys.getFirst());
+        return options;
     }
 
     /** Reads a column, which it adds, or a table's constraint. Returns the primary key that it declares, or no names. */

@@ -50,7 +50,15 @@ public sealed interface ParsedCommand {
         public String tag() {
             return "CREATE TABLE";
         }
+
+        CreateTable withColumns(List<Column> others) {
+            return new CreateTable(
+                    name, ifNotExists, others, primaryKey, version, partitions, time, key, retentionMillis, clusterBy);
+        }
     }
+
+    /** The table has no columns yet. */
+    record CreateTableAs(CreateTable table, int start) implements ParsedCommand {}
 
     record CreateView(ObjectKind kind, String name, boolean ifNotExists, boolean orReplace, int start)
             implements Definition {

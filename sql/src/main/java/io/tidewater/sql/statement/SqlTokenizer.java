@@ -112,6 +112,19 @@ public final class SqlTokenizer {
         return taken;
     }
 
+    /** Whether the rest of the statement has this keyword outside all parentheses. */
+    boolean hasAhead(String word) {
+        Token before = next;
+        int depth = 0;
+        while (next.kind != Kind.END && (depth != 0 || !isAt(word))) {
+            depth += isAt("(") ? 1 : isAt(")") ? -1 : 0;
+            take();
+        }
+        boolean found = next.kind != Kind.END;
+        next = before;
+        return found;
+    }
+
     /** Whether these keywords or symbols, given with spaces between them, come next. */
     boolean isAt(String words) {
         Token before = next;

@@ -1,10 +1,12 @@
 package io.tidewater.sql.statement;
 
 import io.tidewater.columns.vector.ColumnValues;
+import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnNames;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
+import io.tidewater.core.schema.StoredTypes;
 import io.tidewater.spi.lake.Sorting;
 import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.PlainView;
@@ -70,6 +72,29 @@ public final class TableDefinitions {
                 "cluster_by cannot take %s, which is no INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ, TEXT or UUID"
                         .formatted(column.name())));
         return columns.stream().map(Column::fieldId).toList();
+    }
+
+    /** The table that stores a result with these columns. */
+    public static TableDefinition createFor(ParsedCommand.CreateTable command, List<ResultColumn> result, long id) {
+        List<Column> columns = new ArrayList<>();
+        for (ResultColumn column : result) {
+            boolean isJson = column.sqlType().equals(Column.Syntax.JSON.name());
+            // Any other carrier holds the same values.
+            require(
+                    isJson
+                            || !column.carrier().equals(ColumnType.TEXT)
+                            || StoredTypes.named(column.sqlType()).isPresent(),
+                    "The column %s has the type %s, which is not supported in a table; cast it, as to TEXT"
+                            .formatted(column.name(), column.sqlType()));
+            columns.add(new Column(
+                    Column.FIRST_USER_FIELD_ID + columns.size(),
+                    column.name(),
+                    column.carrier(),
+                    true,
+                    null,
+                    isJson ? Column.Syntax.JSON : null));
+        }
+        return create(command.withColumns(List.copyOf(columns)), id);
     }
 
     private static @Nullable PrimaryKey primaryKey(ParsedCommand.CreateTable command, Schema schema) {
@@ -341,7 +366,7 @@ public final class TableDefinitions {
         return new Schema(version, columns, lastFieldId);
     }
 
-    private static void requireColumnNames(List<String> columns) {
+    public static void requireColumnNames(List<String> columns) {
         ColumnNames.refusal(columns).ifPresent(reason -> {
             throw SqlErrors.invalid("%s", reason);
         });

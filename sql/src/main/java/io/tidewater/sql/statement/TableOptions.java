@@ -58,7 +58,7 @@ final class TableOptions {
         return option;
     }
 
-    ParsedCommand create(String name, boolean ifNotExists, List<Column> columns, List<String> primaryKey) {
+    ParsedCommand.CreateTable create(String name, boolean ifNotExists, List<Column> columns, List<String> primaryKey) {
         return new ParsedCommand.CreateTable(
                 name, ifNotExists, columns, primaryKey, version, partitions, time, key, retentionMillis, clusterBy);
     }

@@ -12,6 +12,7 @@ import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Lexer;
 import io.tidewater.server.postgres.statement.Statement;
 import io.tidewater.server.postgres.wire.Errors;
@@ -193,7 +194,14 @@ final class Backend {
 
     /** Returns the command tag. */
     String change(Statement.Change change, List<Integer> declaredOids, List<@Nullable Object> parameters) {
-        return change(change, declaredOids, parameters, false);
+        return change(change, declaredOids, parameters, Timing.NOW);
+    }
+
+    /** When a change runs. One that has waited either ends its request, or is followed by another statement. */
+    enum Timing {
+        NOW,
+        AT_SYNC,
+        FOLLOWED
     }
 
     /** Whether a transaction can hold this statement as a DELETE. */
@@ -201,12 +209,8 @@ final class Backend {
         return change.keyword().equals("delete") && services.cluster().featureLevel() >= Edit.LEVEL;
     }
 
-    /** @param isFollowed whether another statement comes before the next Sync */
     String change(
-            Statement.Change change,
-            List<Integer> declaredOids,
-            List<@Nullable Object> parameters,
-            boolean isFollowed) {
+            Statement.Change change, List<Integer> declaredOids, List<@Nullable Object> parameters, Timing timing) {
         boolean writes = !change.keyword().equals("cancel");
         if (writes) {
             session.requireWritable(change.keyword().toUpperCase(Locale.ROOT));
@@ -216,11 +220,13 @@ final class Backend {
         UnrolledStatement written = unroll(change.sql().text(), declaredOids, parameters);
         UnrolledStatement flat = written.withSql(dialect.change(written));
         boolean inserts = change.keyword().equals("insert");
-        if (inserts && (session.block() != null || session.implicit().isOpen())) {
+        if (inserts
+                && timing != Timing.AT_SYNC
+                && (session.block() != null || session.implicit().isOpen())) {
             return insertInTransaction(change, flat, parameters, deadline, cancel);
         }
         TransactionBlock block = session.block();
-        if (canHold(change) && (isFollowed || block != null || session.holdsRows())) {
+        if (canHold(change) && (timing == Timing.FOLLOWED || block != null || session.holdsRows())) {
             return deleteInTransaction(change, flat, parameters, deadline, cancel);
         }
         boolean deletes = change.deletes();
@@ -241,9 +247,12 @@ final class Backend {
         }
         QueryRequest request = requestOf(change, flat, parameters, deadline, cancel);
         try (SqlResult result = execute(request, session.access(), cancel)) {
-            if (deletes) {
+            if (result.isOfEdit()) {
                 noteWrite(result.head().cut(), Level.DURABLE);
-                return result.command() + " " + result.readDeletedRows();
+                if (!inserts && !deletes) {
+                    session.noteDefinition("CREATE TABLE");
+                }
+                return (deletes ? result.command() : inserts ? "INSERT 0" : "SELECT") + " " + result.readChangedRows();
             }
             WriteAck ack = result.head().write();
             if (ack != null) {
@@ -263,7 +272,7 @@ final class Backend {
             List<@Nullable Object> parameters,
             Deadline deadline,
             CompletableFuture<Void> cancel) {
-        boolean inserts = change.keyword().equals("insert");
+        boolean inserts = change.keyword().equals("insert") || isTableAs(change);
         boolean reads = inserts || change.deletes();
         List<Token> at =
                 reads ? cutThatIsSet(flat.sql(), deadline) : session.variables().at();
@@ -274,6 +283,14 @@ final class Backend {
         Typing typing = new Typing(inserts ? at : List.of(), deadline, cancel);
         UnrolledStatement typed = explaining(change.sql(), () -> typing.convert(flat, parameters));
         return request(typed.sql(), typed.values(), at, deadline);
+    }
+
+    private static boolean isTableAs(Statement.Change change) {
+        List<Lexeme> words =
+                change.keyword().equals("create") ? Lexer.all(change.sql().text()) : List.of();
+        return words.size() > 1
+                && words.get(1).is("table")
+                && words.stream().takeWhile(word -> !word.is("(")).anyMatch(word -> word.is("as") || word.is("with"));
     }
 
     private static boolean isOrReplace(String create) {

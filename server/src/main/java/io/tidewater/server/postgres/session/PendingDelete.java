@@ -1,5 +1,7 @@
 package io.tidewater.server.postgres.session;
 
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.server.postgres.statement.Statement;
 import io.tidewater.server.postgres.wire.MessageWriter;
 import io.tidewater.server.postgres.wire.SqlState;
@@ -38,6 +40,19 @@ public final class PendingDelete {
         return isWaiting();
     }
 
+    /** For a statement that has failed. An INSERT that has outgrown a batch can still run by itself, as an edit. */
+    boolean deferIfTooLarge(Portal portal, TidewaterException failure) {
+        if (failure.code() == ErrorCode.TOO_LARGE
+                && portal.prepared.statement instanceof Statement.Change change
+                && change.keyword().equals("insert")
+                && !portal.isSimple
+                && session.block() == null
+                && !session.holdsRows()) {
+            waiting = new Waiting(change, portal);
+        }
+        return isWaiting();
+    }
+
     public boolean isWaiting() {
         return waiting != null;
     }
@@ -48,8 +63,12 @@ public final class PendingDelete {
             finish(true);
         } else if (waiting != null) {
             throw SqlState.ACTIVE_TRANSACTION.error(
-                    "%s cannot be rolled back, so nothing may follow it in a batch or pipeline; it has not run. Send it by itself, with many values in one condition"
-                            .formatted(waiting.change().keyword().toUpperCase(Locale.ROOT)));
+                    "%s cannot be rolled back, so nothing may follow it in a batch or pipeline; it has not run. Send it by itself%s"
+                            .formatted(
+                                    waiting.change().keyword().toUpperCase(Locale.ROOT),
+                                    waiting.change().deletes()
+                                            ? ", with many values in one condition"
+                                            : ", since it is too large for a transaction"));
         }
     }
 
@@ -70,7 +89,12 @@ public final class PendingDelete {
     private void finish(boolean isFollowed) {
         if (waiting != null) {
             Portal portal = waiting.portal();
-            out.commandComplete(session.backend().change(waiting.change(), portal.oids, portal.parameters, isFollowed));
+            out.commandComplete(session.backend()
+                    .change(
+                            waiting.change(),
+                            portal.oids,
+                            portal.parameters,
+                            isFollowed ? Backend.Timing.FOLLOWED : Backend.Timing.AT_SYNC));
             for (; closeCount > 0; closeCount--) {
                 out.send('3');
             }

@@ -2,6 +2,7 @@ package io.tidewater.server.postgres.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Statement;
@@ -144,7 +145,13 @@ public final class SessionExecutor {
         } else {
             portal.done = true;
             if (!delete.defer(portal)) {
-                out.commandComplete(perform(portal));
+                try {
+                    out.commandComplete(perform(portal));
+                } catch (TidewaterException e) {
+                    if (!delete.deferIfTooLarge(portal, e)) {
+                        throw e;
+                    }
+                }
             }
         }
     }
