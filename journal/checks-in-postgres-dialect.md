@@ -58,17 +58,27 @@ The mark that stands for an untyped string has an `e` in it, so it was taken for
 
 ## Underflows, aggregates and stars
 
-These three stayed at first, and were then closed. Their cost was not timed.
+These three stayed at first, and were then closed.
 
 | Difference | Now | Why not otherwise |
 |---|---|---|
 | A result that is too small became 0 | Each product, quotient, power and `exp` adds a test to its formula's `CASE`: the step is 0, and its operands are not. A cast to a float has its own | Unlike infinity, a zero does not show in the result, as in `x * x + 1` |
-| An aggregate that overflows was infinite | It fails unless the least or the greatest value was not finite already. A sum of a formula asks only for the greatest absolute value, since DuckDB computes the formula for each aggregate | Refusing every infinite result needs no second aggregate, but a NaN can come from two overflows or from one stored NaN, and stored ones are common. `min` and `max` of a bare column still roll up in Java, but the statement now finishes in DuckDB |
+| An aggregate that overflows was infinite | It fails unless the least or the greatest value was not finite already. A sum of a formula asks only for the greatest absolute value, since DuckDB computes the formula for each aggregate | Refusing every infinite result needs no second aggregate, but a NaN can come from two overflows or from one stored NaN, and stored ones are common. A bare column's `sum` or `avg` first fails on any such result, and only its second plan asks for them |
 | A view's star over `USING` with a repeated name, and some `NATURAL` joins, took in later columns | The view is refused, unless the star is in an `EXISTS` | No list of names stands for them |
+
+| Over 6 million rows, on four busy cores: the median of seven runs, in ms | With `min` and `max` at once | In the second plan | In DuckDB's dialect, both runs |
+|---|---|---|---|
+| `sum(x)` | **69** | 24 | 12, 12 |
+| `avg(x)` | **66** | 23 | 16, 18 |
+| `sum(x * y)`, which has no such plan | 182 | 205 | 105, 128 |
+| `sum(sqrt(x * x + y * y))`, likewise | 190 | 260 | 105, 122 |
+
+**A wrong guess.** `min` and `max` of floats were taken to roll up in Java. They do not, so "Fail where PostgreSQL's floats underflow or their aggregates overflow" made every such sum read all its rows in DuckDB.
+The price of the second plan is that a stored NaN fails a result that has begun to stream. A materialized view has no second plan, and keeps both states. A rollup for them would end both costs.
 
 **What failed.** The check made `HAVING sum(x) > 0` dearer in DuckDB's eyes than an outer `WHERE ln_of_sum > 1`, so that ran first and failed. The order had been luck. The second plan now runs all conditions over a `HAVING` last.
 
-**What stays.** Whether numbers beyond 1e150 overflow on the way depends on the order of the rows, in PostgreSQL too.
+**What stays.** Whether numbers beyond 1e150 overflow on the way depends on the order of the rows, in PostgreSQL too. Its `avg` also adds up squares, and so fails on some values whose mean is given here.
 Views that exist keep their stars, and columns their capitals.
 
 **Test.** `postgres_domains.sql` against PostgreSQL, `PostgresLeniencyTest`, `PostgresLengthsTest` and `TranslatorTest`.

@@ -55,4 +55,5 @@ PostgreSQL's `jsonb` sorts names, drops repeated ones and compares numbers by va
 
 **Wrong guesses.** DuckDB's parser was taken to know `#>>`, but reads `#` as a column's number, so the port respells it. A dict as a Python parameter was made JSON, which broke `{"base64": ...}`, and was undone.
 
-**What stands in the way.** A query parses each value once for its cast and again for each field, and an operation on a `jsonb` builds a tree. Neither was timed. Giving the scan's column DuckDB's type without a cast would save the first parse.
+**What stands in the way.** Grouping 500,000 values of 150 bytes by one field took 148 ms from TEXT and 185 ms from JSON in DuckDB's dialect, since the cast to JSON parses each once more. In PostgreSQL's dialect it took 1,658 ms from `json`, whose rule parses a value
+several times to find repeated names and keep digits, and 1,471 ms from `jsonb`, which builds a tree. A function that skips to one member without a tree would serve both.

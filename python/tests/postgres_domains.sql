@@ -118,7 +118,9 @@ FAILS INSERT INTO edges (r) SELECT x FROM edges WHERE id = 1
 SELECT {{x * 0|x * 2|0 / x|x - x|x * 1.0|x / 'Infinity'::float8|exp(x)|x ^ 1|0 ^ x|r * 2}} FROM edges WHERE id IN (1, 2) ORDER BY id
 SELECT x * x, x / 3, x ^ 2, radians(x), x::real, s::float8, s::real, exp(-x) FROM edges WHERE id IN (3, 6, 8) ORDER BY id
 FAILS SELECT {{sum(x)|avg(x)|sum(r)|sum(DISTINCT x)|sum(-x)|stddev(x)|var_pop(x)|corr(x, id)|covar_pop(id, x)|regr_slope(x, id)|regr_avgx(id, x)|sum(x + 0 * random())|sum(x) FILTER (WHERE x > 0)|sum(x) OVER ()|avg(x) OVER (ORDER BY id)|sum(x ORDER BY id)}} FROM edges WHERE id IN (4, 5)
-FAILS SELECT {{avg|stddev|variance}}(x) FROM edges WHERE id IN (3, 7)
+FAILS SELECT {{stddev|variance}}(x) FROM edges WHERE id IN (3, 7)
+SELECT id, sum(x), avg(x) + 1 FROM edges GROUP BY id HAVING sum(x) <> 1 ORDER BY sum(x)
+SELECT id, (SELECT avg(x) FROM edges e WHERE e.id = o.id) FROM edges o ORDER BY id
 FAILS SELECT count(*) FROM edges WHERE id IN (4, 5) HAVING sum(x) > 0
 SELECT {{sum(x)|avg(x)|sum(r)|avg(r)|stddev(x)|sum(DISTINCT x)|regr_avgx(id, x)}} FROM edges WHERE id IN (3, {{1|6|8|9}})
 SELECT id, sum(x) FILTER (WHERE id < 5) OVER (ORDER BY id) FROM edges ORDER BY id

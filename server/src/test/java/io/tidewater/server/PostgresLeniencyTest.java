@@ -170,6 +170,18 @@ class PostgresLeniencyTest extends PostgresFixture {
     }
 
     @Test
+    void aSumOfAColumnIsRolledUpAndPassesOnAStoredNaN() throws SQLException {
+        run("CREATE TABLE sums (k INTEGER, x FLOAT8) WITH (key = 'k')");
+        run("INSERT INTO sums VALUES (0, 1), (1, 'NaN')");
+
+        assertThat(run("EXPLAIN SELECT sum(x), avg(x) FROM sums")).anyMatch(line -> line.contains("rolls its rows up"));
+        for (int round = 0; round < 200; round++) {
+            assertThat(run("SELECT sum(x) FROM sums WHERE k = " + round % 2))
+                    .containsExactly(round % 2 == 0 ? "1" : "NaN");
+        }
+    }
+
+    @Test
     void aFloatThatUnderflowsFails() {
         assertThat(stateOf(() -> run("SELECT x FROM (VALUES (1e-200::float8)) v(x) WHERE x * x = 0")))
                 .isEqualTo("22003");

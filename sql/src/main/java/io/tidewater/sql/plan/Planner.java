@@ -13,6 +13,7 @@ import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.spi.sql.Untyped;
 import io.tidewater.sql.plan.TextParameters.Kind;
 import io.tidewater.sql.plan.TextParameters.Reading;
+import io.tidewater.sql.postgres.Translator;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Parser;
@@ -135,8 +136,8 @@ public final class Planner {
         BlockPlanner.Context context = new BlockPlanner.Context(
                 bound.sources(), Set.of(), false, binder, new ArrayList<>(), Map.of(), Set.of());
         if (!isForMemory) {
-            return Optional.of(LateConversions.applyToAll(
-                            JoinedRowsFirst.apply(bound.query(), bound.sources(), arguments)))
+            return Optional.of(LateConversions.applyToAll(JoinedRowsFirst.apply(
+                            Translator.withExactChecks(bound.query()), bound.sources(), arguments)))
                     .filter(careful -> !careful.equals(bound.query()))
                     .map(careful ->
                             new SecondPlan(pushDown(careful, context, bound.columns(), null, List.of()), List.of()));

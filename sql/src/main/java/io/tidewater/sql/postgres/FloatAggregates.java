@@ -1,13 +1,15 @@
 package io.tidewater.sql.postgres;
 
 import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Operator;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 
 /**
  * Makes an aggregate of floats fail where PostgreSQL's overflows. The least and the greatest value tell that from a value which was infinite
- * already. Those of a bare column are still found without DuckDB.
+ * already. They would keep a bare column's sum from being rolled up without DuckDB, so only its second plan asks for them.
  */
 record FloatAggregates(Terms terms) {
     private static final Pattern OF_ONE = Pattern.compile("sum|avg|stddev(_pop|_samp)?|variance|var_(pop|samp)");
@@ -15,9 +17,8 @@ record FloatAggregates(Terms terms) {
 
     private static final String CHECKED = "CASE WHEN CASE WHEN %s THEN pg_error('%s') END IS NULL THEN $1 END";
     private static final String OVERFLOW = "Out of Range Error: an aggregate of floats overflows";
-
-    /** PostgreSQL's average also adds up squares, which overflow in any order of the rows if two values are this far apart. */
-    private static final String MAX_SPREAD = "1.9e154";
+    private static final String NOT_FINITE =
+            "Out of Range Error: a sum of floats overflows, or is not finite in a result that has begun";
 
     /** @param over makes another aggregate over the same rows */
     Term checked(Expr.Call call, Term value, List<Term> operands, BiFunction<String, List<Term>, Term> over) {
@@ -32,30 +33,59 @@ record FloatAggregates(Terms terms) {
                 || !value.sqlType().equals("DOUBLE")) {
             return value;
         }
+        if (terms.hasSecondPlan() && value.expr() instanceof Expr.Call own && isRolledUp(own)) {
+            return terms.fill(CHECKED.formatted("NOT isfinite($1)", NOT_FINITE), value)
+                    .withType(value.sqlType())
+                    .withKind(value::kind);
+        }
         if (operands.stream().anyMatch(operand -> operand.traits().isVolatile())) {
             return terms.failingIf(
                     value,
                     "NOT isfinite($1)",
                     "An aggregate of random floats is not finite; compute them in a subquery");
         }
-        return (arguments.size() == 1 ? ofOne(call.name(), value, arguments, over) : ofTwo(value, arguments, over))
+        return (arguments.size() == 1 ? ofOne(value, arguments, over) : ofTwo(value, arguments, over))
                 .withType(value.sqlType())
                 .withKind(value::kind);
     }
 
-    private Term ofOne(String name, Term value, List<Term> arguments, BiFunction<String, List<Term>, Term> over) {
-        if (name.equals("sum") && !(arguments.getFirst().expr() instanceof Expr.Name)) {
+    private static boolean isRolledUp(Expr.Call call) {
+        return call.name().matches("sum|avg")
+                && call.argument(0) instanceof Expr.Name name
+                && call.equals(Expr.Call.of(call.name(), name));
+    }
+
+    /** The node, or for a test that fails on every result that is not finite, one that fails only on an overflow. */
+    static Expr exact(Expr node) {
+        if (!Exprs.isOperation(node, Operator.CASE)
+                || !node.children().get(1).children().contains(Expr.Literal.of(NOT_FINITE))) {
+            return node;
+        }
+        Expr isNotFinite = node.children().getFirst();
+        return isNotFinite
+                .nodes(Expr.Call.class)
+                .filter(FloatAggregates::isRolledUp)
+                .findFirst()
+                .<Expr>map(total -> Operator.CASE.of(
+                        Operator.AND.of(
+                                isNotFinite,
+                                Expr.Call.of("isfinite", Expr.Call.of("min", total.argument(0))),
+                                Expr.Call.of("isfinite", Expr.Call.of("max", total.argument(0)))),
+                        node.children().get(1),
+                        Expr.Literal.NULL))
+                .orElse(node);
+    }
+
+    private Term ofOne(Term value, List<Term> arguments, BiFunction<String, List<Term>, Term> over) {
+        if (!(arguments.getFirst().expr() instanceof Expr.Name)) {
             // DuckDB computes a formula anew for each aggregate.
             return terms.fill(
                     CHECKED.formatted("NOT isfinite($1) AND isfinite($2)", OVERFLOW),
                     value,
                     over.apply("max", List.of(terms.fill("abs($1)", arguments))));
         }
-        String overflows = name.equals("sum")
-                ? "NOT isfinite($1)"
-                : "(NOT isfinite($1) OR CAST($3 AS DOUBLE) - $2 > %s)".formatted(MAX_SPREAD);
         return terms.fill(
-                CHECKED.formatted(overflows + " AND isfinite($2) AND isfinite($3)", OVERFLOW),
+                CHECKED.formatted("NOT isfinite($1) AND isfinite($2) AND isfinite($3)", OVERFLOW),
                 value,
                 over.apply("min", arguments),
                 over.apply("max", arguments));

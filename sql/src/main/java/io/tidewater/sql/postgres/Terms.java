@@ -54,6 +54,7 @@ final class Terms {
     private boolean lacksType;
     private boolean findsTypes;
     private boolean mayHaveJsonb;
+    private boolean hasSecondPlan;
     private boolean mayUseLambdas = true;
 
     /** The binder gives no columns for a query that is invalid. */
@@ -101,6 +102,15 @@ final class Terms {
     /** Whether the statement will not run, and only shows the types that its {@link Untyped} values meet. */
     boolean findsTypes() {
         return findsTypes;
+    }
+
+    void noteSecondPlan() {
+        hasSecondPlan = true;
+    }
+
+    /** Whether the statement is planned again if it fails on a value. A materialized view's definition is not. */
+    boolean hasSecondPlan() {
+        return statement == null ? hasSecondPlan : statement.hasSecondPlan();
     }
 
     void noteJsonb() {

@@ -113,6 +113,11 @@ public final class Translator {
         return Intervals.mayBeWrong(expr);
     }
 
+    /** A translated query for its second plan, in which a sum of floats fails only if it overflows. */
+    public static Query withExactChecks(Query translated) {
+        return translated.rewriteExpressions(FloatAggregates::exact);
+    }
+
     /** Whether this dialect has a rule for the function, be it one that DuckDB lacks. */
     public static boolean knows(String function) {
         return Overloads.has(function)
@@ -133,6 +138,9 @@ public final class Translator {
                 template -> parse(template, deadline),
                 catalog.isDescribed(),
                 catalog.featureLevel());
+        if (catalog.isShown()) {
+            terms.noteSecondPlan();
+        }
         if (hasJsonb(query, catalog)) {
             terms.noteJsonb();
         }
