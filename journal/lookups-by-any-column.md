@@ -52,6 +52,12 @@ Nothing predicts whether the rows are few. A batch that finds too many declines 
 
 We did not teach Java `%` and `OR`, which two of the workload's five filters use. Any list of operators ends somewhere, and one statement over a few rows is cheap whatever it says.
 
+## What is left of `halyard`'s reads
+
+In a profile of the full burst on three nodes, the threads of reads had 15% of the samples, and nothing was changed for them but the skipping of hot batches.
+The aggregates' hot rows took 2.4%, lookups' files 2.1%, the index of hot keys 1.7%, leaders' answers to mirrors 2.5%, and sending batches 2.7%. Pinning the same new rows for each of these readers is about 2% in all.
+No one part is large. One pass over new rows that feeds them all is the next step, and would save about a third of the 15%, by our estimate.
+
 ## A wrong guess
 
 We expected `gateways` to be held up by its scans of tiny batches. At 0.35 of its rate it held every limit on these four cores. All reads together were 18% of the samples, the log's thread 32%, and the sockets 15%.

@@ -43,6 +43,15 @@ The load's one core left up to a third of the flood's reads unsent, so the nodes
 But with the waiting gone, batches were refusing a third of half the peak. A profile showed the nodes a third idle, and lookups waiting for memory.
 Every task that read a file reserved 10 MiB, and on a node of this size that let one task run at a time. So each lookup of 0.2 ms waited behind every rollup. A lookup of a few pages now reserves what it can need, from a part of its own.
 
+The final build then played the other scenes once, while the machine's load average was about 150.
+
+| Scene | Outcome |
+|---|---|
+| `flood` for its whole 120 s | Every limit held, with 104% of the peak answered. Answered reads had a p99 of 1.4 to 5.2 s, so they were not prompt |
+| `lopsided` | Both limits held, but the load's connections ran out before the node refused anything |
+| `restart`, at 1,535 reads a second | **Missed**: 3,866 reads were not answered, of which 3,074 found no free connection and 9 were late. The build before missed 4,039. These nodes are too small for a warm-up |
+| Peak of mirrored lookups, by `bench-reads native`, once warm | 39,200 and 41,500 a second, against 36,200 twice before. That was one cluster of each build, so it shows no cost and no gain |
+
 ## What a log node spends on others' scans
 
 On 60 saturated log nodes of two cores, batched scans of recent rows kept six threads of each busy, and writes got what was left. Each table had four threads for them.
