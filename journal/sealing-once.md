@@ -52,6 +52,45 @@ Now that weight applies only when the waiting records are too many, and bulk sea
 **Some of that is put off, not saved.** Before, a merge split the backfill by day within the run. Now its small files wait for the sort of their day, which the merged files need as well.
 `wide` at a fifth of its rate merged 1.64 of its 2 million rows before, and none after.
 
+## Taking turns
+
+At a fifth of the burst on four cores, acknowledgments' p99 was 25 to 80 ms in most steps, and 160 to 560 ms in every third. The nodes had begun together, so all sealed both tables within the same three seconds of every fifteen.
+In the full burst that is 900 MB of files, and as much again for the store, at once. Now a backlog of 16 MiB or more is sealed at a moment that follows from the table's ID and the node's rank. Smaller ones keep together, and so share commits. The gain has not been timed.
+
+## A full burst on a starved machine
+
+This ran for 190 s on a 24-core virtual machine whose host took 1 to 7 cores, before clients packed and before nodes took turns. No answer was wrong, but **it missed four limits**, and did 411,000 rows for each CPU-second.
+It spent 115 s catching up from a warm-up at a tenth of the rate. A bare probe's syncs took 260 to 670 ms in eight steps of that time, and once 190 ms afterward. Write-to-answer p99 was still 73 to 690 ms in most later steps, and 5 to 7 s in three.
+
+Of 795 million rows, 77 million were merged. The disk took about 350 MB/s where it had taken 900, but the logs' files were 6.6 GB, as large as before, since they now hold 22 s.
+The store was read for 17 GB. The disk's rate leaves no room for that during the run, so it was probably the audit, with caches smaller than the files. That was not proved.
+
+| Share of the nodes' samples in the third minute | % |
+|---|---|
+| Sockets, of which 8.7 is the `send` of acknowledgments and 2.4 packing | 20.8 |
+| The log and its syncs | 19.5 |
+| Queries and mirrors | 15.1 |
+| Seals; merges | 10.5; 2.2 |
+| The store's client and commits | 8.9 |
+| Views and the index | 8.9 |
+| Compiler; collector | 6.4; 2.9 |
+
+Within the log, no step is over 3%: sequencing takes 3.0, committing and releasing 3.4, following 1.9, and trimming 1.2. Most of each is waits for a partition's objects, among 2,272 partitions.
+So what separates it from a bare data path is a cost for each batch, and only fewer batches or fewer partitions' worth of state would remove much of it.
+
+## Against the last release
+
+On a quiet machine with one real disk, `b9299c39` and `0fe5d212` ran the burst alternately, for 120 s and three times each. That compares all changes between them, so the steps' own gains at full size are not known.
+
+| | `b9299c39` | `0fe5d212` |
+|---|---|---|
+| Thousand rows for each CPU-second | 435; 433; 464 | 584; 615; 608 |
+| GB written to the disk | 111 | 46 |
+| Million rows merged | 250 | 47 to 75 |
+| Runs that held every limit | None | Two |
+
+Write-to-answer p99 was 78, 573 and 63 ms. The miss was 10 s in which a bare probe's syncs took 90 to 318 ms. The disk still takes 88 bytes a row: about 53 for the logs, 21 for the store, and the rest for the caches' copies.
+
 ## What is left
 
 - Sensors take 26 bytes a row in Parquet and 20 in the log. Floats with over 16,384 distinct values are stored plain, and differences of unordered numbers take a bit more than distances do.
