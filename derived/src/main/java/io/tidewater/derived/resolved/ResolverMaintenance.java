@@ -47,10 +47,8 @@ final class ResolverMaintenance implements AutoCloseable {
     private static final long VERIFY_MILLIS = 600_000;
     /** Fresh cuts lie in the last few steps, and a read goes through the contested rows of each piece that its cut divides. */
     private static final int UNMERGED_STEPS = 8;
-    /** Their keys fit one filter. Each slice costs a pass over the keys of its times, and a hundred passes as much as sorting those. */
+    /** Their keys fit one filter. */
     private static final long SLICE_ROWS = 2_000_000;
-
-    private static final int MAX_SLICES = 100;
 
     private final long tableId;
     private final Resolver.Shared shared;
@@ -71,6 +69,9 @@ final class ResolverMaintenance implements AutoCloseable {
     private final Map<String, Deadline> doubtedLists = new ConcurrentHashMap<>();
 
     private final AtomicBoolean isManifestStale = new AtomicBoolean();
+
+    /** Owned by the lookups of older times. */
+    private final LookupPace pace = new LookupPace();
 
     /** Owned by the sweep. By key, when a list may be checked again. */
     private final Map<String, Deadline> verifiedLists = new HashMap<>();
@@ -127,11 +128,11 @@ final class ResolverMaintenance implements AutoCloseable {
     /** Most reads want recent times, so those never wait for the others. */
     private long lookUpRecent() throws IOException {
         TimeRange recent = Resolver.recentTimes(table());
-        if (settle(run -> unresolvedIn(run, recent), recent)) {
+        if (settle(run -> unresolvedIn(run, recent, SLICE_ROWS), recent)) {
             lookingUp.wake();
             return 0;
         }
-        return unresolvedIn(chain.pieces(), recent).isEmpty() ? Task.SLEEP : RETRY_MILLIS;
+        return unresolvedIn(chain.pieces(), recent, SLICE_ROWS).isEmpty() ? Task.SLEEP : RETRY_MILLIS;
     }
 
     /** Returns whether there was anything to do. */
@@ -147,14 +148,29 @@ final class ResolverMaintenance implements AutoCloseable {
     private long lookUp() throws IOException {
         TableDefinition table = table();
         TimeRange recent = Resolver.recentTimes(table);
+        // A list takes two bytes for a row at most, and mostly far less.
+        long maxRows = Math.max(SLICE_ROWS, shared.maxListBytes());
+        long startMillis = Deadline.nowMillis();
+        if (pace.waits(
+                chain.pieces().stream()
+                        .map(ResolvedPiece::summary)
+                        .filter(piece -> !piece.unresolved().isEmpty())
+                        .mapToLong(ResolvedPiece.Summary::weight)
+                        .sum(),
+                maxRows,
+                startMillis)) {
+            return RETRY_MILLIS;
+        }
         if (settle(
                 run -> unresolvedIn(
                         run.stream()
                                 .takeWhile(
                                         piece -> !piece.summary().unresolved().overlaps(recent))
                                 .toList(),
-                        TimeRange.ALL),
+                        TimeRange.ALL,
+                        maxRows),
                 TimeRange.ALL)) {
+            pace.lookedUp(startMillis, Deadline.nowMillis());
             return 0;
         }
         failedViews.values().removeIf(Deadline::hasPassed);
@@ -175,14 +191,14 @@ final class ResolverMaintenance implements AutoCloseable {
         return failedViews.isEmpty() ? Task.SLEEP : FAILED_VIEW_MILLIS;
     }
 
-    private static List<ResolvedPiece> unresolvedIn(List<ResolvedPiece> run, TimeRange times) {
+    private static List<ResolvedPiece> unresolvedIn(List<ResolvedPiece> run, TimeRange times, long maxRows) {
         Predicate<ResolvedPiece> isResolved =
                 piece -> !piece.summary().unresolved().overlaps(times);
         List<ResolvedPiece> chosen = new ArrayList<>();
         long weight = 0;
         for (ResolvedPiece piece : run.stream().dropWhile(isResolved).toList()) {
             weight += piece.summary().weight();
-            if (weight > SLICE_ROWS && !chosen.isEmpty()) {
+            if (weight > maxRows && !chosen.isEmpty()) {
                 break;
             }
             chosen.add(piece);
@@ -325,9 +341,7 @@ final class ResolverMaintenance implements AutoCloseable {
                 run.getLast().to(),
                 ResolvedPiece.span(run, piece -> piece.summary().unresolved()).intersect(settled));
         if (!gap.times().isEmpty()) {
-            gap.slices(table, SLICE_ROWS, MAX_SLICES)
-                    .forEach(slice ->
-                            slice.find(table, floors, List.of(), yielding, parts.resolveTools(), found, deadline));
+            gap.findInSlices(table, floors, SLICE_ROWS, yielding, parts.resolveTools(), found, deadline);
         }
         PositionSet.Builder all = new PositionSet.Builder();
         try (OpenLists lists = new OpenLists(parts.cache(), deadline.atMostMillis(REQUEST_MILLIS))) {

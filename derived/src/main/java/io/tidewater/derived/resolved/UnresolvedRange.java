@@ -24,6 +24,11 @@ import java.util.stream.Stream;
  * boundaries. A read must look them up itself.
  */
 record UnresolvedRange(ResolvedBoundary from, ResolvedBoundary to, TimeRange times) {
+    /** Each slice by position costs a pass over the keys of its times, and a hundred passes as much as sorting those. */
+    private static final int MAX_SLICES = 100;
+    /** A sample can be this far off. */
+    private static final double SAMPLED_FILL = 0.8;
+
     /** Dead rows that have been found. One thread uses it. */
     static final class Found {
         final PositionSet.Builder rows = new PositionSet.Builder();
@@ -63,8 +68,43 @@ record UnresolvedRange(ResolvedBoundary from, ResolvedBoundary to, TimeRange tim
         }
     }
 
+    /** Like {@link #find}, in lookups of about so many new rows each. */
+    void findInSlices(
+            TableDefinition table,
+            Floors floors,
+            long rowsEach,
+            Scans stored,
+            ResolveTools tools,
+            Found found,
+            Deadline deadline) {
+        long rows = to.rowsSince(from);
+        KeySlices spread = new KeySlices(table, (long) (rowsEach * SAMPLED_FILL));
+        List<KeySlices.Slice> parts = List.of(new KeySlices.Slice(List.of(), rows));
+        if (table.primaryKey() != null && rows > rowsEach && !spread.columns().isEmpty()) {
+            ScanRequest request = new ScanRequest(
+                    to.cut().withFloors(floors),
+                    to.since(from),
+                    spread.columns(),
+                    times.filters(table, List.of()),
+                    null);
+            try (BatchStream added = stored.scan(request, deadline)) {
+                for (ColumnBatch batch = added.next(); batch != null; batch = added.next()) {
+                    spread.add(batch);
+                }
+            }
+            parts = spread.slices();
+        }
+        for (KeySlices.Slice part : parts) {
+            long count = Math.max(1, Math.ceilDiv(part.rows(), rowsEach));
+            for (UnresolvedRange slice :
+                    count == 1 ? List.of(this) : slices(table, Math.ceilDiv(rows, count), MAX_SLICES)) {
+                slice.find(table, floors, part.filters(), stored, tools, found, deadline);
+            }
+        }
+    }
+
     /** Shorter gaps that follow one another, each with about so many new rows. It stays whole if they would be too many. */
-    List<UnresolvedRange> slices(TableDefinition table, long rowsEach, int maxCount) {
+    private List<UnresolvedRange> slices(TableDefinition table, long rowsEach, int maxCount) {
         if (table.primaryKey() == null || to.rowsSince(from) > rowsEach * maxCount) {
             return List.of(this);
         }

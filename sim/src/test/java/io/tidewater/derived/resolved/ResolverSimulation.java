@@ -152,8 +152,7 @@ final class ResolverSimulation {
                             .intersect(settled));
             UnresolvedRange.Found found = new UnresolvedRange.Found();
             if (!gap.times().isEmpty()) {
-                gap.slices(definition, 3, 4)
-                        .forEach(slice -> slice.find(definition, table.floors, List.of(), table, null, found, NEVER));
+                gap.findInSlices(definition, table.floors, 3, table, null, found, NEVER);
             }
             run.forEach(piece -> found.rows.addAll(open(piece.summary().dead())));
             chain.replace(
