@@ -2,6 +2,7 @@ package io.tidewater.lake.upkeep;
 
 import static io.tidewater.lake.upkeep.SortModel.FILE_ROWS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
@@ -10,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** One merge takes 16 files. {@code -Dsort.scale=10} makes the days ten times as large, and prints the figures. */
+/** One merge takes 16 files. {@code -Dsort.scale=10} makes the days ten times as large, and prints their figures in place of judging them. */
 class SortPolicyTest {
     private static final int SCALE = Integer.getInteger("sort.scale", 1);
 
@@ -32,6 +33,7 @@ class SortPolicyTest {
         model.add(50, 0, files * SCALE, FILE_ROWS, keys(shape));
         model.settle();
         report(shape + ", " + files * SCALE + " files");
+        assumeTrue(SCALE == 1);
         assertThat(model.filesPerKey()).isLessThanOrEqualTo(filesPerKey);
         assertThat(model.rewrites()).isLessThan(rewrites);
         assertThat(model.files()).hasSizeLessThan(2 * files * SCALE);
@@ -105,6 +107,7 @@ class SortPolicyTest {
             assertThat(model.filesPerKey()).isLessThanOrEqualTo(2L * SCALE * (hour + 1) + 1);
         }
         report("by the hour");
+        assumeTrue(SCALE == 1);
         assertThat(model.filesPerKey()).isEqualTo(1);
         assertThat(model.rewrites()).isLessThan(2.5);
     }
