@@ -27,8 +27,10 @@ final class LookupPace {
         return waitingRows < maxRows && nowMillis < restsUntilMillis && nowMillis < grewMillis + QUIET_MILLIS;
     }
 
-    void lookedUp(long startMillis, long endMillis) {
-        restsUntilMillis = endMillis + Math.min(MAX_REST_MILLIS, REST_FACTOR * (endMillis - startMillis));
+    /** Few dead rows are no burst, however many other rows a table gets meanwhile. */
+    void lookedUp(long deadRows, long startMillis, long endMillis) {
+        long restMillis = deadRows < BURST_ROWS ? 0 : REST_FACTOR * (endMillis - startMillis);
+        restsUntilMillis = endMillis + Math.min(MAX_REST_MILLIS, restMillis);
         seenRows = 0;
     }
 }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -128,20 +129,20 @@ final class ResolverMaintenance implements AutoCloseable {
     /** Most reads want recent times, so those never wait for the others. */
     private long lookUpRecent() throws IOException {
         TimeRange recent = Resolver.recentTimes(table());
-        if (settle(run -> unresolvedIn(run, recent, SLICE_ROWS), recent)) {
+        if (settle(run -> unresolvedIn(run, recent, SLICE_ROWS), recent).isPresent()) {
             lookingUp.wake();
             return 0;
         }
         return unresolvedIn(chain.pieces(), recent, SLICE_ROWS).isEmpty() ? Task.SLEEP : RETRY_MILLIS;
     }
 
-    /** Returns whether there was anything to do. */
-    private boolean settle(UnaryOperator<List<ResolvedPiece>> choose, TimeRange times) throws IOException {
+    /** Returns how many dead rows it has found, unless there was nothing to do. */
+    private OptionalLong settle(UnaryOperator<List<ResolvedPiece>> choose, TimeRange times) throws IOException {
         try (ResolvedChain.Held claim = chain.claim(choose)) {
-            if (!claim.pieces.isEmpty()) {
-                rewrite(claim, times, claim.pieces.getFirst().isSaved(), false);
-            }
-            return !claim.pieces.isEmpty();
+            return claim.pieces.isEmpty()
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(
+                            rewrite(claim, times, claim.pieces.getFirst().isSaved(), false));
         }
     }
 
@@ -161,7 +162,7 @@ final class ResolverMaintenance implements AutoCloseable {
                 startMillis)) {
             return RETRY_MILLIS;
         }
-        if (settle(
+        OptionalLong found = settle(
                 run -> unresolvedIn(
                         run.stream()
                                 .takeWhile(
@@ -169,8 +170,9 @@ final class ResolverMaintenance implements AutoCloseable {
                                 .toList(),
                         TimeRange.ALL,
                         maxRows),
-                TimeRange.ALL)) {
-            pace.lookedUp(startMillis, Deadline.nowMillis());
+                TimeRange.ALL);
+        if (found.isPresent()) {
+            pace.lookedUp(found.getAsLong(), startMillis, Deadline.nowMillis());
             return 0;
         }
         failedViews.values().removeIf(Deadline::hasPassed);
@@ -322,8 +324,9 @@ final class ResolverMaintenance implements AutoCloseable {
      *
      * @param settled the times for which it first looks up all that they have left unresolved
      * @param addsViews whether to make the partials that they lack, which reads their rows
+     * @return how many dead rows it has added
      */
-    private void rewrite(ResolvedChain.Held claim, TimeRange settled, boolean isForStore, boolean addsViews)
+    private long rewrite(ResolvedChain.Held claim, TimeRange settled, boolean isForStore, boolean addsViews)
             throws IOException {
         TableDefinition table = table();
         List<ResolvedPiece> run = claim.pieces;
@@ -396,6 +399,7 @@ final class ResolverMaintenance implements AutoCloseable {
             ResolvedPiece next = isForStore ? store.upload(merged) : merged;
             next.unsavedPartials().forEach(Piece::retain);
             replace(claim, next);
+            return added.count();
         } finally {
             merged.unsavedPartials().forEach(Piece::close);
         }

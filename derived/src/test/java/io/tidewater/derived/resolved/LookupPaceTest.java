@@ -12,7 +12,7 @@ class LookupPaceTest {
     @Test
     void aBurstGathersUntilItPauses() {
         assertThat(pace.waits(100_000, MAX_ROWS, 0)).isFalse();
-        pace.lookedUp(0, 1_000);
+        pace.lookedUp(100_000, 0, 1_000);
         assertThat(pace.waits(200_000, MAX_ROWS, 1_000)).isTrue();
         assertThat(pace.waits(900_000, MAX_ROWS, 5_000)).isTrue();
         assertThat(pace.waits(900_000, MAX_ROWS, 6_000)).isFalse();
@@ -20,16 +20,18 @@ class LookupPaceTest {
 
     @Test
     void aBurstThatGoesOnIsLookedUpInHalfAMinuteOrOnceItIsLarge() {
-        pace.lookedUp(0, 60_000);
+        pace.lookedUp(100_000, 0, 60_000);
         assertThat(pace.waits(MAX_ROWS / 4, MAX_ROWS, 89_000)).isTrue();
         assertThat(pace.waits(MAX_ROWS / 2, MAX_ROWS, 90_000)).isFalse();
-        pace.lookedUp(90_000, 100_000);
+        pace.lookedUp(100_000, 90_000, 100_000);
         assertThat(pace.waits(MAX_ROWS, MAX_ROWS, 100_000)).isFalse();
     }
 
     @Test
     void aFewLateRowsDoNotWait() {
-        pace.lookedUp(0, 1_000);
+        pace.lookedUp(100_000, 0, 1_000);
         assertThat(pace.waits(4_000, MAX_ROWS, 1_000)).isFalse();
+        pace.lookedUp(4_000, 1_000, 2_000);
+        assertThat(pace.waits(1_000_000, MAX_ROWS, 2_000)).isFalse();
     }
 }
