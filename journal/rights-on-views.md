@@ -21,4 +21,5 @@ and for a plain SELECT whose conditions only compare columns with constants. Tha
 **What stays.** A key can time its reads. Sealed reads take the general path, since the plan cache and the mirrors check the right on the table. A dashboard cannot follow a sealed view; signed tokens would allow that.
 None of the options was timed.
 
-**Test.** `test_secure.py`, over HTTP and in a PostgreSQL transaction.
+**Test.** `test_secure.py`, over HTTP and in a PostgreSQL transaction. It passes without the limit too, and nine more small cases gave no failure either: DuckDB's order of conditions or the second plan saves each.
+So no test shows that the limit is needed. It stays because a result that has begun has no second plan, and a conversion is known to fail there on rows that a join leaves out.

@@ -264,7 +264,7 @@ def dashboard(secure, table):
         f"CREATE TABLE secret_{table} (id BIGINT, name TEXT, secret_note TEXT)",
         f"INSERT INTO secret_{table} VALUES (1, '1', 'secret'), (1, '1', 'secret'), (2, 'secret', 'secret')",
         f"CREATE VIEW secret_{table}_inner AS FROM secret_{table}",
-        f"CREATE VIEW {table}_plain AS SELECT DISTINCT name FROM secret_{table}_inner WHERE id % 2 = 1",
+        f"CREATE VIEW {table}_plain AS SELECT DISTINCT name FROM secret_{table}_inner WHERE md5(id::TEXT) <> md5('2')",
         f"CREATE MATERIALIZED VIEW {table}_large AS SELECT name FROM secret_{table} GROUP BY 1 HAVING count(*) > 1",
         f"CREATE MATERIALIZED VIEW {table}_some AS SELECT name FROM secret_{table} WHERE id % 2 = 1 GROUP BY 1",
         f"CREATE VIEW {table}_failing AS SELECT secret_note::INT AS n FROM secret_{table}",
@@ -273,6 +273,7 @@ def dashboard(secure, table):
     return secure.new_key("dashboard", "--read", ",".join(f"{table}_{view}" for view in (*SEALED, "failing")))
 
 
+OVERFLOW_ON_A_LONG_NAME = ("length(name)::INT * 1000000000 > 0", "length(name) * 4000000000000000000 > 0")
 SEALED = ("plain", "large", "some")
 
 
@@ -281,7 +282,7 @@ def test_a_right_on_a_view_gives_its_rows_and_nothing_else(secure, table, dashbo
         cut = admin.query(f"FROM secret_{table}").cut
     with secure.client(dashboard) as client:
         for view in (f"{table}_{name}" for name in SEALED):
-            for where in "true", "name = '1'", "name = 1", "name::INT = 1", "name = '1' OR error(name) IS NULL":
+            for where in "true", "name = '1'", "name = 1", "name::INT = 1", *OVERFLOW_ON_A_LONG_NAME:
                 for sql in f"FROM {view} WHERE {where}", f"FROM {view} GROUP BY ALL HAVING {where} ORDER BY 1":
                     assert client.query(f"SELECT name {sql}").to_dicts() == [{"name": "1"}], sql
             assert client.query(f"FROM {view}").cut == client.query("SELECT 1").cut
