@@ -11,12 +11,16 @@
 
 A table of 32 days, of which a quarter of the keys are corrected. Single runs on four busy cores, with both changes together; each was not measured alone. Every count of rows was right.
 
-| Rows read for each | 8M keys, before | After | 32M keys, before | After |
+| Rows read for each | Correction, 8M keys | 32M keys | Row of the first load, 8M keys | 32M keys |
 |---|---|---|---|---|
-| Correction | 10.9 | 6.4 | 31.7 | 15.9 |
-| Row of the first load, in order of time | 4.6 | 2.7 | 13.1 | 8.6 |
+| Release 0.5.0 | 10.9 | 31.7 | 4.6 | 13.1 |
+| Resting after every lookup | 6.4 | 15.9 | 2.7 | 8.6 |
+| **Resting only after one that found 32,768 dead rows** | 13.1 | 21.6 | 1.1 | 4.8 |
 
-**The aim of under 12 is missed at 32M keys**, and the figure still grows with the table. One pass alone reads five rows for each correction. We did not find out how the rest divides. The likely causes:
+The first rule counts live rows as a burst too, so on a busy table it would delay `resolved` for every few late rows. That was reasoned, and is why we kept the second.
+How many rounds a burst gets depends on timing, so single runs differ widely, and at 8M keys the change shows no gain.
+
+**The aim of under 12 is missed**, and the figure still grows with the table. One pass alone reads five rows for each correction. We did not find out how the rest divides. The likely causes:
 
 - The first lookup of a burst starts at once, and makes a whole pass for few rows.
 - Once new rows have been merged with old ones, the sample and each slice's search for its new keys read the old rows too.

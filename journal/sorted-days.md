@@ -31,7 +31,7 @@ Three nodes and the stand-in store on four busy cores, so trust the counts. One 
 | From the last write until all was sorted | | 10 s | | 26 s |
 
 The pause was 6 s there, and is 30 s by default. With the default target, a day of 64M rows became two files of 383 MB, and a meter's day took 7 GETs and 1.25 MB.
-At 13M rows, it took 6 GETs with text keys, 4 with UUIDs, and 7 beside one key that had 70% of the rows.
+At 13M rows, it took 6 GETs with text keys, 4 with UUIDs, 5 with skewed keys, and 7 beside one key that had 70% of the rows.
 
 With `cluster_by = 'feeder_id, meter_id'`, and feeders of 3.9 MB a day:
 
@@ -45,7 +45,7 @@ With `cluster_by = 'feeder_id, meter_id'`, and feeders of 3.9 MB a day:
 A day costs about 0.8 MB beyond the feeder's own rows, since the cache fetches 128 KiB of each column at least. So three times is met only from about 0.4 MB a day.
 
 **A year.** One meter's 365 days, with 50 ms added to each request, took 6.6 s and 1,470 GETs at first. A lookup's task was hedged after 500 ms whatever its size, so every byte was fetched twice.
-With more patience for many files it took 744 GETs, and with warm code 2.2 s. **That misses the aim of 2 s**, on four cores that three nodes and the store shared, and which had to move 312 MB.
+With more patience for many files it took 744 GETs, and with warm code 2.2 s. A second run, beside other work, took 3.3 s and 1,169 GETs. **Both miss the aim of 2 s**, on four cores that three nodes and the store shared, and which had to move 312 MB.
 
 **The ERASE still scanned everything** after days were sorted. Its [last check](bugs/nothing-checked-an-erases-rewrite.md) distrusts all filters. It now keeps those that name keys, by which the statement found the rows in the first place.
 That gives up one safeguard: a filter on the key that was damaged between the statement and the rewrite would no longer be noticed.
