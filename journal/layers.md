@@ -63,9 +63,13 @@ Three nodes shared four cores of a machine with a load of over 100, so only the 
 |---|---|---|---|---|---|
 | A view by hour and feeder | 3M, 30M | 0, 1.00 | Under 0.01, 0.01 MB | 2, 22 MB | 2%, 1% |
 | A view by meter, without time | 3M, 30M | 0, 1.00 | Under 0.01 MB | 5, 13 MB | 2%, 1% |
+| A view of a table without time | 3M, 30M | 0, 1.00 | Under 0.01 MB | 0.1 MB | 2%, under 1% |
+| A view by hour, on a keyed table | 2M, 20M | 0, 1.00 | Under 0.01 MB | 1, 14 MB | 6 and 24 times |
 | An index | 1M, 10M | 1.00, 1.00 | None | 34, 34 MB, of 137 and 911 | 2%, under 1% |
 
-One feeder's hour of a view by the minute, with cold caches, fetched 0.5 MB on 3 leaders and on 12.
+One feeder's hour of a view by the minute, with cold caches, fetched 0.5 MB on 3 leaders and on 12. Making that view read each row once on both, and so did one over 16M and 160M rows.
+The index's figures are from jobs of 200,000 rows, whose pieces were then all merged, and so written twice. Jobs now take a million.
+The keyed table's scans did not make the view, which was patched. They are presumably those of its lists of dead rows, which still start from nothing after an ERASE. That is now the largest cost of an ERASE there.
 
 ## At 2 PB
 
