@@ -96,6 +96,16 @@ The model test found one place that was missed: a scan of given ranges first ask
 An INSERT with a producer is always an edit. Otherwise its retry could be a batch once and an edit the next time, and the two would need one checksum.
 An INSERT that outgrows its batch keeps its running SELECT, so nothing is computed twice. It then holds a place among the running queries while it waits for its turn, which the edit before it may need, and so it waits only 5 s.
 
+On the same busy machine, a table of 24M readings took 15 s to store, on cold nodes. A bill of its 3M meters then ran three times, in turn with its SELECT, whose rows were only summed. The stored rows had the SELECT's count and sum of hashes.
+
+| | Seconds | CPU seconds |
+|---|---|---|
+| The SELECT | 2.4, 1.3 and 1.5 | 8.3, 4.0 and 4.3 |
+| CREATE TABLE AS | 3.4, 2.8 and 2.8 | 9.5, 7.1 and 7.3 |
+
+**That is twice the SELECT, where the aim is 1.2 times.** Storing adds about 1.4 s, which is not broken down: two changes of definitions, and one thread that sorts and writes 3M rows.
+This SELECT is far cheaper than [the real bill's](create-table-as.md#measurements), which was not run again.
+
 What is not built:
 
 | Gap | What it takes |

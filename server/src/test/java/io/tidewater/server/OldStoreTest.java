@@ -129,6 +129,10 @@ class OldStoreTest {
                                     .get("token")
                                     .asText())
                     .ok();
+            // The lost DELETE's number is given out again, and its token must stay lost.
+            cluster.sql(0, "DELETE FROM t WHERE id = 2");
+            cluster.post(0, "/v1/sql", Map.of("sql", "FROM t", "after", List.of(deleted)))
+                    .error(410, "POSITION_LOST");
             assertThat(cluster.sql(0, "SELECT id FROM t").get("rows")).hasToString("[[3]]");
         }
     }
