@@ -58,15 +58,21 @@ class ScanMemoryTest extends ScanFixture {
     void aLookupOfAFewPagesNeedsLessMemoryThanAScan() {
         write(20, 3_000);
         table.seal("n1");
-        MemoryPool pool = nodes.get(1).network.context().memory();
         ColumnFilter key = new ColumnFilter(KEY.fieldId(), 7L, 7L, List.of());
         ScanRequest lookup = new ScanRequest(table.cut(), null, COLUMNS.subList(0, 4), List.of(key), null);
-        try (MemoryPool.Reservation _ = pool.forRequest(2 * pool.stepBytes() - TaskMemory.LOOKUP_BYTES)) {
+        // On every node, since a hedge would take the task elsewhere.
+        List<MemoryPool.Reservation> taken = nodes.stream()
+                .map(node -> node.network.context().memory())
+                .map(pool -> pool.forRequest(2 * pool.stepBytes() - TaskMemory.LOOKUP_BYTES))
+                .toList();
+        try {
             assertThat(nodes.getFirst()
                             .scans
                             .scan(lookup, Deadline.afterMillis(20_000))
                             .drain())
                     .isNotEmpty();
+        } finally {
+            taken.forEach(MemoryPool.Reservation::close);
         }
     }
 
