@@ -113,6 +113,7 @@ What is not built:
 | Writing on many nodes | Files hold positions, and a part's count of rows is not known beforehand. Parts could draw ranges from the coordinator, one buffer at a time |
 | Tables with a primary key | The commit must be refused during an ERASE's hold and while a floor is due, and a pending edit must be finished before either. Without a version column, a row must rank just after its basis |
 | Over 2^32 added rows | A position whose low half is 0 is taken for a start record, by tokens and by the count of expired rows |
+| A leap of their positions at a restore | Without it, rows that a backup lacks give their positions to later ones, though their tokens are lost. The leap would go to a new epoch, so it needs the row above |
 | Mirrors and batched reads | They could go on for the times that no added row has, as they do for deleted ones |
 | CREATE TABLE AS with a producer | A status call must also fence the naming of the table |
 
