@@ -65,3 +65,7 @@ The nodes took **50 cores**. The target is 30, and a bare skeleton of the data p
 | Scans of recent rows | 1.7 | 38M rows a second |
 
 So the order of work is: keep a leader's answers prompt while it is full; replace robbed machines by spares; make fewer and larger rounds of the log; and let idle nodes be idle.
+
+## Pushing to 12M rows a second
+
+The next question needs 60 leaders on whole machines, and room for the ring and the readers to grow, so 192 nodes: with packed batches, placement by weight and [prompt leaders](prompt-leaders.md), what breaks first at three times the burst, from three times the producers?
