@@ -69,3 +69,5 @@ So the order of work is: keep a leader's answers prompt while it is full; replac
 ## Pushing to 12M rows a second
 
 The next question needs 60 leaders on whole machines, and room for the ring and the readers to grow, so 192 nodes: with packed batches, placement by weight and [prompt leaders](prompt-leaders.md), what breaks first at three times the burst, from three times the producers?
+
+After those changes, 300 machines are asked for the first table again, and whether a warm cluster whose ring can grow takes 12M.
