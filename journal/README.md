@@ -33,6 +33,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [writes-after-a-swap](writes-after-a-swap.md) | A write carries the name that its writer used; equal versions keep their order |
 | [batch-seams](batch-seams.md) | A batch's identity is apart from its stored bytes, and only `core.batch` knows their layout |
 | [other-shapes](other-shapes.md) | Four workloads that differ from `halyard`, and how far they are from their limits |
+| [packed-batches](packed-batches.md) | The packed encoding of batches, who packs, and rounds by the cluster's rate |
 
 ## Overload and outages
 
@@ -48,6 +49,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [one-runner](one-runner.md) | One runner for background work, which reports what keeps failing |
 | [cold-nodes](cold-nodes.md) | Warming up before duties, hot files, and the ahead-of-time cache |
 | [slow-nodes](slow-nodes.md) | A node that its peers find slow loses its duties |
+| [one-rule-for-reads](one-rule-for-reads.md) | One queue that refuses reads on every path |
 
 ## The controller and failover
 
@@ -67,6 +69,9 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [cold-start](cold-start.md) | After most voters restart, the controller waits for the store and every listed node, or for an operator |
 | [tokens-without-a-history](tokens-without-a-history.md) | A client's token must name its history, and saved ones are adopted |
 | [still-running-at-level-5](still-running-at-level-5.md) | Why the branches for feature level 5 are still there |
+| [half-failed-nodes](half-failed-nodes.md) | Small trials of each kind of work, and spares that take weak nodes' places |
+| [placing-by-weight](placing-by-weight.md) | Moving weight from full nodes, returning nodes, and spread producers |
+| [producer-rates](producer-rates.md) | Where producers' rows are counted |
 
 ## The lake and the object store
 
@@ -93,6 +98,9 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [edits](edits.md) | A simulated protocol for atomic changes of any size, and how reads learn of one |
 | [incremental-readers](incremental-readers.md) | Why each Iceberg snapshot has a parent that cannot be read |
 | [clocks-and-outside-readers](clocks-and-outside-readers.md) | Leases and the tag `stable` go by a majority's clocks |
+| [sealing-once](sealing-once.md) | A file for each day, final files, and the writer for packed batches |
+| [sorted-days](sorted-days.md) | Sorting past days by key, its gains and costs, and the figures at 2 PB |
+| [corrections-by-key-range](corrections-by-key-range.md) | Looking up late corrections by day and range of keys |
 
 ## Reads
 
@@ -116,6 +124,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [decode-once](decode-once.md) | Why shared chunks of hot rows were not built, and what was cut instead |
 | [reads-on-saturated-cores](reads-on-saturated-cores.md) | Why the checker stalls on full cores, slower lookups there, and a warm-up that did not end |
 | [since-across-removed-rows](since-across-removed-rows.md) | `since` fails when retention or an ERASE has taken its rows, found by counting |
+| [lookups-by-any-column](lookups-by-any-column.md) | Indexes and sorted copies for other columns than the key |
 
 ## SQL
 
@@ -155,6 +164,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [changing-the-words](changing-the-words.md) | Changing what a word is, and stemming |
 | [uncomputed-ranges](uncomputed-ranges.md) | A piece names the rows on which its view failed, and reads compute them |
 | [views-made-again-at-level-7](views-made-again-at-level-7.md) | The raise to level 7 rebuilds the views that may be wrong, in the same edit |
+| [layers](layers.md) | Making views and indexes from files by day, folding them, and patching them for an ERASE |
 
 ## Large clusters
 
@@ -170,6 +180,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [spare-nodes](spare-nodes.md) | What a node with no role cost, and how it became idle |
 | [priority-inversion](priority-inversion.md) | Why real-time threads freeze small machines, a wrong guess, and what is left to try |
 | [hub-budgets](hub-budgets.md) | Why hedges fed themselves, and the budgets that stop most of that |
+| [prompt-leaders](prompt-leaders.md) | Thread priorities on a full leader, and when a hub asks followers |
 
 ## Interfaces and security
 
@@ -186,6 +197,8 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [load-speed](load-speed.md) | Typed Parquet, one pass, and why DuckDB does not read CSV |
 | [load-looks-rows-up](load-looks-rows-up.md) | `load` and Python neither report missing rows nor repeat earlier ones |
 | [exact-json-converter](exact-json-converter.md) | The sink refuses `JsonConverter`, and has its own |
+| [json-type](json-type.md) | JSON as a checked TEXT column, and its cost |
+| [rights-on-views](rights-on-views.md) | What a key on a view alone could learn of its table |
 
 ## Testing
 

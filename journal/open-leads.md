@@ -140,9 +140,25 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Controller | RATIS-2902 looks unreachable, and was not reproduced. The reflection in `RaftMember.close` can go with a Ratis after 3.3.1 | Reading |
 | PostgreSQL | The checks of floats cost scans 10 to 35%, a guarded FILTER 80%, and a formula with a subquery 6.5 times its time | Seen |
 | SQL | No test shows that a stored view may still use the five forms that new statements may not | Reading |
-| Views | A read that is filtered by time skips the DELETEs of other times (`DeadRows.mayHide`), but a scan's filters are inexact, so the view's SQL still meets those dead rows. To see it, group by minute and `CAST(note AS INTEGER)`, insert good rows at 10:00 and `'x'` at 09:00, delete the `'x'`, and read from 10:00 on. The likely fix applies the bounds exactly in `ViewReads.fromRows`, `Buckets.partials`, `LiveViews` and `UnerasedReaders` | Seen; reading |
 | Keys | A revocation that a node of 0.5.0 serves leaves no mark, so a simultaneous `key confirm` can undo it | Reading |
 | Tokens | A cluster of 0.2.0 has no history until its first leader has read the record, and tokens that it gives before that are refused | Reading |
 | Retention | `since` expires without need if a floor and a finished ERASE both lie in its range and it passes only `without_erased` | Reading |
 | SQL | DuckDB's later test files raise 385 internal errors on 2.0.1, and its slow ones were not run. A correlated EXISTS over two inequalities compares nearly all pairs | Seen |
-| Log | Packed batches still need a widened size for heap budgets. A scan of hot rows allocates 56 more bytes a row in some runs of the JVM | Reading; seen |
+
+## From packing, sorting, layers and edits
+
+[Edits](edits.md), [layers](layers.md) and [the time at full size](where-the-time-goes.md) end with their own lists.
+
+| Part | Lead | From |
+|---|---|---|
+| Untried by a tester | Placement by weight, slow disks and lost packets; the rule for reads; damaged packed batches on the native port; spread producers; large sealed files under other readers; sorted local copies; faults during a big sort or backfill; lost pieces; INSERTs over 32 MiB and under kills; corrections by range of keys; rights on views; `definitions`; the operators of `jsonb`; the console | |
+| Not measured | `halyard` beside a sort, a backfill or a fold; power cuts with packed batches; 36 cold nodes; a lost zone; `bench/floods` on 24 small nodes, without the gate for starved ones | |
+| Tests | `LayersTest` has no ERASE, and `SortedDaysTest` no views, searches or kills. `check` never raises the level, and has no CREATE TABLE AS. No test fails without the LIMIT that keeps a reader's conditions out of a view that it may read alone. `sim.edits` models the protocol that lost | Reading |
+| Tests | `DividedMirrorsTest` once counted three scans where it allows two, and `check` once stalled on a view, both on a machine with a load over 110. Neither cause is known | Seen once each |
+| ERASE | Its last check trusts filters that name keys, where it used to scan the whole table | Reading |
+| Log | The disk takes 88 bytes a row of the burst: logs 53, the store 21 and caches 14. Batches under 32 rows stay raw. `gateways` is bound by the log's thread, at about 100 µs a batch | Counted |
+| Reads | A mirror is made without asking whether its reads pay for its keys, and one that has lost its place does not come back while the leaders are saturated. Different aggregates each read all new rows. A request's time in its socket does not count against its deadline | Seen |
+| Cluster | Weight is rows, not bytes or batches. `/ready` does not wait for real statements. Only the Java client spreads a producer | Reading |
+| History | Scattered corrections read 13 rows each at 8M keys and 22 at 32M, on one node. One filter for each day would make a lookup under `cluster_by` two requests | Counted |
+| PostgreSQL | `->>` takes 7 to 9 times as long as in DuckDB's dialect. A view's sum of floats is twice as slow for its checks | Seen |
+| Console | A DELETE in a store outage says nothing for minutes, and a cancelled INSERT has two different outcomes | Seen |
