@@ -147,7 +147,7 @@ public final class Query {
      */
     public Query once(String producerId, long number, int generation) {
         Query copy = copy();
-        copy.sequence = new ProducerSequence(producerId, number, generation, 0);
+        copy.sequence = new ProducerSequence(producerId, number, generation, 0, 0);
         return copy;
     }
 

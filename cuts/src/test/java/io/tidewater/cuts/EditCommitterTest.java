@@ -273,7 +273,8 @@ class EditCommitterTest {
                     return;
                 }
                 proposed = edits.count() + 1;
-                EditLog next = edits.log().with(new Edit(proposed, id, 1, List.of(0L), 1, List.of(), 0, origin), this);
+                EditLog next =
+                        edits.log().with(new Edit(proposed, id, 1, List.of(0L), 1, List.of(), 0, origin, null), this);
                 if (node.commits
                         .commit(TABLE, next, List.of(), List.of(), never())
                         .isPresent()) {

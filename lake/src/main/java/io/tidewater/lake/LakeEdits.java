@@ -1,6 +1,8 @@
 package io.tidewater.lake;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.lake.catalog.KnownVersion;
@@ -108,12 +110,14 @@ record LakeEdits(
                         writing.uploader.upload(table.id(), version, 1, written, ObjectStore.Priority.BACKGROUND),
                         Objects.requireNonNullElse(written.day(), FileEntry.UNSPLIT))));
         return new RowFiles() {
-            private long last = after;
-
             @Override
-            public void add(ColumnBatch rows) {
-                writer.add(new HotBatch(table.partitionCount(), last + 1, rows, 0, rows.rowCount()));
-                last += rows.rowCount();
+            public void add(ColumnBatch rows, long offset) {
+                if (Position.epoch(after + offset + rows.rowCount()) > 0) {
+                    throw new TidewaterException(
+                            ErrorCode.TOO_LARGE,
+                            "Edits can add 4 billion rows to a table in all; write the others as batches");
+                }
+                writer.add(new HotBatch(table.partitionCount(), after + offset + 1, rows, 0, rows.rowCount()));
             }
 
             @Override

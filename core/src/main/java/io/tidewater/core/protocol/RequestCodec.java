@@ -40,7 +40,10 @@ final class RequestCodec implements Codec<QueryRequest> {
         }
         if (sequence != null) {
             WireFields.writeText(out, sequence.producer());
-            out.writeLong(sequence.sequence()).writeInt(sequence.generation()).writeLong(sequence.incarnation());
+            out.writeLong(sequence.sequence())
+                    .writeInt(sequence.generation())
+                    .writeLong(sequence.incarnation())
+                    .writeLong(sequence.tableId());
         }
     }
 
@@ -65,7 +68,8 @@ final class RequestCodec implements Codec<QueryRequest> {
                 in.isReadable() && in.readBoolean(),
                 in.isReadable() && in.readBoolean(),
                 in.isReadable()
-                        ? new ProducerSequence(WireFields.readText(in), in.readLong(), in.readInt(), in.readLong())
+                        ? new ProducerSequence(
+                                WireFields.readText(in), in.readLong(), in.readInt(), in.readLong(), in.readLong())
                         : null);
     }
 

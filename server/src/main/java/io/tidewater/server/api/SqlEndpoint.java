@@ -29,6 +29,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,8 @@ public final class SqlEndpoint {
                 "producer",
                 "sequence",
                 "generation",
-                "incarnation");
+                "incarnation",
+                "table_id");
         Deadline deadline = arguments.deadline();
         RowFormat format = formatOf(exchange, arguments);
         QueryRequest request = ClientParameters.bind(new QueryRequest(
@@ -94,14 +96,16 @@ public final class SqlEndpoint {
     }
 
     private static @Nullable ProducerSequence sequenceOf(RequestArguments arguments) {
-        if (Stream.of("producer", "sequence", "generation", "incarnation").noneMatch(arguments::has)) {
+        if (Stream.of("producer", "sequence", "generation", "incarnation", "table_id")
+                .noneMatch(arguments::has)) {
             return null;
         }
         return new ProducerSequence(
                 arguments.text("producer"),
                 arguments.number("sequence", Long.MAX_VALUE),
                 arguments.has("generation") ? (int) arguments.number("generation", Integer.MAX_VALUE) : 0,
-                arguments.has("incarnation") ? arguments.number("incarnation", Long.MAX_VALUE) : 0);
+                arguments.has("incarnation") ? arguments.number("incarnation", Long.MAX_VALUE) : 0,
+                Objects.requireNonNullElse(arguments.tableId(), 0L));
     }
 
     private CompletableFuture<HttpRoutes.Reply> run(

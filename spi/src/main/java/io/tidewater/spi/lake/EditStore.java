@@ -54,8 +54,12 @@ public interface EditStore {
         /** About what it holds on the heap, which the caller reserves. */
         long BUFFER_BYTES = 32 << 20;
 
-        /** The batch must have passed {@code BatchCheck}, and stay as it is. */
-        void add(ColumnBatch rows);
+        /**
+         * The batch must have passed {@code BatchCheck}, and stay as it is.
+         *
+         * @param offset of its first row among all the edit's, from 0. Several nodes can write these, but must leave no gap
+         */
+        void add(ColumnBatch rows, long offset);
 
         List<TableEdits.AddedFile> finish();
 

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param removed the rows that it marks
  * @param addedThrough the last position that it or an earlier edit has given a row, or 0. Those rows lie in one more partition, which has no log
  * @param origin null if it came without a producer
+ * @param imported the files that a COPY has read, as the bytes of {@code ImportedFiles}. They are kept as positions are
  */
 @Since(Edit.LEVEL)
 public record Edit(
@@ -33,7 +34,8 @@ public record Edit(
         long rows,
         List<Deletion> removed,
         long addedThrough,
-        @Nullable Origin origin) {
+        @Nullable Origin origin,
+        @Nullable DeletedPositions imported) {
     /** The feature level that has edits. */
     public static final int LEVEL = 7;
 
@@ -81,6 +83,7 @@ public record Edit(
     /** About what it adds to each version of the catalog while it is recent. */
     int inlineBytes() {
         return PackedBoundary.of(basis).bytes().length
+                + (imported == null || imported.object() != null ? 0 : imported.sizeBytes())
                 + removed.stream()
                         .mapToInt(part -> part.packedBytes() + part.predicate().length())
                         .sum();

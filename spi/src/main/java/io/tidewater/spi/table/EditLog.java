@@ -27,8 +27,12 @@ public record EditLog(List<Run> runs, List<Edit> recent) {
     /** Edits of a table with thousands of partitions are folded sooner, since every version of the catalog repeats the recent ones. */
     private static final int MAX_RECENT_BYTES = 16 << 10;
 
-    /** The edits after the run before it, up to and including {@code last}. */
-    public record Run(int last, int level, List<Deletion> removed, StoredObject page) {}
+    /**
+     * The edits after the run before it, up to and including {@code last}.
+     *
+     * @param hasImports whether one of them has {@linkplain Edit#imported imported} files
+     */
+    public record Run(int last, int level, List<Deletion> removed, StoredObject page, boolean hasImports) {}
 
     /** Reads the page of a run: its parts, as a log of their own. It may block. */
     public interface Pages {
@@ -74,7 +78,20 @@ public record EditLog(List<Run> runs, List<Edit> recent) {
     }
 
     private Run asRun(int level, Folder folder) {
-        return new Run(count(), level, folder.merge(removed().toList()), folder.write(this));
+        boolean hasImports =
+                runs.stream().anyMatch(Run::hasImports) || recent.stream().anyMatch(edit -> edit.imported() != null);
+        return new Run(count(), level, folder.merge(removed().toList()), folder.write(this), hasImports);
+    }
+
+    /** What the edits after the given one have imported. It reads only the pages that have some. */
+    public Stream<DeletedPositions> importedAfter(int after, Pages pages) {
+        return Stream.concat(
+                runs.stream()
+                        .filter(run -> run.hasImports && run.last > after)
+                        .flatMap(run -> pages.read(run.page).importedAfter(after, pages)),
+                recent.stream()
+                        .filter(edit -> edit.number() > after)
+                        .flatMap(edit -> Stream.ofNullable(edit.imported())));
     }
 
     /** The rows that all its edits removed. It needs no page. */
@@ -147,6 +164,9 @@ public record EditLog(List<Run> runs, List<Edit> recent) {
     /** Gives every object that it needs, some more than once. It reads all pages. */
     public void forEachObject(Pages pages, Consumer<StoredObject> action) {
         removed().forEach(part -> part.object().ifPresent(action));
+        recent.forEach(edit -> Optional.ofNullable(edit.imported())
+                .map(DeletedPositions::object)
+                .ifPresent(action));
         for (Run run : runs) {
             action.accept(run.page);
             pages.read(run.page).forEachObject(pages, action);

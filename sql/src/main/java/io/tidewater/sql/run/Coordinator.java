@@ -58,6 +58,8 @@ public final class Coordinator implements SqlService, AutoCloseable {
     private static final List<ResultColumn> EDIT_COLUMNS =
             List.of(ResultColumn.of("rows", ColumnType.BIGINT), text("token"));
     private static final List<ResultColumn> STATEMENT_COLUMNS = List.of(text("statement"));
+    private static final List<ResultColumn> TARGET_COLUMNS =
+            List.of(text("name"), ResultColumn.of("table_id", ColumnType.BIGINT));
     private static final List<ResultColumn> TABLE_COLUMNS = List.of(text("name"), text("kind"));
     private static final List<ResultColumn> DESCRIPTION_COLUMNS =
             List.of(text("column_name"), text("column_type"), ResultColumn.of("nullable", ColumnType.BOOLEAN));
@@ -272,6 +274,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
                             describe(request, delete.start(), access, deadline).parameters(), List.of());
                 case ParsedCommand.ShowCreate _, ParsedCommand.ShowCreateAll _ ->
                     new Description(List.of(), STATEMENT_COLUMNS);
+                case ParsedCommand.ShowTarget _ -> new Description(List.of(), TARGET_COLUMNS);
                 case ParsedCommand.ShowTables _ -> new Description(List.of(), TABLE_COLUMNS);
                 case ParsedCommand.DescribeTable _, ParsedCommand.DescribeSelect _ ->
                     new Description(List.of(), DESCRIPTION_COLUMNS);
@@ -373,14 +376,11 @@ public final class Coordinator implements SqlService, AutoCloseable {
 
     private SqlResult run(ParsedCommand command, RunningQuery query) {
         if (query.request().sequence() != null && !ddl.isEdit(command)) {
-            throw Problem.of(
-                            ErrorCode.INVALID_REQUEST,
-                            "Only DELETE and INSERT take a producer and a sequence, and only from feature level 7 on")
+            throw Problem.of(ErrorCode.INVALID_REQUEST, ParsedCommand.Editing.ONLY_THESE)
                     .withOutcome(Outcome.NOT_WRITTEN)
                     .toException();
         }
-        if (command instanceof ParsedCommand.Insert
-                || command instanceof ParsedCommand.Delete
+        if (command instanceof ParsedCommand.Editing
                 || command instanceof ParsedCommand.CreateTableAs
                 || command instanceof ParsedCommand.Definition) {
             query.noteChange();
@@ -431,6 +431,10 @@ public final class Coordinator implements SqlService, AutoCloseable {
                         names.all(query.access()).stream()
                                 .map(entry -> List.of(entry.name(), CatalogTables.kindOf(entry))),
                         query);
+            case ParsedCommand.ShowTarget(String name) -> {
+                TableDefinition table = names.requireChangeable(name, query.access(), query.deadline());
+                yield listing("SHOW", head(TARGET_COLUMNS), Stream.of(List.of(table.name(), table.id())), query);
+            }
             case ParsedCommand.ShowCreate show ->
                 listing("SHOW", head(STATEMENT_COLUMNS), Stream.of(List.of(showCreate.statement(show, query))), query);
             case ParsedCommand.ShowCreateAll _ ->

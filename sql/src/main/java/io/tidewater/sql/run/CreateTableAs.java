@@ -141,7 +141,7 @@ final class CreateTableAs {
                 new TableDefinition.Dropped(query.access().who(), nowMillis, untilMillis, false));
         try {
             persist(() -> stage(staging));
-            long rows = ddl.edits().fill(staging, source.rows::next, query);
+            long rows = ddl.edits().fill(staging, ddl.edits().streamed(_ -> source.rows::next, query), query);
             ddl.edits().requireNoErasure(query);
             persist(() -> name(source.table()));
             if (!exists) {

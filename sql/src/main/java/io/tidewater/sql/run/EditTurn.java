@@ -40,6 +40,7 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
     private final List<String> uploads = new ArrayList<>();
     private long version;
     private EditLog log = EditLog.EMPTY;
+    private @Nullable DeletedPositions imported;
 
     /** The number under which it last proposed its edit, or 0. */
     private int proposed;
@@ -75,6 +76,7 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
         }
         log = edits.log();
         uploads.clear();
+        imported = null;
         return proposed == 0 || proposed > log.count()
                 ? Optional.empty()
                 : Optional.of(log.get(proposed, store.pages(deadline))).filter(edit -> edit.id() == id);
@@ -93,6 +95,16 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
     /** The rows get the positions that follow those of the earlier edits. */
     EditStore.RowFiles writeRows(TableDefinition table) {
         return store.writeRows(table, version, log.addedThrough());
+    }
+
+    /** That of the catalog when the turn began, after which other nodes name this attempt's files. */
+    long version() {
+        return version;
+    }
+
+    /** See {@link Edit#imported}. */
+    void noteImported(byte[] files) {
+        imported = storePositions(files);
     }
 
     DeletedPositions storePositions(byte[] positions) {
@@ -121,7 +133,8 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
                         found.rows(),
                         found.removed().get(),
                         log.addedThrough() + addedRows,
-                        origin),
+                        origin,
+                        imported),
                 this);
         query.access().requireValid();
         TidewaterException ended = query.failure();

@@ -5,7 +5,6 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.Outcome;
-import io.tidewater.core.Position;
 import io.tidewater.core.Problem;
 import io.tidewater.core.ProducerNames;
 import io.tidewater.core.TidewaterException;
@@ -61,6 +60,11 @@ final class Edits {
         Optional<Found> make(TableDefinition table, EditTurn turn);
     }
 
+    /** Writes the rows that an attempt adds, on any nodes. That happens in its turn, since files hold positions. */
+    interface RowWriting {
+        List<TableEdits.AddedFile> write(TableDefinition table, EditTurn turn);
+    }
+
     private final Cluster cluster;
     private final Supplier<Cuts> cuts;
     private final NameResolver names;
@@ -103,22 +107,10 @@ final class Edits {
         });
     }
 
-    /**
-     * Adds rows to a table without a primary key.
-     *
-     * @param source opens them for that table, once. They are read in the edit's turn, since files hold positions
-     */
-    Deletes.Done insert(
-            String name,
-            @Nullable Deadline patience,
-            Function<TableDefinition, Supplier<@Nullable ColumnBatch>> source,
-            RunningQuery query) {
-        AtomicBoolean isRead = new AtomicBoolean();
+    /** Adds rows to a table without a primary key. */
+    Deletes.Done insert(String name, @Nullable Deadline patience, RowWriting rows, RunningQuery query) {
         return run(name, Access.Right.WRITE, patience, query, (table, turn) -> {
-            if (isRead.getAndSet(true)) {
-                throw overtaken();
-            }
-            List<TableEdits.AddedFile> files = write(table, turn, source.apply(table), query);
+            List<TableEdits.AddedFile> files = rows.write(table, turn);
             Cut cut = query.await(cuts.get().choose(table.id(), List.of(), List.of(), false, query.deadline()))
                     .cut();
             Token seen = deletes.tokenOf(cut, query);
@@ -166,10 +158,10 @@ final class Edits {
     }
 
     /** Gives a staging table its rows, and returns their count. Nobody else can edit it. */
-    long fill(TableDefinition staging, Supplier<@Nullable ColumnBatch> rows, RunningQuery query) {
+    long fill(TableDefinition staging, RowWriting rows, RunningQuery query) {
         try (EditTurn turn = new EditTurn(staging, cuts.get().editCommits(), tools, query)) {
             var _ = turn.beginAttempt(null);
-            List<TableEdits.AddedFile> files = write(staging, turn, rows, query);
+            List<TableEdits.AddedFile> files = rows.write(staging, turn);
             Cut basis = new Cut(
                     staging.id(),
                     new long[staging.partitionCount()],
@@ -185,25 +177,27 @@ final class Edits {
         }
     }
 
-    private List<TableEdits.AddedFile> write(
-            TableDefinition table, EditTurn turn, Supplier<@Nullable ColumnBatch> rows, RunningQuery query) {
-        long last = turn.log().addedThrough();
-        try (EditStore.RowFiles files = turn.writeRows(table)) {
-            for (ColumnBatch batch = rows.get(); batch != null; batch = rows.get()) {
-                BatchCheck.verify(batch, table.schemas());
-                last += batch.rowCount();
-                if (Position.epoch(last) > 0) {
-                    throw new TidewaterException(
-                            ErrorCode.TOO_LARGE,
-                            "Large INSERTs can add 4 billion rows to a table in all; write the others as batches");
-                }
-                files.add(batch);
-                query.addRows(batch.rowCount());
-                requireNoErasure(query);
-                requireTime(query);
+    /** @param source opens the rows for the table, once. This node writes them all */
+    RowWriting streamed(Function<TableDefinition, Supplier<@Nullable ColumnBatch>> source, RunningQuery query) {
+        AtomicBoolean isRead = new AtomicBoolean();
+        return (table, turn) -> {
+            if (isRead.getAndSet(true)) {
+                throw overtaken();
             }
-            return files.finish();
-        }
+            Supplier<@Nullable ColumnBatch> rows = source.apply(table);
+            long count = 0;
+            try (EditStore.RowFiles files = turn.writeRows(table)) {
+                for (ColumnBatch batch = rows.get(); batch != null; batch = rows.get()) {
+                    BatchCheck.verify(batch, table.schemas());
+                    files.add(batch, count);
+                    count += batch.rowCount();
+                    query.addRows(batch.rowCount());
+                    requireNoErasure(query);
+                    requireTime(query);
+                }
+                return files.finish();
+            }
+        };
     }
 
     private static long rowsIn(List<TableEdits.AddedFile> files) {
@@ -224,9 +218,20 @@ final class Edits {
                 .table();
     }
 
-    /** If the name passes to another table meanwhile, the statement starts again on that. */
+    /** If the name passes to another table meanwhile, a statement without a sequence starts again on that. */
     Deletes.Done run(
             String name, Access.Right right, @Nullable Deadline patience, RunningQuery query, Attempt attempt) {
+        ProducerSequence sequence = query.request().sequence();
+        if (sequence != null) {
+            TableDefinition table = Proposals.withoutEffect(
+                    () -> sequence.tableId() == 0
+                            ? tableNamed(name, right, query)
+                            : names.requireById(sequence.tableId(), name, query.access(), right, query.deadline()),
+                    query);
+            Deletes.Done done =
+                    runOn(table, () -> names.isNameOf(name, table, query.deadline()), patience, query, attempt);
+            return done != null ? done : answerWithoutName(name, table, query);
+        }
         while (true) {
             TableDefinition table = Proposals.withoutEffect(() -> tableNamed(name, right, query), query);
             Deletes.Done done =
@@ -235,6 +240,16 @@ final class Edits {
                 return done;
             }
         }
+    }
+
+    /** The statement may be a retry, and so must never pass to a table that has not seen its sequence. */
+    private Deletes.Done answerWithoutName(String name, TableDefinition table, RunningQuery query) {
+        return earlierAnswer(table, Objects.requireNonNull(originOf(query)), query)
+                .orElseThrow(() -> Problem.of(
+                                ErrorCode.NOT_FOUND,
+                                "The table that this statement is meant for no longer has the name %s".formatted(name))
+                        .withOutcome(Outcome.NOT_WRITTEN)
+                        .toException());
     }
 
     private Deletes.@Nullable Done runOn(

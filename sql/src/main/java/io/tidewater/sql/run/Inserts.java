@@ -97,8 +97,11 @@ final class Inserts {
     Optional<Deletes.Done> runAsEdit(ParsedCommand.Insert insert, Edits edits, RunningQuery query) {
         edits.watchErasures(query);
         if (query.request().sequence() != null) {
-            return Optional.of(
-                    edits.insert(insert.table(), null, table -> batchesFor(table, read(insert, query)), query));
+            return Optional.of(edits.insert(
+                    insert.table(),
+                    null,
+                    edits.streamed(table -> batchesFor(table, read(insert, query)), query),
+                    query));
         }
         Rows rows = query.once(Rows.class, () -> read(insert, query));
         if (rows.rest == null) {
@@ -106,7 +109,10 @@ final class Inserts {
         }
         requireEditable(rows.table, edits.areOn());
         return Optional.of(edits.insert(
-                insert.table(), Deadline.afterMillis(TURN_PATIENCE_MILLIS), table -> batchesFor(table, rows), query));
+                insert.table(),
+                Deadline.afterMillis(TURN_PATIENCE_MILLIS),
+                edits.streamed(table -> batchesFor(table, rows), query),
+                query));
     }
 
     private static Supplier<@Nullable ColumnBatch> batchesFor(TableDefinition table, Rows rows) {

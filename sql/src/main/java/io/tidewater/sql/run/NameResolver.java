@@ -85,6 +85,30 @@ final class NameResolver {
         return admit(find(name, deadline).orElseThrow(() -> notFound(name, access)), access, right);
     }
 
+    /** For a caller that may add or delete the table's rows. */
+    TableDefinition requireChangeable(String name, Access access, Deadline deadline) {
+        Entry entry = find(name, deadline).orElseThrow(() -> notFound(name, access));
+        Access.Right right =
+                access.allows(Access.Right.DELETE, entry.table()) ? Access.Right.DELETE : Access.Right.WRITE;
+        return entry.usedBy(access, right).require(ObjectKind.TABLE).table();
+    }
+
+    /** The table that had this name when the caller looked it up, whatever it is called now. */
+    TableDefinition requireById(long tableId, String name, Access access, Access.Right right, Deadline deadline) {
+        ClusterState known = cluster.state();
+        TableDefinition table = (known.tables().containsKey(tableId) ? known : refresh(deadline))
+                .liveTable(tableId)
+                .definition();
+        access.require(right, table, name);
+        return table;
+    }
+
+    boolean isNameOf(String name, TableDefinition table, Deadline deadline) {
+        return find(name, deadline)
+                .filter(entry -> entry.kind() == ObjectKind.TABLE && entry.id() == table.id())
+                .isPresent();
+    }
+
     /** As {@link Entry#usedBy}. A plain view is refused in its own name, before any of its text can show in an error. */
     Entry admit(Entry entry, Access access, Access.Right right) {
         entry.usedBy(access, right);

@@ -1,10 +1,13 @@
 package io.tidewater.sql.statement;
 
 import io.tidewater.core.Build;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.StoredTypes;
 import io.tidewater.spi.sql.SqlDialect;
+import io.tidewater.spi.table.Edit;
 import io.tidewater.spi.table.Stemming;
 import io.tidewater.sql.statement.ParsedCommand.ObjectKind;
 import io.tidewater.sql.statement.SqlTokenizer.Token;
@@ -92,6 +95,9 @@ public final class CommandParser {
                 yield ended(keyword.equals("UNDROP") ? new ParsedCommand.Undrop(name) : new ParsedCommand.Purge(name));
             }
             case "SHOW" -> {
+                if (tokens.accept("TARGET OF")) {
+                    yield showTarget();
+                }
                 if (tokens.accept("CREATE ALL")) {
                     yield ended(new ParsedCommand.ShowCreateAll());
                 }
@@ -127,6 +133,13 @@ public final class CommandParser {
                         first,
                         "A statement starts with SELECT, INSERT, DELETE, ERASE, CREATE, ALTER, DROP, UNDROP, PURGE, EXPLAIN, SHOW, DESCRIBE or CANCEL");
         };
+    }
+
+    private ParsedCommand showTarget() {
+        if (featureLevel < Edit.LEVEL || tokens.isAt("SHOW") || !(command() instanceof ParsedCommand.Editing edit)) {
+            throw new TidewaterException(ErrorCode.INVALID_REQUEST, ParsedCommand.Editing.ONLY_THESE);
+        }
+        return new ParsedCommand.ShowTarget(edit.table());
     }
 
     private ParsedCommand insert() {

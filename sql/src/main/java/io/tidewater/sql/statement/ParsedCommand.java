@@ -12,8 +12,19 @@ public sealed interface ParsedCommand {
 
     record Explain(boolean analyze, int start) implements ParsedCommand {}
 
+    /** A statement that changes the rows of one table. */
+    sealed interface Editing extends ParsedCommand {
+        String ONLY_THESE =
+                "Only a statement that adds, changes or deletes a table's rows takes a producer and a sequence, and only from feature level 7 on";
+
+        String table();
+    }
+
+    /** Asks which table a statement would change now. */
+    record ShowTarget(String table) implements ParsedCommand {}
+
     /** No columns means all of the table's, in order. */
-    record Insert(String table, List<String> columns, int start) implements ParsedCommand {}
+    record Insert(String table, List<String> columns, int start) implements Editing {}
 
     record ShowTables() implements ParsedCommand {}
 
@@ -93,7 +104,7 @@ public sealed interface ParsedCommand {
     }
 
     /** A DELETE or an ERASE. From {@code start}, its text is a query of its rows: FROM, and perhaps WHERE. */
-    record Delete(String table, int start, boolean erases) implements ParsedCommand {
+    record Delete(String table, int start, boolean erases) implements Editing {
         public String tag() {
             return erases ? "ERASE" : "DELETE";
         }
