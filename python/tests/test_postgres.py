@@ -17,6 +17,8 @@ import pytest
 import sqlalchemy
 from conftest import Cluster
 
+from tidewater import Client, TidewaterError
+
 VALUES = {
     "BOOLEAN": False,
     "INTEGER": -7,
@@ -442,3 +444,30 @@ def test_a_delete_with_a_sequence_takes_effect_once(client, table):
     assert client.status(table, "cleanup", 0)["token"] == first.cut
     assert client.status(table, "cleanup", 1)["state"] == "not_written"
     assert client.query(f"FROM {table}").to_dicts() == [{"n": 2}]
+
+
+@pytest.mark.parametrize("is_transient", [True, False], ids=["in the call", "by the caller"])
+def test_a_retry_after_a_swap_of_names_stays_with_its_table(cluster, client, table, is_transient, monkeypatch):
+    for name, rows in [(table, "(1), (2)"), (f"{table}_new", "(7)")]:
+        client.query(f"CREATE TABLE {name} (n INTEGER)")
+        client.query(f"INSERT INTO {name} VALUES {rows}")
+    retrying = Client(cluster.urls)
+    send = retrying._transport.send
+
+    def lose_the_answer(path, seconds, body, **options):
+        answer = send(path, seconds, body, **options)
+        if b"SHOW TARGET" in body:
+            return answer
+        monkeypatch.undo()
+        client.query(f"ALTER TABLE {table} RENAME TO {table}_old")
+        client.query(f"ALTER TABLE {table}_new RENAME TO {table}")
+        raise TidewaterError("UNAVAILABLE" if is_transient else "INTERNAL", "Lost", outcome="unknown")
+
+    monkeypatch.setattr(retrying._transport, "send", lose_the_answer)
+    if not is_transient:
+        with pytest.raises(TidewaterError, match="Lost"):
+            retrying.query(f"DELETE FROM {table}", producer="p", sequence=0)
+        assert retrying.status(table, "p", 0)["state"] == "written"
+
+    assert retrying.query(f"DELETE FROM {table}", producer="p", sequence=0).to_dicts()[0]["rows"] == 2
+    assert client.query(f"FROM {table}").to_dicts() == [{"n": 7}]

@@ -64,6 +64,14 @@ def test_an_insert_lists_the_partitions_that_it_read_at_an_older_position():
     assert result.behind == [("readings", 3)]
 
 
+def test_a_refusal_does_not_settle_an_earlier_attempt():
+    refusal = b'{"error": {"code": "NOT_FOUND", "message": "Renamed", "outcome": "not_written"}}'
+    with serve(b"", whole(refusal, b"404 Not Found")) as server, pytest.raises(TidewaterError) as failure:
+        Client(f"http://127.0.0.1:{server.server_port}").query("DELETE FROM t", producer="p", sequence=0, table_id=5)
+
+    assert (failure.value.code, failure.value.outcome, failure.value.table_id) == ("NOT_FOUND", "unknown", 5)
+
+
 def flooded_budget(seconds):
     """Has had 4 s of reads without an answer."""
     budget = RetryBudget(lambda: seconds[0])

@@ -3,8 +3,9 @@
 import itertools
 import json
 import re
+import time
 import uuid
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from os import PathLike
 from types import TracebackType
@@ -14,11 +15,13 @@ from urllib.parse import quote
 import pyarrow
 
 from tidewater.encoding import to_json, to_parameter
+from tidewater.errors import TidewaterError
 from tidewater.producer import Ack, Producer
 from tidewater.transport import RetryBudget, Transport, retry
 
 if TYPE_CHECKING:
     import pandas
+    from urllib3 import BaseHTTPResponse
 
 Tokens: TypeAlias = str | Ack | Iterable[str | Ack]
 
@@ -90,6 +93,8 @@ class Client:
         self._transport = Transport([urls] if isinstance(urls, str) else urls, key, ca_file)
         self._timeout = timeout
         self._retries = RetryBudget()
+        # The name and ID of the table of each statement in doubt, by its text, producer, sequence and generation.
+        self._unsettled: dict[tuple[str, str | None, int | None, int], tuple[str, int]] = {}
 
     def producer(self, table: str, producer_id: str | None = None) -> Producer:
         """Opens a producer. A table remembers every ID for good, so give a job that runs often an ID of its own."""
@@ -111,36 +116,79 @@ class Client:
         producer: str | None = None,
         sequence: int | None = None,
         generation: int = 0,
+        table_id: int | None = None,
         timeout: float | None = None,
     ) -> Result:
         """Runs one statement. A read is retried on any node, and any other only if it has had no effect.
 
-        With `producer` and `sequence` a DELETE takes effect once, so it is always retried. See also `status`.
+        With `producer` and `sequence` a change of rows takes effect once, so it is always retried. See also `status`.
+        It stays with the table that its name means at first. A retry from another process names that by `table_id`.
         """
-        once = producer is not None or sequence is not None
-        options = to_json(
-            {
-                "sql": sql,
-                "after": _texts(after),
-                "at": _texts(at),
-                "since": _texts(since),
-                "follow": follow,
-                "stale_ok": stale_ok,
-                "format": "arrow",
-                # Nodes of 0.4.0 refuse an option that they do not know.
-                **({"changes": True} if changes else {}),
-                **({"without_erased": True} if without_erased else {}),
-                **({"without_expired": True} if without_expired else {}),
-                **({"producer": producer, "sequence": sequence, "generation": generation} if once else {}),
-            }
-        )
-        body = b'{"params":%b,%b' % (to_parameter(list(params)).encode(), options[1:])
-        repeatable = once or _READ.match(sql) is not None
+        options = {
+            "sql": sql,
+            "after": _texts(after),
+            "at": _texts(at),
+            "since": _texts(since),
+            "follow": follow,
+            "stale_ok": stale_ok,
+            "format": "arrow",
+            # Nodes of 0.4.0 refuse an option that they do not know.
+            **({"changes": True} if changes else {}),
+            **({"without_erased": True} if without_erased else {}),
+            **({"without_expired": True} if without_expired else {}),
+        }
+        seconds = timeout or self._timeout
+        if producer is None and sequence is None and table_id is None:
+            return self._run(options, params, seconds, _READ.match(sql) is not None)
+
+        deadline = time.monotonic() + seconds
+        key = (sql, producer, sequence, generation)
+        earlier = self._unsettled.get(key)
+        target = ("", table_id) if table_id else earlier or self._target_of(sql, seconds)
+        options |= {"producer": producer, "sequence": sequence, "generation": generation, "table_id": str(target[1])}
+        outcomes: list[str | None] = ["unknown"] if earlier else []
+        # It is kept beforehand, since the caller may be interrupted.
+        self._unsettled[key] = earlier or target
+        try:
+            result = self._run(options, params, deadline - time.monotonic(), True, outcomes.append)
+        except TidewaterError as error:
+            error.table_id = target[1]
+            if set(outcomes) == {"not_written"}:
+                self._unsettled.pop(key, None)
+            elif error.outcome == "not_written":  # The node speaks of one attempt.
+                error.outcome = "unknown"
+            raise
+        self._unsettled.pop(key, None)
+        return result
+
+    def _target_of(self, sql: str, seconds: float) -> tuple[str, int]:
+        try:
+            (target,) = self.query(f"SHOW TARGET OF {sql}", timeout=seconds).to_dicts()
+        except TidewaterError as error:
+            error.outcome = "not_written"
+            raise
+        return target["name"], target["table_id"]
+
+    def _run(
+        self,
+        options: Mapping[str, object],
+        params: Sequence[object],
+        seconds: float,
+        repeatable: bool,
+        note_outcome: Callable[[str | None], None] = lambda _: None,
+    ) -> Result:
+        body = b'{"params":%b,%b' % (to_parameter(list(params)).encode(), to_json(options)[1:])
+
+        def attempt(seconds_left: float) -> "BaseHTTPResponse":
+            try:
+                return self._transport.send("/v1/sql", seconds_left, body, repeatable=repeatable)
+            except TidewaterError as error:
+                note_outcome(error.outcome)
+                raise
+
         self._retries.note_read()
         response = retry(
-            lambda seconds_left: self._transport.send("/v1/sql", seconds_left, body, repeatable=repeatable),
-            timeout or self._timeout,
-            self._retries.allows if repeatable else lambda error: error.outcome == "not_written",
+            attempt, seconds, self._retries.allows if repeatable else lambda error: error.outcome == "not_written"
         )
         self._retries.note_answer()
         if response.headers["Content-Type"] == "application/json":
@@ -152,13 +200,25 @@ class Client:
         return Result(table.replace_schema_metadata(None), metadata[b"tidewater.cut"].decode(), behind)
 
     def status(
-        self, table: str, producer: str, sequence: int, *, generation: int = 0, timeout: float | None = None
+        self,
+        table: str,
+        producer: str,
+        sequence: int,
+        *,
+        generation: int = 0,
+        table_id: int | None = None,
+        timeout: float | None = None,
     ) -> dict[str, Any]:
         """Settles a statement that was sent with these. Its `state` is `written`, with a `token`, or `not_written`.
 
         After `not_written` no earlier attempt takes effect, and the producer goes on with the answer's `generation`.
         """
-        body = {"producer": producer, "sequence": sequence, "generation": generation}
+        body: dict[str, object] = {"producer": producer, "sequence": sequence, "generation": generation}
+        for key, (name, first_id) in list(self._unsettled.items()):
+            if key[1:] == (producer, sequence, generation) and name.lower() == table.lower():
+                table_id = table_id or first_id
+        if table_id:
+            body["table_id"] = str(table_id)
         path = f"{_path(table)}/status"
         answer: dict[str, Any] = self._transport.call(path, timeout or self._timeout, body)
         return answer

@@ -18,6 +18,8 @@ class TidewaterError(Exception):
         self.level: str | None = details.get("level")
         self.token: str | None = details.get("token")
         self.generation: int | None = details.get("generation")
+        #: For a statement with a sequence: the table that a retry or a status call from another process must name.
+        self.table_id: int | None = None
 
     def __reduce__(self) -> tuple[Any, ...]:
         """By default, pickle would call the class with `args`, which has the code and the message as one text."""

@@ -60,7 +60,7 @@ final class SqlCommand extends Subcommand {
     @Option(
             names = "--producer",
             paramLabel = "ID",
-            description = "With --sequence, makes one DELETE or INSERT safe to run again.")
+            description = "With --sequence, makes one change of rows safe to run again.")
     private @Nullable String producer;
 
     @Option(names = "--sequence", paramLabel = "N", description = "The producer's next number in the table, from 0.")
@@ -71,6 +71,12 @@ final class SqlCommand extends Subcommand {
             paramLabel = "G",
             description = "The one that the producer's last status call gave. Default: 0")
     private @Nullable Integer generation;
+
+    @Option(
+            names = "--table-id",
+            paramLabel = "ID",
+            description = "For a retry with --sequence: the table that the first attempt reported.")
+    private @Nullable Long tableId;
 
     @Option(
             names = "--timeout",
@@ -96,7 +102,8 @@ final class SqlCommand extends Subcommand {
         if (level != null) {
             options.put("level", level);
         }
-        if (producer != null || sequence != null || generation != null) {
+        Api api = cluster.api(timeoutMillis);
+        if (producer != null || sequence != null || generation != null || tableId != null) {
             if (producer == null
                     || sequence == null
                     || query == null
@@ -106,9 +113,9 @@ final class SqlCommand extends Subcommand {
             }
             options.put("producer", producer)
                     .put("sequence", sequence)
-                    .put("generation", Objects.requireNonNullElse(generation, 0));
+                    .put("generation", Objects.requireNonNullElse(generation, 0))
+                    .put("table_id", tableId != null ? tableId.toString() : targetOf(query, api));
         }
-        Api api = cluster.api(timeoutMillis);
         StatementRunner runner = new StatementRunner(api, options, format, out(), err());
         if (query == null && SqlShell.isInteractive()) {
             out().println("Connected to " + api.choose() + ". End statements with ';'. Type \\? for help.");
@@ -120,6 +127,16 @@ final class SqlCommand extends Subcommand {
             runner.run(statement);
         }
         return 0;
+    }
+
+    /** It is said beforehand, since the command may be killed. */
+    private String targetOf(String statement, Api api) throws IOException {
+        String id = api.post("/v1/sql", Api.object().put("sql", "SHOW TARGET OF " + statement))
+                .at("/rows/0/1")
+                .asText();
+        err().println("To retry this on the same table, even if names are swapped meanwhile, add --table-id " + id);
+        err().flush();
+        return id;
     }
 
     private static String readInput() throws IOException {

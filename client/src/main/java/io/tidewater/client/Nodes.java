@@ -56,6 +56,8 @@ final class Nodes {
         ALWAYS,
         /** Like {@link #ALWAYS}, and a healthy node answers at once, so a slow one is not waited for. */
         IMPATIENTLY,
+        /** Like {@link #ALWAYS}, for a change that takes effect once. Its outcome is that of all its attempts. */
+        ONCE,
         /** Only if it is known to have had no effect. */
         IF_REFUSED
     }
@@ -187,6 +189,13 @@ final class Nodes {
         return hinted.equals(failure.problem()) ? failure : hinted.toException();
     }
 
+    /** A node's "not written" speaks of one attempt. */
+    static TidewaterException afterUnknownOutcome(TidewaterException failure) {
+        return failure.problem().outcome() == Outcome.NOT_WRITTEN
+                ? new TidewaterException(failure.problem().withOutcome(Outcome.UNKNOWN), failure)
+                : failure;
+    }
+
     static TidewaterException closed() {
         return new TidewaterException(ErrorCode.INVALID_REQUEST, "The client is closed");
     }
@@ -236,6 +245,7 @@ final class Nodes {
         private final Retry retry;
         private final Deadline deadline;
         private int failures;
+        private boolean mayHaveTakenEffect;
 
         Call(Method<Q, R> method, IntFunction<Q> request, Retry retry, Deadline deadline) {
             this.method = method;
@@ -262,11 +272,13 @@ final class Nodes {
         private void retryOrFail(TidewaterException failure) {
             Problem problem = failure.problem();
             boolean safe = retry != Retry.IF_REFUSED || problem.outcome() == Outcome.NOT_WRITTEN;
+            mayHaveTakenEffect |= retry == Retry.ONCE && problem.outcome() != Outcome.NOT_WRITTEN;
             long delayNanos = Backoff.delayNanos(problem, failures++, ThreadLocalRandom.current());
             if (safe && problem.code().isTransient() && NANOSECONDS.toMillis(delayNanos) < deadline.remainingMillis()) {
                 loop().schedule(this::attempt, delayNanos, NANOSECONDS);
             } else {
-                answer.completeExceptionally(withRetryHint(failure));
+                answer.completeExceptionally(
+                        withRetryHint(mayHaveTakenEffect ? afterUnknownOutcome(failure) : failure));
             }
         }
     }

@@ -140,7 +140,7 @@ public final class Query {
     }
 
     /**
-     * Makes a DELETE or an INSERT take effect once, so that the client can send it again until it has an answer. If it fails with an unknown outcome,
+     * Makes a statement that changes rows take effect once, so that the client can send it again until it has an answer. If it fails with an unknown outcome,
      * {@link Table#status(String, long, int)} settles it. Sequences count from 0 in each table, and no open {@link Producer} may have this ID.
      *
      * @param generation 0, or the one that the last status call gave
@@ -156,8 +156,22 @@ public final class Query {
         return once(producerId, number, 0);
     }
 
-    boolean hasSequence() {
-        return sequence != null;
+    /**
+     * Ties a statement that takes effect {@linkplain #once once} to a {@linkplain Table#id table}, whichever has the name by then. A client does
+     * that by itself, so this is for a retry from another process.
+     */
+    public Query onTable(long tableId) {
+        if (sequence == null) {
+            throw new IllegalStateException("Call once() first");
+        }
+        Query copy = copy();
+        copy.sequence = sequence.inTable(tableId);
+        return copy;
+    }
+
+    @Nullable
+    ProducerSequence sequence() {
+        return sequence;
     }
 
     /** Replaces the client's timeout. */

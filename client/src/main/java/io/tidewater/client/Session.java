@@ -27,6 +27,7 @@ final class Session implements AutoCloseable {
     private final UnknownOutcomes unknownOutcomes = new UnknownOutcomes();
     private final AtomicBoolean closed = new AtomicBoolean();
     private final Nodes nodes;
+    private final OnceCalls onceCalls;
     private final MemoryBudget memory;
 
     Session(
@@ -40,6 +41,7 @@ final class Session implements AutoCloseable {
             writers.add(new Links(newNetwork("tidewater-write", tls), hello, health));
         }
         nodes = new Nodes(addresses, new Links(newNetwork("tidewater-call", tls), hello, health), health, timeout);
+        onceCalls = new OnceCalls(nodes);
         // Reads have their own threads, so that decoding a large result delays no acknowledgment.
         for (int thread = 0; thread < threads; thread++) {
             readers.add(new ReadLoop(nodes, new Links(newNetwork("tidewater-read", tls), hello, health), health));
@@ -49,6 +51,10 @@ final class Session implements AutoCloseable {
 
     Nodes nodes() {
         return nodes;
+    }
+
+    OnceCalls onceCalls() {
+        return onceCalls;
     }
 
     MemoryBudget memory() {

@@ -7,6 +7,7 @@ import io.tidewater.core.protocol.ClientProtocol;
 import io.tidewater.core.protocol.KafkaOffset;
 import io.tidewater.core.protocol.KafkaToken;
 import io.tidewater.core.protocol.NodeUsage;
+import io.tidewater.core.protocol.ProducerSequence;
 import io.tidewater.core.protocol.TableRoute;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Hello;
@@ -68,13 +69,13 @@ public final class TidewaterClient implements AutoCloseable {
     /** A read, or a statement that takes effect {@linkplain Query#once once}, is retried until its timeout. Any other is retried only if it is known to have had no effect. */
     public CompletableFuture<QueryResult> queryAsync(Query query) {
         Duration timeout = query.timeoutOr(nodes.timeout());
+        ProducerSequence sequence = query.sequence();
+        if (sequence != null) {
+            return session.onceCalls().run(query, sequence, timeout);
+        }
         return query.onlyReads()
                 ? session.anyReader().read(query, timeout)
-                : nodes.call(
-                                ClientProtocol.QUERY,
-                                query::toRequest,
-                                query.hasSequence() ? Nodes.Retry.ALWAYS : Nodes.Retry.IF_REFUSED,
-                                timeout)
+                : nodes.call(ClientProtocol.QUERY, query::toRequest, Nodes.Retry.IF_REFUSED, timeout)
                         .thenApply(first -> nodes.resultOf(first.value(), first.address(), timeout));
     }
 

@@ -22,8 +22,11 @@ import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -90,6 +93,38 @@ class QueryTest {
         assertThat(seen.join().params()).containsExactly(7, null, LocalDateTime.of(2027, 1, 5, 9, 30));
         assertThat(seen.join().after()).containsExactly(TOKEN);
         assertThat(seen.join().staleOk()).isTrue();
+    }
+
+    @Test
+    void aStatementWithASequenceKeepsItsTableAndItsDoubt() {
+        AtomicLong namedTable = new AtomicLong(1);
+        List<Long> asked = new CopyOnWriteArrayList<>();
+        cluster.queries = request -> {
+            if (request.sql().equals("SHOW TARGET OF DELETE FROM t")) {
+                List<Column> columns = List.of(
+                        new Column(3, "name", ColumnType.TEXT, true),
+                        new Column(4, "table_id", ColumnType.BIGINT, true));
+                return new QueryPage(
+                        HEAD,
+                        List.of(new BatchBuilder(columns)
+                                .addRow("t", namedTable.getAndIncrement())
+                                .build()),
+                        0);
+            }
+            asked.add(Objects.requireNonNull(request.sequence()).tableId());
+            throw (asked.size() == 1
+                            ? Problem.of(ErrorCode.UNAVAILABLE, "Lost").withOutcome(Outcome.UNKNOWN)
+                            : Problem.of(ErrorCode.NOT_FOUND, "Renamed").withOutcome(Outcome.NOT_WRITTEN))
+                    .toException();
+        };
+
+        for (int call = 0; call < 2; call++) {
+            assertThatThrownBy(() -> client.query(Query.of("DELETE FROM t").once("p", 0)))
+                    .isInstanceOfSatisfying(
+                            TidewaterException.class,
+                            failure -> assertThat(failure.problem().outcome()).isEqualTo(Outcome.UNKNOWN));
+        }
+        assertThat(asked).containsExactly(1L, 1L, 1L);
     }
 
     @Test

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.Producer;
+import io.tidewater.client.Query;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
 import java.nio.charset.StandardCharsets;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -42,6 +44,39 @@ class StaleWritesTest extends PostgresFixture {
         run("ALTER TABLE h RENAME TO h_new; ALTER TABLE h_old RENAME TO h");
         cluster.write(2, "h", sequence + 2, "{\"n\":3}").ok();
         assertThat(run("SELECT n FROM h ORDER BY n")).containsExactly("0", "2", "3");
+    }
+
+    @Test
+    void aStatementWithASequenceStaysWithItsTableThroughASwap() throws SQLException {
+        run("CREATE TABLE s (n BIGINT) WITH (partitions = 1); CREATE TABLE s_new (n BIGINT) WITH (partitions = 1)");
+        run("INSERT INTO s VALUES (1), (2)");
+        run("INSERT INTO s_new VALUES (7), (8), (9)");
+        String id = cluster.post(0, "/v1/sql", Map.of("sql", "SHOW TARGET OF DELETE FROM s"))
+                .ok()
+                .at("/rows/0/1")
+                .asText();
+        BiFunction<String, Integer, Map<String, Object>> once =
+                (sql, sequence) -> Map.of("sql", sql, "producer", "p", "sequence", sequence, "table_id", id);
+        cluster.post(0, "/v1/sql", once.apply("DELETE FROM s", 0)).ok();
+        cluster.post(0, "/v1/sql", once.apply("INSERT INTO s VALUES (3)", 1)).ok();
+        run("ALTER TABLE s RENAME TO s_old; ALTER TABLE s_new RENAME TO s");
+
+        assertThat(cluster.post(1, "/v1/sql", once.apply("DELETE FROM s", 0))
+                        .ok()
+                        .get("rows"))
+                .hasToString("2");
+        assertThat(cluster.post(2, "/v1/sql", once.apply("INSERT INTO s VALUES (3)", 1))
+                        .ok()
+                        .get("rows"))
+                .hasToString("1");
+        cluster.post(1, "/v1/sql", once.apply("DELETE FROM s", 2)).error(404, "NOT_FOUND");
+        try (TidewaterClient client = cluster.client().build()) {
+            Query retry = Query.of("DELETE FROM s").once("p", 0).onTable(Long.parseLong(id));
+            assertThat(client.query(retry).toList().getFirst().getLong("rows")).isEqualTo(2);
+            client.query(Query.of("DELETE FROM s WHERE n = $1", 9).once("q", 0));
+        }
+        assertThat(run("SELECT n FROM s ORDER BY n")).containsExactly("7", "8");
+        assertThat(run("SELECT n FROM s_old")).containsExactly("3");
     }
 
     @Test
