@@ -124,7 +124,7 @@ class Client:
         With `producer` and `sequence` a change of rows takes effect once, so it is always retried. See also `status`.
         It stays with the table that its name means at first. A retry from another process names that by `table_id`.
         """
-        options = {
+        options: dict[str, object] = {
             "sql": sql,
             "after": _texts(after),
             "at": _texts(at),
