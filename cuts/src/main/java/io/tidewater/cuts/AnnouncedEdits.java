@@ -7,6 +7,7 @@ import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.EditStore;
+import io.tidewater.spi.lake.TableEdits;
 import io.tidewater.spi.table.Edit;
 import io.tidewater.spi.table.EditLog;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,23 @@ final class AnnouncedEdits {
                         ? calls.status(tableId, COUNTER, StatusRequest.LATEST_SEQUENCE, null, deadline)
                         : calls.status(tableId, COUNTER, StatusRequest.UNUSED_SEQUENCE, known - 1, deadline))
                 .thenApply(WriteStatus::generation);
+    }
+
+    /**
+     * For a read that may be stale. If the count has not come within its patience, it takes the edits that the catalog has as announced.
+     * Those are all that were acknowledged, and no later read lacks one of them.
+     *
+     * @param mayLag whether the read says that it is behind. If not, it waits on unless the catalog has no other edit
+     */
+    CompletableFuture<Integer> countOrStored(long tableId, Deadline patience, boolean mayLag, Deadline deadline) {
+        return count(tableId, patience)
+                .exceptionallyCompose(_ -> catalog.whenCurrent(tableId, deadline)
+                        .thenCompose(_ -> {
+                            TableEdits known = catalog.edits().known(tableId);
+                            return mayLag || known.announced() == known.count()
+                                    ? CompletableFuture.completedFuture(known.announced())
+                                    : count(tableId, deadline);
+                        }));
     }
 
     /** The cut with so many edits, and so with all that those read. */

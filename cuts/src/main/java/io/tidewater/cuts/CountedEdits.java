@@ -39,19 +39,25 @@ final class CountedEdits {
     /**
      * Completes a fresh cut. The count is asked for after the positions, so a cut that has a producer's batch has its earlier edits too.
      *
-     * @param patience if it is given, the catalog's count stands in for one that has not come by then. It has all that are announced
+     * @param patience given for a read that may be stale. See {@link AnnouncedEdits#countOrStored}
      */
-    CompletableFuture<Cut> fresh(Cut cut, @Nullable Deadline patience, Deadline deadline) {
-        return count(cut.tableId(), patience, deadline).thenCompose(edits -> announced.including(cut, edits, deadline));
+    CompletableFuture<Cut> fresh(Cut cut, @Nullable Deadline patience, boolean isBehind, Deadline deadline) {
+        return (patience == null
+                        ? announced.count(cut.tableId(), deadline)
+                        : announced.countOrStored(cut.tableId(), patience, isBehind, deadline))
+                .thenCompose(edits -> announced.including(cut, edits, deadline));
     }
 
-    CompletableFuture<Integer> count(long tableId, @Nullable Deadline patience, Deadline deadline) {
-        return patience == null
-                ? announced.count(tableId, deadline)
-                : announced
-                        .count(tableId, patience)
-                        .exceptionallyCompose(_ -> catalog.whenCurrent(tableId, deadline)
-                                .thenApply(_ -> catalog.edits().known(tableId).count()));
+    CompletableFuture<Integer> count(long tableId, Deadline patience, Deadline deadline) {
+        return announced.countOrStored(tableId, patience, true, deadline);
+    }
+
+    /** A stale cut can lack an edit that is in a token, and so is announced, but that the catalog does not yet have as such. */
+    CompletableFuture<Cut> atLeast(Cut cut, List<Token> after, Deadline deadline) {
+        int count = highestIn(after, cut.tableId());
+        return count <= cut.edits()
+                ? CompletableFuture.completedFuture(cut)
+                : announced.including(cut, count, deadline);
     }
 
     /** Whether the cut of a short read, which has the edits that its node knew of, is a fresh one. */

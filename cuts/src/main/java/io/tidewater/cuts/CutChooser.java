@@ -55,7 +55,7 @@ final class CutChooser {
 
     /** See {@link CountedEdits#fresh}. */
     interface Edits {
-        CompletableFuture<Cut> addTo(Cut cut, @Nullable Deadline patience, Deadline deadline);
+        CompletableFuture<Cut> addTo(Cut cut, @Nullable Deadline patience, boolean isBehind, Deadline deadline);
     }
 
     CutChooser(
@@ -149,7 +149,7 @@ final class CutChooser {
                                         .join(limit -> learnBoundary(definition, limit), deadline, timer)
                                         .thenCompose(_ -> durable(definition.id(), deadline))
                                         .thenCompose(durable -> withDurable(given, durable, deadline));
-                        return whole.thenCompose(cut -> finish(cut, staleOk, deadline))
+                        return whole.thenCompose(cut -> finish(cut, staleOk, !behind.isEmpty(), deadline))
                                 .thenApply(cut -> new Cuts.Chosen(cut, laggards));
                     }));
                 });
@@ -192,7 +192,7 @@ final class CutChooser {
      * <p>While a slow leader was awaited, the others' rows may have become durable. A cut below the boundary would make every
      * file be filtered by position, so it is raised, unless that might take in rows of a later schema.
      */
-    private CompletableFuture<Cut> finish(Cut gathered, boolean staleOk, Deadline deadline) {
+    private CompletableFuture<Cut> finish(Cut gathered, boolean staleOk, boolean isBehind, Deadline deadline) {
         long tableId = gathered.tableId();
         return durable(tableId, deadline)
                 .thenApply(durable ->
@@ -202,6 +202,7 @@ final class CutChooser {
                                 ? edits.addTo(
                                         CountedDeletions.withAllOfItsVersion(cut, table.definition()),
                                         staleOk ? stalePatience(deadline) : null,
+                                        isBehind,
                                         deadline)
                                 : CompletableFuture.completedFuture(
                                         CountedDeletions.withAllOfItsVersion(cut, table.definition()))))

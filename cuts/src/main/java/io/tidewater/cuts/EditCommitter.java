@@ -36,7 +36,7 @@ import java.util.stream.Stream;
  * Every step is safe to repeat, so whoever meets a pending edit finishes it, and so does the committer's node after a while.
  */
 final class EditCommitter implements EditCommits {
-    /** How long a pending edit is left to its own statement. */
+    /** How long an unfinished edit is left to its own statement. */
     private static final long ABANDONED_MILLIS = 2_000;
 
     private static final long FINISH_MILLIS = 30_000;
@@ -49,7 +49,7 @@ final class EditCommitter implements EditCommits {
     private final Cuts cuts;
     private final Executor blocking;
 
-    /** The IDs of the pending edits that the last look found. Its task owns them. */
+    /** The IDs of the unfinished edits that the last look found. Its task owns them. */
     private Set<Long> seenPending = Set.of();
 
     private Deadline nextLook = Deadline.afterMillis(0);
@@ -138,10 +138,7 @@ final class EditCommitter implements EditCommits {
     }
 
     @Override
-    public Optional<Edit> commit(
-            long tableId, EditLog next, List<TableEdits.AddedFile> files, List<String> uploads, Deadline deadline) {
-        TableEdits.Pending proposed =
-                new TableEdits.Pending(next, cluster.state().incarnation(), files);
+    public Optional<Edit> commit(long tableId, TableEdits.Pending proposed, List<String> uploads, Deadline deadline) {
         Edit edit = proposed.edit();
         TableEdits.Verdict first = edit.origin() == null ? TableEdits.Verdict.COMMIT : TableEdits.Verdict.HOLD;
         EditLog log = finishPending(tableId, change(tableId, proposed, first, uploads, deadline), deadline)
@@ -209,17 +206,31 @@ final class EditCommitter implements EditCommits {
                         deadline);
     }
 
-    /** The table's edits, with every one whose sequence was taken before this call. They are announced. */
-    private EditLog settled(long tableId, Deadline deadline) {
+    @Override
+    public void confirm(long tableId, int count, Deadline deadline) {
+        TableEdits known = catalog.edits().known(tableId);
+        if (known.announced() < count) {
+            deadline.await(announced.count(tableId, deadline));
+            var all = new TableEdits.Pending(known.log(), cluster.state().incarnation(), List.of(), 0);
+            if (change(tableId, all, TableEdits.Verdict.ANNOUNCED, List.of(), deadline)
+                            .announced()
+                    < count) {
+                throw new TidewaterException(ErrorCode.UNAVAILABLE, "The catalog lacks the table's last edit");
+            }
+        }
+    }
+
+    @Override
+    public EditLog settle(long tableId, Deadline deadline) {
         deadline.await(catalog.whenCurrent(tableId, deadline));
         EditLog log =
                 finishPending(tableId, catalog.edits().known(tableId), deadline).log();
-        deadline.await(announced.count(tableId, deadline));
+        confirm(tableId, log.count(), deadline);
         return log;
     }
 
     private Optional<Edit> find(long tableId, String producer, long sequence, Deadline deadline) {
-        return settled(tableId, deadline)
+        return settle(tableId, deadline)
                 .findLast(edit -> edit.isOf(producer, sequence), catalog.edits().pages(deadline));
     }
 
@@ -262,7 +273,7 @@ final class EditCommitter implements EditCommits {
     private void settleIfAny(long tableId, Deadline deadline) {
         if (cluster.state().table(tableId).definition().isEdited()
                 && (!catalog.isStoreDown() || catalog.edits().known(tableId).pending() != null)) {
-            settled(tableId, deadline);
+            settle(tableId, deadline);
         }
     }
 
@@ -275,7 +286,16 @@ final class EditCommitter implements EditCommits {
     private boolean isPendingHere(TablePlacement table) {
         return table.definition().isEdited()
                 && table.committer().equals(self)
-                && catalog.edits().known(table.definition().id()).pending() != null;
+                && unfinishedIn(catalog.edits().known(table.definition().id())).isPresent();
+    }
+
+    /** The pending edit, or else the last one if that is not confirmed. */
+    private static Optional<Edit> unfinishedIn(TableEdits edits) {
+        return Optional.ofNullable(edits.pending())
+                .map(TableEdits.Pending::edit)
+                .or(() -> edits.announced() < edits.count()
+                        ? Optional.of(edits.log().recent().getLast())
+                        : Optional.empty());
     }
 
     private Stream<Long> pendingHere(ClusterState state) {
@@ -291,13 +311,10 @@ final class EditCommitter implements EditCommits {
         Set<Long> found = new HashSet<>();
         TidewaterException failure = null;
         for (long tableId : pendingHere(cluster.state()).toList()) {
-            TableEdits edits = catalog.edits().known(tableId);
-            TableEdits.Pending pending = edits.pending();
-            if (pending != null
-                    && found.add(pending.edit().id())
-                    && seenPending.contains(pending.edit().id())) {
+            Edit edit = unfinishedIn(catalog.edits().known(tableId)).orElse(null);
+            if (edit != null && found.add(edit.id()) && seenPending.contains(edit.id())) {
                 try {
-                    finishPending(tableId, edits, Deadline.afterMillis(FINISH_MILLIS));
+                    settle(tableId, Deadline.afterMillis(FINISH_MILLIS));
                 } catch (TidewaterException e) {
                     failure = e;
                 }

@@ -168,10 +168,11 @@ public final class Stages implements Cuts {
                 .thenCompose(chosen -> tables.withSchema(tableId, chosen.cut().schemaVersion(), deadline)
                         .thenCompose(table -> {
                             Chosen asked = CountedDeletions.asAskedFor(chosen, table.definition(), after, at);
-                            return at.isEmpty() || !table.definition().isEdited()
+                            return !table.definition().isEdited()
                                     ? CompletableFuture.completedFuture(asked)
-                                    : countedEdits
-                                            .exact(asked.cut(), after, at, deadline)
+                                    : (at.isEmpty()
+                                                    ? countedEdits.atLeast(asked.cut(), after, deadline)
+                                                    : countedEdits.exact(asked.cut(), after, at, deadline))
                                             .thenApply(cut -> new Chosen(cut, asked.behind(), asked.lostStarts()));
                         }));
     }

@@ -82,8 +82,12 @@ record TokenCheck(ClusterState state) {
         History history = state.history();
         Map<Token.Mark, Long> lastRows = token.lastRows();
         Map<Token.Mark, Long> lowered = new HashMap<>();
+        // A cut's count of edits stands for the rows that those added.
+        TablePlacement table = state.tables().get(tableId);
+        int logs = table == null ? Integer.MAX_VALUE : table.definition().partitionCount();
         Stream<Token.Mark> foreign = token.allMarks()
                 .filter(mark -> mark.tableId() == tableId
+                        && mark.partition() < logs
                         && Position.epoch(mark.position()) > 0
                         && !history.shares(historyId, mark.position()));
         foreign.forEach(mark -> {

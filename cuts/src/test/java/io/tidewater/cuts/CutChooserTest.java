@@ -286,7 +286,7 @@ class CutChooserTest {
                 new FloorsInForce(cluster, catalog),
                 starts,
                 new IsolationDetector(node.context().nodeId(), cluster, timer),
-                (cut, _, _) -> CompletableFuture.completedFuture(cut),
+                (cut, _, _, _) -> CompletableFuture.completedFuture(cut),
                 timer);
     }
 

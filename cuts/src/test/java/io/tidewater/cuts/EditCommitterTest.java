@@ -19,6 +19,7 @@ import io.tidewater.spi.lake.EditStore;
 import io.tidewater.spi.lake.TableEdits;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.stage.EditCommits;
+import io.tidewater.spi.table.AddedRows;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.Edit;
 import io.tidewater.spi.table.EditLog;
@@ -93,6 +94,9 @@ class EditCommitterTest {
         /** Every read that begins now must have so many edits. */
         private int promised;
 
+        /** And so many even if it may be stale. */
+        private int acknowledged;
+
         Run(int seed) {
             order = new Interleaving(seed);
             logs = new ModelLogs(order);
@@ -141,6 +145,7 @@ class EditCommitterTest {
             }
             for (int read = 0; read < 3; read++) {
                 order.spawn(150, () -> IntStream.range(0, 6).forEach(_ -> attempt(this::read)));
+                order.spawn(150, () -> IntStream.range(0, 6).forEach(_ -> attempt(this::readStale)));
                 order.spawn(150, () -> attempt(node -> edit(node, null)));
             }
             if (order.random.nextInt(3) == 0) {
@@ -186,6 +191,20 @@ class EditCommitterTest {
             int before = promised;
             int count = never().await(node.announced.count(TABLE, never()));
             assertThat(count).isBetween(before, stored.count());
+            promised = Math.max(promised, count);
+        }
+
+        /** It takes the catalog's word if its request is lost. */
+        private void readStale(Node node) {
+            node.known = order.random.nextBoolean() ? node.known : atStart;
+            int before = acknowledged;
+            int count = never().await(node.announced.countOrStored(TABLE, never(), true, never()));
+            assertThat(count).isBetween(before, stored.count());
+            promised = Math.max(promised, count);
+        }
+
+        private void acknowledge(int count) {
+            acknowledged = Math.max(acknowledged, count);
             promised = Math.max(promised, count);
         }
 
@@ -237,7 +256,7 @@ class EditCommitterTest {
                             .get((int) origin.sequence())
                             .checksum()
                     > 0) {
-                promised = Math.max(promised, status.token().cuts().getFirst().edits());
+                acknowledge(status.token().cuts().getFirst().edits());
             }
             return status;
         }
@@ -260,7 +279,7 @@ class EditCommitterTest {
                         ? new EditCommits.Earlier.Nothing()
                         : node.commits.lookUp(DEFINITION, origin, 0, never());
                 if (earlier instanceof EditCommits.Earlier.Committed(Edit edit)) {
-                    promised = Math.max(promised, edit.number());
+                    acknowledge(edit.number());
                 }
                 if (!(earlier instanceof EditCommits.Earlier.Nothing)) {
                     return;
@@ -273,12 +292,18 @@ class EditCommitterTest {
                     return;
                 }
                 proposed = edits.count() + 1;
-                EditLog next =
-                        edits.log().with(new Edit(proposed, id, 1, List.of(0L), 1, List.of(), 0, origin, null), this);
+                EditLog next = edits.log()
+                        .with(new Edit(proposed, id, 1, List.of(0L), 1, List.of(), AddedRows.NONE, origin, null), this);
                 if (node.commits
-                        .commit(TABLE, next, List.of(), List.of(), never())
+                        .commit(
+                                TABLE,
+                                new TableEdits.Pending(next, node.state.incarnation(), List.of(), 0),
+                                List.of(),
+                                never())
                         .isPresent()) {
                     promised = Math.max(promised, proposed);
+                    node.commits.confirm(TABLE, proposed, never());
+                    acknowledge(proposed);
                     return;
                 }
             }

@@ -228,7 +228,7 @@ final class LakeCatalog implements Catalog {
         }
         try (PinnedVersion current = versions.pinCurrent(tableId, deadline)) {
             int logs = current.root().boundary().length;
-            return Cut.at(positions, logs) <= Cut.at(current.boundary(), logs)
+            return current.root().editsOrNone().log().added().has(Cut.at(positions, logs))
                     && versions.store()
                             .hasRecordsAt(current.root(), Arrays.copyOf(positions, logs), deadline.remainingMillis());
         }

@@ -1,8 +1,6 @@
 package io.tidewater.lake;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
-import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.lake.catalog.KnownVersion;
@@ -21,6 +19,7 @@ import io.tidewater.spi.lake.TableEdits;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.table.AddedRows;
 import io.tidewater.spi.table.DeletedPositions;
 import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.StoredObject;
@@ -112,12 +111,12 @@ record LakeEdits(
         return new RowFiles() {
             @Override
             public void add(ColumnBatch rows, long offset) {
-                if (Position.epoch(after + offset + rows.rowCount()) > 0) {
-                    throw new TidewaterException(
-                            ErrorCode.TOO_LARGE,
-                            "Edits can add 4 billion rows to a table in all; write the others as batches");
+                for (int from = 0; from < rows.rowCount(); ) {
+                    long first = AddedRows.advance(after, offset + from + 1);
+                    int to = (int) Math.min(rows.rowCount(), from + AddedRows.roomFrom(first));
+                    writer.add(new HotBatch(table.partitionCount(), first - from, rows, from, to));
+                    from = to;
                 }
-                writer.add(new HotBatch(table.partitionCount(), after + offset + 1, rows, 0, rows.rowCount()));
             }
 
             @Override
@@ -166,8 +165,14 @@ record LakeEdits(
     }
 
     @Override
-    public Turn takeTurn(long tableId, Deadline deadline) {
-        AskedTurn turn = new AskedTurn(tableId, deadline);
+    public boolean hasCondemned(long tableId, long version) {
+        KnownVersion newest = versions.newest(tableId);
+        return newest != null && version < newest.root().condemnedBelow();
+    }
+
+    @Override
+    public Turn takeTurn(long tableId, Queue queue, Deadline deadline) {
+        AskedTurn turn = new AskedTurn(tableId, queue, deadline);
         threads.execute(turn::keepAsking);
         return turn;
     }
@@ -177,9 +182,11 @@ record LakeEdits(
         private final CompletableFuture<Long> start = new CompletableFuture<>();
         private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
         private final long tableId;
+        private final Queue queue;
         private final Deadline deadline;
 
-        AskedTurn(long tableId, Deadline deadline) {
+        AskedTurn(long tableId, Queue queue, Deadline deadline) {
+            this.queue = queue;
             this.tableId = tableId;
             this.deadline = deadline;
         }
@@ -194,7 +201,7 @@ record LakeEdits(
                                 .join();
                     }
                 }
-                peers.send(committerOf(tableId), EditTurns.ASK, new EditTurns.Ask(tableId, id, true));
+                peers.send(committerOf(tableId), EditTurns.ASK, new EditTurns.Ask(tableId, queue, id, true));
             } catch (RuntimeException e) {
                 start.completeExceptionally(e);
             }
@@ -206,7 +213,7 @@ record LakeEdits(
                 long version = patience.await(peers.call(
                         committerOf(tableId),
                         EditTurns.ASK,
-                        new EditTurns.Ask(tableId, id, false),
+                        new EditTurns.Ask(tableId, queue, id, false),
                         patience.remainingMillis()));
                 if (version != EditTurns.NOT_YET) {
                     start.complete(version);

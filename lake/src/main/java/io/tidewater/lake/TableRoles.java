@@ -91,7 +91,7 @@ final class TableRoles implements AutoCloseable {
                 .serve(
                         EditTurns.ASK,
                         (ask, _) -> maintenance(ask.tableId())
-                                .editTurns()
+                                .editTurns(ask.queue())
                                 .ask(ask, Threads.nowMillis())
                                 .completeOnTimeout(EditTurns.NOT_YET, LakeEdits.ASK_MILLIS, TimeUnit.MILLISECONDS));
         node.peers().serve(Committer.VOUCH, (tableId, _) -> committer(tableId).vouch());

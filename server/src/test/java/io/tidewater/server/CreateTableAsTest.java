@@ -152,7 +152,11 @@ class CreateTableAsTest {
                 .hasToString("50000");
         assertThat(fail(insert.formatted("wide", "if(range = 49000, 1e10, 1)"), 400, "INVALID_ROW"))
                 .contains("49001", "not_written");
-        assertThat(fail(insert.formatted("keyed", "range"), 413, "TOO_LARGE")).contains("primary key");
+        cluster.sql(0, insert.formatted("keyed", "range // 2"));
+        cluster.sql(0, "INSERT INTO keyed VALUES (7, 'later')");
+        assertThat(cluster.sql(0, "SELECT count(*), min(pad), sum(_position % 2) FROM keyed")
+                        .get("rows"))
+                .hasToString("[[25000,\"later\",1]]");
         try (Connection connection = DriverManager.getConnection(
                         "jdbc:postgresql://127.0.0.1:%d/tidewater?user=tidewater".formatted(cluster.port(1) + 2));
                 Statement statement = connection.createStatement()) {

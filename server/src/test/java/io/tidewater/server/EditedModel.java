@@ -27,23 +27,47 @@ final class EditedModel {
 
     record Snapshot(Token cut, Set<Row> live) {}
 
-    private final boolean hasKey;
-    private final Map<Object, Row> winners = new HashMap<>();
-    private final Set<Row> deleted = new HashSet<>();
-    final List<Snapshot> snapshots = new ArrayList<>();
-
-    EditedModel(boolean hasKey) {
-        this.hasKey = hasKey;
+    enum Kind {
+        PLAIN,
+        VERSIONED,
+        /** It has a primary key and no version column. */
+        LATEST
     }
 
-    /** A later write wins at the same version, unless that was deleted. */
-    void write(Row row) {
-        winners.merge(
-                hasKey ? List.of(row.id, row.age) : row.n,
-                row,
-                (old, _) -> row.version > old.version || (row.version == old.version && !deleted.contains(old))
-                        ? row
-                        : old);
+    private final Kind kind;
+    private final Map<Object, Row> winners = new HashMap<>();
+    private final Set<Row> deleted = new HashSet<>();
+    private final Set<Row> ofEdits = new HashSet<>();
+    final List<Snapshot> snapshots = new ArrayList<>();
+
+    EditedModel(Kind kind) {
+        this.kind = kind;
+    }
+
+    Kind kind() {
+        return kind;
+    }
+
+    /** At the same version a later row wins, unless the first was deleted, or only the first is an edit's. */
+    boolean wouldWin(Row row, boolean isOfEdit) {
+        Row old = winners.get(keyOf(row));
+        return old == null
+                || kind == Kind.LATEST
+                || row.version > old.version
+                || (row.version == old.version && !deleted.contains(old) && (isOfEdit || !ofEdits.contains(old)));
+    }
+
+    void write(Row row, boolean isOfEdit) {
+        if (wouldWin(row, isOfEdit)) {
+            winners.put(keyOf(row), row);
+        }
+        if (isOfEdit) {
+            ofEdits.add(row);
+        }
+    }
+
+    Object keyOf(Row row) {
+        return kind == Kind.PLAIN ? row.n : List.of(row.id, row.age);
     }
 
     long delete(Predicate<Row> condition) {

@@ -8,6 +8,7 @@ import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Token;
 import io.tidewater.objects.s3.StoreClient;
+import io.tidewater.server.EditedModel.Kind;
 import io.tidewater.server.EditedModel.Row;
 import io.tidewater.server.EditedModel.Snapshot;
 import io.tidewater.spi.node.Metrics;
@@ -60,8 +61,13 @@ class EditsTest {
 
     private final Random random = new Random(Long.getLong("edits.seed", 1));
     private final LocalDate today = LocalDate.now(ZoneOffset.UTC);
-    private final Map<String, EditedModel> models =
-            new TreeMap<>(Map.of("keyed", new EditedModel(true), "plain", new EditedModel(false)));
+    private final Map<String, EditedModel> models = new TreeMap<>(Map.of(
+            "keyed",
+            new EditedModel(Kind.VERSIONED),
+            "latest",
+            new EditedModel(Kind.LATEST),
+            "plain",
+            new EditedModel(Kind.PLAIN)));
     private final Map<String, Long> sequences = new HashMap<>();
     private final Map<String, Integer> generations = new HashMap<>();
     private long written;
@@ -102,7 +108,8 @@ class EditsTest {
         for (int round = 0; round < ROUNDS; round++) {
             for (String table : models.keySet()) {
                 write(table, false);
-                write(table, table.equals("plain") && round > 0);
+                write(table, round > 0);
+                write(table, false);
                 for (int count = 0; count < DELETES_PER_ROUND; count++) {
                     delete(table);
                     models.get(table)
@@ -134,10 +141,13 @@ class EditsTest {
     private static void create(String table) {
         cluster.createTable(
                 0,
-                table.equals("keyed")
-                        ? "keyed (id INT, day DATE, kind INT, v INT, n BIGINT, note TEXT, PRIMARY KEY (id, day)) WITH (partitions = 3, key = id, time = day, version = v)"
-                        : table
-                                + " (id INT, day DATE, kind INT, v INT, n BIGINT, note TEXT) WITH (partitions = 3, key = id, time = day)");
+                table + " (id INT, day DATE, kind INT, v INT, n BIGINT, note TEXT"
+                        + switch (table) {
+                            case "keyed" ->
+                                ", PRIMARY KEY (id, day)) WITH (partitions = 3, key = id, time = day, version = v)";
+                            case "latest" -> ", PRIMARY KEY (id, day)) WITH (partitions = 1, key = id, time = day)";
+                            default -> ") WITH (partitions = 3, key = id, time = day)";
+                        });
         client.query(
                 "CREATE MATERIALIZED VIEW %1$s_kinds AS SELECT day, kind, sum(n)::BIGINT AS total FROM %1$s GROUP BY 1, 2"
                         .formatted(table));
@@ -165,7 +175,7 @@ class EditsTest {
                         random.nextInt(4),
                         (int) (written / 400) + random.nextInt(2),
                         ++written))
-                .limit(45)
+                .limit(30)
                 .toList();
         String sql = rows.stream()
                 .map(row -> row.asValues(today))
@@ -178,7 +188,7 @@ class EditsTest {
         } else {
             client.query(sql);
         }
-        rows.forEach(models.get(table)::write);
+        rows.forEach(row -> models.get(table).write(row, asEdit));
     }
 
     /** Some attempts get too little time, and are then sent again or settled by a status call. */

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -106,16 +107,7 @@ class OldStoreTest {
             whileStopped(cluster, () -> copy.forEach((key, bytes) -> store.put(key, bytes, soon())));
             assertThat(awaitErased(cluster, erased).text()).contains("has rows that were erased");
             assertThat(partitionsNotErased(cluster, erased)).isEqualTo("[0]");
-            whileStopped(
-                    cluster,
-                    () -> Stream.of("n1", "n2", "n3")
-                            .forEach(node -> assertThat(directory
-                                            .resolve(node)
-                                            .toFile()
-                                            .renameTo(directory
-                                                    .resolve("lost-" + node)
-                                                    .toFile()))
-                                    .isTrue()));
+            whileStopped(cluster, () -> loseDisks(directory));
 
             assertThat(cluster.sql(0, "SELECT id FROM t ORDER BY id").get("rows"))
                     .hasToString("[[1],[2],[3]]");
@@ -134,6 +126,58 @@ class OldStoreTest {
             cluster.post(0, "/v1/sql", Map.of("sql", "FROM t", "after", List.of(deleted)))
                     .error(410, "POSITION_LOST");
             assertThat(cluster.sql(0, "SELECT id FROM t").get("rows")).hasToString("[[3]]");
+        }
+    }
+
+    @Test
+    void rowsThatEditsAddAfterARestoreGetNoPositionOfLostOnes(@TempDir Path directory) throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, Map.of());
+                StoreClient client = storeOf(cluster)) {
+            ObjectStore store = client.store();
+            cluster.sql(0, "CREATE TABLE kept WITH (partitions = 1) AS SELECT 1 AS id");
+            cluster.sql(0, "CREATE TABLE bare (id INT) WITH (partitions = 1)");
+            Map<String, byte[]> copy = objectsIn(store, "/pointer");
+            Function<String, Long> add = table -> {
+                cluster.post(
+                                0,
+                                "/v1/sql",
+                                Map.of(
+                                        "sql",
+                                        "INSERT INTO %s VALUES (2)".formatted(table),
+                                        "producer",
+                                        "p",
+                                        "sequence",
+                                        0,
+                                        "timeout_ms",
+                                        120_000))
+                        .ok();
+                return cluster.sql(0, "SELECT _position FROM %s WHERE id = 2".formatted(table))
+                        .at("/rows/0/0")
+                        .asLong();
+            };
+            String surviving = cluster.sql(0, "FROM kept").get("cut").asText();
+            List<Long> lost = Stream.of("kept", "bare").map(add).toList();
+
+            whileStopped(cluster, () -> {
+                copy.forEach((key, bytes) -> store.put(key, bytes, soon()));
+                loseDisks(directory);
+            });
+
+            assertThat(Stream.of("kept", "bare").map(add)).doesNotContainAnyElementsOf(lost);
+            assertThat(cluster.post(0, "/v1/sql", Map.of("sql", "FROM kept", "since", List.of(surviving)))
+                            .ok()
+                            .get("rows"))
+                    .hasToString("[[2]]");
+        }
+    }
+
+    private static void loseDisks(Path directory) {
+        for (String node : List.of("n1", "n2", "n3")) {
+            assertThat(directory
+                            .resolve(node)
+                            .toFile()
+                            .renameTo(directory.resolve("lost-" + node).toFile()))
+                    .isTrue();
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tidewater.derived.resolved;
 
 import io.tidewater.columns.filter.KeyFilter;
+import io.tidewater.core.Cut;
 import java.util.Arrays;
 
 /**
@@ -53,7 +54,7 @@ final class PackedRows {
     }
 
     boolean isWithin(int row, long[] positions) {
-        return position(row) <= positions[partition(row)];
+        return position(row) <= Cut.at(positions, partition(row));
     }
 
     long hash(int row) {

@@ -4,6 +4,7 @@ import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
+import io.tidewater.spi.table.AddedRanks;
 import io.tidewater.spi.table.PrimaryKey;
 import io.tidewater.spi.table.TableDefinition;
 import java.lang.foreign.MemorySegment;
@@ -50,7 +51,7 @@ record RowPacker(@Nullable Column time, @Nullable Column version, List<Column> k
     }
 
     /** @param batch it has the {@link #columns} in order, and perhaps one more, which is negative for the rows that a DELETE hides */
-    PackedRows pack(ColumnBatch batch) {
+    PackedRows pack(ColumnBatch batch, AddedRanks ranks) {
         ColumnValues[] values = new ColumnValues[batch.columnCount()];
         for (int index = 0; index < values.length; index++) {
             values[index] = new ColumnValues(false).reset(batch.column(index).type());
@@ -73,7 +74,8 @@ record RowPacker(@Nullable Column time, @Nullable Column version, List<Column> k
         for (int row = 0; row < zeros.length; row++) {
             int start = rows.end;
             words[start + PackedRows.POSITION] = positions[row];
-            words[start + PackedRows.VERSION] = versions[row];
+            words[start + PackedRows.VERSION] =
+                    version == null ? ranks.rankOf(partitions[row], positions[row]) : versions[row];
             words[start + PackedRows.TIME] = times[row];
             int at = start + PackedRows.TIME + 1;
             for (int index = 0; index < keyCount; index++) {

@@ -9,6 +9,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.spi.table.AddedRanks;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.resolve.DeadRows;
 import io.tidewater.sql.resolve.KeyBounds;
@@ -85,11 +86,12 @@ final class StepResolver {
 
     /** Reads the winners at the boundary from which the first step starts. False if they are far more than fit, which counts as a failure. */
     boolean seed(TableDefinition table, Cut cut, ResolverBudget budget, Deadline deadline) {
+        AddedRanks ranks = ranksAt(table, cut, deadline);
         long bytesLeft = MAX_SEEDED_SHARE * budget.indexBytes();
         try (BatchStream stored = scans.scan(
                 new ScanRequest(cut, null, packer.columns(), held().filters(table, List.of()), null), deadline)) {
             for (ColumnBatch batch = stored.next(); batch != null; batch = stored.next()) {
-                PackedRows rows = packer.pack(batch);
+                PackedRows rows = packer.pack(batch, ranks);
                 for (int row = 0; row < rows.end; row += rows.length(row)) {
                     long hash = rows.hash(row);
                     WinnerIndex index = indexFor(rows, row, hash, budget);
@@ -125,6 +127,7 @@ final class StepResolver {
         TimeRange skipped = unresolved;
         TimeRange read = held().span(lookedUp);
 
+        AddedRanks ranks = ranksAt(table, to.cut(), deadline);
         TimeRange sought = TimeRange.NONE;
         DeadRowFinder deaths = new DeadRowFinder(true);
         WinnerIndex soughtKeys = new WinnerIndex(TimeRange.ALL);
@@ -136,7 +139,7 @@ final class StepResolver {
             try (BatchStream added = scans.scan(request, deadline)) {
                 for (ColumnBatch batch = added.next(); batch != null; batch = added.next()) {
                     rowCount += batch.rowCount();
-                    PackedRows rows = packer.pack(batch);
+                    PackedRows rows = packer.pack(batch, ranks);
                     for (int row = 0; row < rows.end; row += rows.length(row)) {
                         long time = rows.time(row);
                         long hash = rows.hash(row);
@@ -175,6 +178,10 @@ final class StepResolver {
         return new Step(deaths, unresolved, found == null, sizeBytes);
     }
 
+    private AddedRanks ranksAt(TableDefinition table, Cut cut, Deadline deadline) {
+        return cut.partitionCount() > table.partitionCount() ? tools.ranksAt(table, cut, deadline) : AddedRanks.NONE;
+    }
+
     private TimeRange hiddenBetween(TableDefinition table, int after, int through, Deadline deadline) {
         return after >= through
                 ? TimeRange.NONE
@@ -196,12 +203,13 @@ final class StepResolver {
                         packer.columns().stream(), mayBeHidden ? Stream.of(Column.SIGN) : Stream.empty())
                 .toList();
         ScanRequest request = new ScanRequest(cut, null, columns, bounds.filters(), null).with(bounds.keyFilter());
+        AddedRanks ranks = ranksAt(table, cut, deadline);
         PackedRows found = new PackedRows();
         try (BatchStream stored = mayBeHidden
                 ? new LiveScans(scans, tools, List.of(new LiveScans.Start(table, 0))).withDeleted(request, deadline)
                 : scans.scan(request, deadline)) {
             for (ColumnBatch batch = stored.next(); batch != null; batch = stored.next()) {
-                PackedRows rows = packer.pack(batch);
+                PackedRows rows = packer.pack(batch, ranks);
                 for (int row = 0; row < rows.end; row += rows.length(row)) {
                     if (keys.rowAt(keys.find(rows, row, rows.hash(row))) != WinnerIndex.ABSENT) {
                         found.add(rows, row);

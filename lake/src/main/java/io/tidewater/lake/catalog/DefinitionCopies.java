@@ -105,9 +105,7 @@ public final class DefinitionCopies {
 
     private Stream<StoredObject> ofEdits(TableDefinition table) {
         Root root = table.isEdited() ? newestRoots.apply(table.id()) : null;
-        return root == null
-                ? Stream.empty()
-                : root.editsOrNone().log().removed().flatMap(part -> part.object().stream());
+        return root == null ? Stream.empty() : root.editsOrNone().log().objectsOfFreshReads();
     }
 
     /** A node that starts hears of a table before it has a version of it, and must keep the copies of its edits until then. */

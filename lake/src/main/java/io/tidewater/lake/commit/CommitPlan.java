@@ -193,20 +193,31 @@ public final class CommitPlan {
     }
 
     private boolean edit(TableUpdate.Edits update) {
-        TableEdits next = Objects.requireNonNullElse(edits, TableEdits.NONE).after(update.change());
-        if (next == null || !table.isEdited() || update.keys().stream().anyMatch(this::isCondemned)) {
+        TableEdits before = Objects.requireNonNullElse(edits, TableEdits.NONE);
+        TableEdits.Change change = update.change();
+        TableEdits next = before.after(change);
+        // Once an edit is pending, its producer's log decides.
+        boolean isNew = before.pending() == null && change.verdict() != TableEdits.Verdict.ANNOUNCED;
+        if (next == null
+                || !table.isEdited()
+                || update.keys().stream().anyMatch(this::isCondemned)
+                || (isNew && !EditFences.admit(change.proposed(), table, highestFloorMicros()))) {
             return false;
         }
-        if (update.change().verdict() == TableEdits.Verdict.COMMIT) {
-            TableEdits.Pending held = edits == null ? null : edits.pending();
-            for (TableEdits.AddedFile added :
-                    Objects.requireNonNullElse(held, update.change().proposed()).files()) {
+        if (change.verdict() == TableEdits.Verdict.COMMIT) {
+            for (TableEdits.AddedFile added : isNew ? change.proposed().files() : before.pendingFiles()) {
                 layout.add(new FileEntry(added.file(), added.day(), version, version));
                 addsRows = true;
             }
         }
         edits = next;
         return true;
+    }
+
+    private long highestFloorMicros() {
+        return floors.stream()
+                .mapToLong(Root.Floor::micros)
+                .reduce(proposal == null ? Floors.NO_TIME : proposal.micros(), Math::max);
     }
 
     private boolean define(TableDefinition next) {

@@ -4,6 +4,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Since;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Method;
+import io.tidewater.spi.lake.EditStore;
 import io.tidewater.spi.table.Edit;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -12,7 +13,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The statements that want to edit one table, in the order in which they first asked. Each must keep asking, or it loses its place.
+ * The statements in one of a table's queues, in the order in which they first asked. Each must keep asking, or it loses its place.
  * It reads no clock. Any thread may call.
  */
 public final class EditTurns {
@@ -24,7 +25,7 @@ public final class EditTurns {
     private static final int MAX_WAITING = 10_000;
 
     /** @param id drawn at random for the turn */
-    public record Ask(long tableId, long id, boolean isDone) {}
+    public record Ask(long tableId, EditStore.Queue queue, long id, boolean isDone) {}
 
     /** Gives the table's newest version once it is the caller's turn, or else {@link #NOT_YET} after a while. */
     @Since(Edit.LEVEL)

@@ -7,6 +7,7 @@ import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.core.schema.Column;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.PinnedVersion;
+import io.tidewater.lake.commit.EditFences;
 import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.format.FileBounds;
 import io.tidewater.lake.format.Root;
@@ -133,9 +134,13 @@ final class FloorKeeper implements AutoCloseable {
         return ends != null;
     }
 
-    /** False if that has dropped the floor. As for a proposal, the clocks are read after the version was chosen. */
+    /** False if that has dropped the floor, or a pending edit must come first. As for a proposal, the clocks are read after the version was chosen. */
     private boolean extend(Deadline deadline) {
         Root root = currentRoot(deadline);
+        Root.Proposal due = root.proposal();
+        if (due != null && EditFences.haveRowsBefore(root.editsOrNone().pendingFiles(), root.table(), due.micros())) {
+            return false;
+        }
         long target = Retention.targetMicros(
                 root, ClusterClock.agreedMillis(duty.node().peers(), duty.cluster()));
         duty.committer()

@@ -2,6 +2,7 @@ package io.tidewater.lake.upkeep;
 
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.commit.EditTurns;
+import io.tidewater.spi.lake.EditStore;
 import io.tidewater.spi.task.Threads;
 import java.util.function.Supplier;
 
@@ -9,7 +10,8 @@ import java.util.function.Supplier;
 public final class TableMaintenance implements AutoCloseable {
     private final CommitterTerm duty;
     private final Garbage garbage;
-    private final EditTurns editTurns;
+    private final EditTurns positionTurns = new EditTurns(this::newestVersion);
+    private final EditTurns commitTurns = new EditTurns(this::newestVersion);
     private final Compactor compactor;
     private final FloorKeeper floors;
     private final Checkpointer checkpointer;
@@ -20,10 +22,6 @@ public final class TableMaintenance implements AutoCloseable {
     public TableMaintenance(CommitterTerm duty, Garbage garbage) {
         this.duty = duty;
         this.garbage = garbage;
-        this.editTurns = new EditTurns(() -> {
-            KnownVersion newest = duty.catalog().newest(duty.tableId());
-            return newest == null ? 0 : newest.version();
-        });
         this.compactor = new Compactor(duty);
         this.floors = new FloorKeeper(duty);
         this.checkpointer = new Checkpointer(duty);
@@ -31,12 +29,20 @@ public final class TableMaintenance implements AutoCloseable {
         this.sweeper = new OrphanFileSweeper(duty, garbage, this::oldestRunningBasis);
     }
 
-    private long oldestRunningBasis() {
-        return Math.min(compactor.oldestBasis(), editTurns.oldestBasis(Threads.nowMillis()));
+    private long newestVersion() {
+        KnownVersion newest = duty.catalog().newest(duty.tableId());
+        return newest == null ? 0 : newest.version();
     }
 
-    public EditTurns editTurns() {
-        return editTurns;
+    private long oldestRunningBasis() {
+        long nowMillis = Threads.nowMillis();
+        return Math.min(
+                compactor.oldestBasis(),
+                Math.min(positionTurns.oldestBasis(nowMillis), commitTurns.oldestBasis(nowMillis)));
+    }
+
+    public EditTurns editTurns(EditStore.Queue queue) {
+        return queue == EditStore.Queue.POSITIONS ? positionTurns : commitTurns;
     }
 
     public void onVersion() {

@@ -2,6 +2,7 @@ package io.tidewater.lake.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.spi.lake.EditStore;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -11,7 +12,7 @@ class EditTurnsTest {
     private final EditTurns turns = new EditTurns(version::get);
 
     private CompletableFuture<Long> ask(long id, long nowMillis) {
-        return turns.ask(new EditTurns.Ask(1, id, false), nowMillis);
+        return turns.ask(new EditTurns.Ask(1, EditStore.Queue.COMMITS, id, false), nowMillis);
     }
 
     @Test
@@ -23,7 +24,7 @@ class EditTurnsTest {
         assertThat(second).isNotDone();
         assertThat(turns.oldestBasis(0)).isEqualTo(5);
 
-        var _ = turns.ask(new EditTurns.Ask(1, 1, true), 0);
+        var _ = turns.ask(new EditTurns.Ask(1, EditStore.Queue.COMMITS, 1, true), 0);
         assertThat(second).isCompletedWithValue(6L);
         assertThat(third).isNotDone();
         assertThat(ask(3, EditTurns.SILENT_MILLIS)).isNotDone();

@@ -13,7 +13,15 @@ import java.util.concurrent.CompletableFuture;
 
 /** The tables' edits in the catalog. Any thread may call, and calls block unless they say otherwise. */
 public interface EditStore {
-    /** The right to propose a table's next edit. It only spares wasted work, since the committer refuses an edit that has been overtaken. */
+    /** What statements take turns at. One that needs both waits for the positions first. */
+    enum Queue {
+        /** Giving the next positions to rows, which can take long. */
+        POSITIONS,
+        /** Reading the table and proposing its next edit. */
+        COMMITS
+    }
+
+    /** A place in a queue. It only spares wasted work, since the committer refuses an edit that has been overtaken. */
     interface Turn extends AutoCloseable {
         /** Completes with the catalog's newest version once the edits that asked earlier are done. */
         CompletableFuture<Long> start();
@@ -44,7 +52,10 @@ public interface EditStore {
     EditLog.Pages pages(Deadline deadline);
 
     /** It never blocks. */
-    Turn takeTurn(long tableId, Deadline deadline);
+    Turn takeTurn(long tableId, Queue queue, Deadline deadline);
+
+    /** Whether the newest known version takes no more objects from a turn that began at this one. It never blocks. */
+    boolean hasCondemned(long tableId, long version);
 
     /** Stores positions for an edit whose turn began at this version, unless they are few enough to lie in the edit. */
     DeletedPositions storePositions(long tableId, long version, byte[] positions, Deadline deadline);
@@ -67,7 +78,7 @@ public interface EditStore {
         void close();
     }
 
-    /** For an edit whose turn began at this version. Its rows get the positions after the given one. */
+    /** For an edit whose turn began at this version. Its rows get the positions that {@linkplain io.tidewater.spi.table.AddedRows#advance follow} the given one. */
     RowFiles writeRows(TableDefinition table, long version, long after);
 
     /** Like {@link #storePositions}, for a page. */

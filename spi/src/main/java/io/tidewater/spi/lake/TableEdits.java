@@ -7,7 +7,6 @@ import io.tidewater.spi.table.Edit;
 import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.StoredObject;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,22 +15,20 @@ import org.jspecify.annotations.Nullable;
  * What one version of the catalog has of a table's edits. Its changes are decided here, without I/O.
  *
  * @param pending the next edit, if that waits to take its sequence. No other can come before it is committed or dropped
+ * @param announced so many are known to be announced, which is noted here before any is acknowledged. A read that cannot ask takes these
  * @param eras one for each history in which edits were committed, oldest first
  */
 @Since(Edit.LEVEL)
-public record TableEdits(EditLog log, @Nullable Pending pending, List<Era> eras) {
-    public static final TableEdits NONE = new TableEdits(EditLog.EMPTY, null, List.of());
+public record TableEdits(EditLog log, @Nullable Pending pending, int announced, List<Era> eras) {
+    public static final TableEdits NONE = new TableEdits(EditLog.EMPTY, null, 0, List.of());
 
     /**
      * @param next the log with the edit
      * @param incarnation of the cluster that proposed it. No other takes its sequence
      * @param files those with the rows that it adds
+     * @param floorCount the table's when it began to read
      */
-    public record Pending(EditLog next, long incarnation, List<AddedFile> files) {
-        public Pending {
-            files = Objects.requireNonNullElse(files, List.of());
-        }
-
+    public record Pending(EditLog next, long incarnation, List<AddedFile> files, long floorCount) {
         public Edit edit() {
             return next.recent().getLast();
         }
@@ -48,7 +45,9 @@ public record TableEdits(EditLog log, @Nullable Pending pending, List<Era> eras)
         /** It becomes the pending one. */
         HOLD,
         COMMIT,
-        DROP
+        DROP,
+        /** It is committed, and every read has it. */
+        ANNOUNCED
     }
 
     /** A request to the committer, which is safe to repeat. */
@@ -66,9 +65,14 @@ public record TableEdits(EditLog log, @Nullable Pending pending, List<Era> eras)
         boolean isNext = pending == null && proposed.next.count() == count() + 1;
         Pending ready = isPending ? pending : isNext && proposed.edit().origin() == null ? proposed : null;
         return switch (change.verdict) {
-            case HOLD -> isNext ? new TableEdits(log, proposed, eras) : null;
-            case COMMIT -> ready == null ? null : new TableEdits(ready.next, null, erasWith(change.historyId));
-            case DROP -> isPending ? new TableEdits(log, null, eras) : null;
+            case HOLD -> isNext ? new TableEdits(log, proposed, announced, eras) : null;
+            case COMMIT ->
+                ready == null ? null : new TableEdits(ready.next, null, announced, erasWith(change.historyId));
+            case DROP -> isPending ? new TableEdits(log, null, announced, eras) : null;
+            case ANNOUNCED ->
+                announced < proposed.next.count() && proposed.next.count() <= count()
+                        ? new TableEdits(log, pending, proposed.next.count(), eras)
+                        : null;
         };
     }
 

@@ -42,8 +42,13 @@ public interface EditCommits {
      * Commits the last edit of a log that is one longer than the table's. If it has an origin, {@link #lookUp} must have found nothing
      * since the table had that log and no pending edit. Empty if it was refused. If this fails, it may be committed all the same.
      */
-    Optional<Edit> commit(
-            long tableId, EditLog next, List<TableEdits.AddedFile> files, List<String> uploads, Deadline deadline);
+    Optional<Edit> commit(long tableId, TableEdits.Pending proposed, List<String> uploads, Deadline deadline);
+
+    /** Call it before a statement's answer rests on so many edits, so that reads with {@code stale_ok} have them too. It needs no turn. */
+    void confirm(long tableId, int count, Deadline deadline);
+
+    /** Finishes any edit that was proposed before this call and is pending, and gives the edits, which are then confirmed. */
+    EditLog settle(long tableId, Deadline deadline);
 
     /** Uses up the sequence of a statement that found no row to change, durably. */
     void commitNoRows(long tableId, Edit.Origin origin, Deadline deadline);

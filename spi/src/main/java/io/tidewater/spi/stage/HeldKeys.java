@@ -19,6 +19,9 @@ import java.util.stream.Stream;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record HeldKeys(long highestVersion, int timeIndex, long lastTime, long[] hashes) {
+    /** For a table in which no later row can lose. */
+    public static final HeldKeys NONE = new HeldKeys(Long.MIN_VALUE, -1, Long.MIN_VALUE, new long[0]);
+
     private static final int MAX_ROWS = 1 << 17;
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 

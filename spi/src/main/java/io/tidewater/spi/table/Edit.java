@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param basis by partition, the last row that it or an earlier edit could read. All are durable, and every cut with the edit has them
  * @param rows the count that its statement reported
  * @param removed the rows that it marks
- * @param addedThrough the last position that it or an earlier edit has given a row, or 0. Those rows lie in one more partition, which has no log
+ * @param added the rows that it and the earlier edits have added
  * @param origin null if it came without a producer
  * @param imported the files that a COPY has read, as the bytes of {@code ImportedFiles}. They are kept as positions are
  */
@@ -33,7 +33,7 @@ public record Edit(
 
         long rows,
         List<Deletion> removed,
-        long addedThrough,
+        AddedRows added,
         @Nullable Origin origin,
         @Nullable DeletedPositions imported) {
     /** The feature level that has edits. */
@@ -63,9 +63,9 @@ public record Edit(
 
     /** The logs' positions, and then that of the rows which edits up to this one have added, if there are any. */
     public long[] extend(long[] ofLogs) {
-        long[] all = Arrays.copyOf(ofLogs, basis.size() + (addedThrough > 0 ? 1 : 0));
-        if (addedThrough > 0) {
-            all[basis.size()] = addedThrough;
+        long[] all = Arrays.copyOf(ofLogs, basis.size() + (added.through() > 0 ? 1 : 0));
+        if (added.through() > 0) {
+            all[basis.size()] = added.through();
         }
         return all;
     }

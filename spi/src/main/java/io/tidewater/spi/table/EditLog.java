@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All edits of one table. The latest lie here, and earlier ones in <em>runs</em>, which fold as the digits of a counter carry. A run has the
@@ -31,8 +32,15 @@ public record EditLog(List<Run> runs, List<Edit> recent) {
      * The edits after the run before it, up to and including {@code last}.
      *
      * @param hasImports whether one of them has {@linkplain Edit#imported imported} files
+     * @param ranks those of their added rows, if the table {@linkplain AddedRanks#areNeededBy needs them}. They are kept as positions are
      */
-    public record Run(int last, int level, List<Deletion> removed, StoredObject page, boolean hasImports) {}
+    public record Run(
+            int last,
+            int level,
+            List<Deletion> removed,
+            StoredObject page,
+            boolean hasImports,
+            @Nullable DeletedPositions ranks) {}
 
     /** Reads the page of a run: its parts, as a log of their own. It may block. */
     public interface Pages {
@@ -45,15 +53,23 @@ public record EditLog(List<Run> runs, List<Edit> recent) {
 
         /** The same rows in as few sets as is worth it. */
         List<Deletion> merge(List<Deletion> removed);
+
+        /** See {@link Run#ranks}. */
+        default @Nullable DeletedPositions ranksOf(EditLog page) {
+            return null;
+        }
     }
 
     public int count() {
         return !recent.isEmpty() ? recent.getLast().number() : runs.isEmpty() ? 0 : runs.getLast().last;
     }
 
-    /** See {@link Edit#addedThrough}. */
     public long addedThrough() {
-        return recent.isEmpty() ? 0 : recent.getLast().addedThrough();
+        return added().through();
+    }
+
+    public AddedRows added() {
+        return recent.isEmpty() ? AddedRows.NONE : recent.getLast().added();
     }
 
     /** The log with one more edit, whose number must be the next. */
@@ -80,7 +96,8 @@ public record EditLog(List<Run> runs, List<Edit> recent) {
     private Run asRun(int level, Folder folder) {
         boolean hasImports =
                 runs.stream().anyMatch(Run::hasImports) || recent.stream().anyMatch(edit -> edit.imported() != null);
-        return new Run(count(), level, folder.merge(removed().toList()), folder.write(this), hasImports);
+        return new Run(
+                count(), level, folder.merge(removed().toList()), folder.write(this), hasImports, folder.ranksOf(this));
     }
 
     /** What the edits after the given one have imported. It reads only the pages that have some. */
@@ -98,6 +115,17 @@ public record EditLog(List<Run> runs, List<Edit> recent) {
     public Stream<Deletion> removed() {
         return Stream.concat(runs.stream().map(Run::removed), recent.stream().map(Edit::removed))
                 .flatMap(List::stream);
+    }
+
+    Stream<DeletedPositions> ranks() {
+        return runs.stream().flatMap(run -> Stream.ofNullable(run.ranks));
+    }
+
+    /** The objects that a read with all its edits may need. */
+    public Stream<StoredObject> objectsOfFreshReads() {
+        return Stream.concat(
+                removed().flatMap(part -> part.object().stream()),
+                ranks().flatMap(ranks -> Stream.ofNullable(ranks.object())));
     }
 
     /** The rows that the edits in {@code (after, through]} removed. Those that are conditions come in the order of their edits. */
@@ -163,7 +191,7 @@ public record EditLog(List<Run> runs, List<Edit> recent) {
 
     /** Gives every object that it needs, some more than once. It reads all pages. */
     public void forEachObject(Pages pages, Consumer<StoredObject> action) {
-        removed().forEach(part -> part.object().ifPresent(action));
+        objectsOfFreshReads().forEach(action);
         recent.forEach(edit -> Optional.ofNullable(edit.imported())
                 .map(DeletedPositions::object)
                 .ifPresent(action));

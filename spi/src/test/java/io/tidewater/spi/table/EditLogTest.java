@@ -24,7 +24,8 @@ class EditLogTest implements EditLog.Folder, EditLog.Pages {
         for (int number = 1; number <= COUNT; number++) {
             Deletion rows = new Deletion(0, List.of(), "", List.of(number), number);
             grown = grown.with(
-                    new Edit(number, number, 1, List.of((long) number), 1, List.of(rows), 0, null, null), this);
+                    new Edit(number, number, 1, List.of((long) number), 1, List.of(rows), AddedRows.NONE, null, null),
+                    this);
             assertThat(grown.removed().count()).isLessThanOrEqualTo(32);
         }
         return grown;

@@ -4,6 +4,7 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.CutExpiry;
@@ -12,12 +13,14 @@ import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.StoredConditions;
 import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.table.AddedRanks;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.PrimaryKey;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * Which of a table's stored rows are dead at a cut, as far as one read can tell. It is a function of the cut alone:
  *
  * <ul>
- *   <li>A row is dead if another of its primary key outranks it, even a deleted one.
+ *   <li>A row is dead if another of its primary key outranks it, even a deleted one. Without a version column, the rows that
+ *       edits have added go by their {@link AddedRanks}.
  *   <li>A {@link Deletion} that counts at the cut marks the rows that were winners at its boundary and meet its condition. A
  *       marked row is dead, and so is any other of its key and version. An edit marks the winners that it found.
  * </ul>
@@ -58,6 +62,12 @@ public final class DeadRows {
     /** The input that has, for each partition, its position at the earlier cut as b0, and at each deletion as b1, b2 and so on. */
     private static final String BOUNDARIES = "boundaries";
 
+    /** The input that has the steps of the {@link AddedRanks}. */
+    private static final String STEPS = "added_steps";
+
+    /** What stands in for a version where the ranks of added rows count. */
+    private static final String RANK = "row_rank";
+
     /** No condition moves past a limit, so none can fail on a dead row. This one is more than any table has. */
     private static final String BARRIER = " LIMIT " + (1L << 61);
 
@@ -75,6 +85,7 @@ public final class DeadRows {
     private final int earlierDeletions;
 
     private final boolean showsDeleted;
+    private final ResolveTools.Edited edited;
 
     /**
      * @param added for changes, the rows that the cut has and the earlier one lacks
@@ -97,6 +108,7 @@ public final class DeadRows {
             ResolveTools.Edited edited,
             Wanted wantedRows) {
         this.wantedRows = wantedRows;
+        this.edited = edited;
         this.table = start.table();
         PrimaryKey primaryKey = table.primaryKey();
         this.key = keyOf(table);
@@ -109,13 +121,13 @@ public final class DeadRows {
         int count = showsDeleted && key.isEmpty() ? 0 : table.deleteCountAt(cut);
         // Without a key, what was deleted before the earlier cut has no bearing on a row that came after it.
         if (added == null || !key.isEmpty() || count > start.deletions()) {
-            addRelevant(0, start.deletions(), edited, filters);
+            addRelevant(0, start.deletions(), filters);
         }
         this.earlierDeletions = deletions.size();
-        addRelevant(start.deletions(), count, edited, filters);
+        addRelevant(start.deletions(), count, filters);
     }
 
-    private void addRelevant(int after, int through, ResolveTools.Edited edited, List<ColumnFilter> filters) {
+    private void addRelevant(int after, int through, List<ColumnFilter> filters) {
         Predicate<Deletion> isRelevant = deletion -> mayHide(table, deletion, filters);
         table.deletions().stream().limit(through).skip(after).filter(isRelevant).forEach(deletions::add);
         deletions.addAll(edited.between(table.editsAmong(after), table.editsAmong(through), isRelevant));
@@ -145,6 +157,16 @@ public final class DeadRows {
                                 ? 0
                                 : column.fieldId() == table.timeFieldId() ? 1 : 2))
                         .toList();
+    }
+
+    static boolean needsRanks(TableDefinition table, Cut cut) {
+        return AddedRanks.areNeededBy(table) && cut.position(table.partitionCount()) != Position.NONE;
+    }
+
+    /** Null unless they come before {@link #rank}. It may block. */
+    @Nullable
+    AddedRanks addedRanks() {
+        return needsRanks(table, cut) ? edited.ranksThrough(cut.position(table.partitionCount())) : null;
     }
 
     TableDefinition table() {
@@ -186,10 +208,9 @@ public final class DeadRows {
 
     /** A SELECT of the {@link #STORED} rows, each with the number of the first deletion that came after it was replaced. */
     EngineStatement selectWithBeatenBy(List<Column> stored) {
-        return new EngineStatement(
-                "SELECT " + namesOf(stored) + ", beaten_by FROM " + withBeatenBy(withBoundaries()),
-                List.of(),
-                Map.of(BOUNDARIES, boundaries()));
+        Map<String, Input> inputs = new HashMap<>();
+        String rows = withBeatenBy(withBoundaries(ranked(inputs), inputs));
+        return new EngineStatement("SELECT " + namesOf(stored) + ", beaten_by FROM " + rows, List.of(), inputs);
     }
 
     /** Empty if the table has none. */
@@ -235,16 +256,16 @@ public final class DeadRows {
     EngineStatement select(List<Column> wanted, StoredConditions conditions) {
         String change = sign();
         boolean hasBoundaries = added != null || hasDeletions();
+        Map<String, Input> inputs = new HashMap<>();
+        String ranked = ranked(inputs);
         // A list of positions that was read after the window would be sorted along with each row.
-        String rows = hasBoundaries ? with(isWithin(0), "was_written", withBoundaries()) : STORED;
+        String rows = hasBoundaries ? with(isWithin(0), "was_written", withBoundaries(ranked, inputs)) : ranked;
         // DuckDB would otherwise move the test of the change down, and copy every boundary into each predicate.
         String signed = hasDeletions()
                 ? with(change, "change", withHiddenBy(rows, conditions) + BARRIER)
                 : with(change, "change", rows);
         return new EngineStatement(
-                "SELECT %s FROM %s WHERE change <> 0".formatted(items(wanted), signed) + BARRIER,
-                List.of(),
-                hasBoundaries ? Map.of(BOUNDARIES, boundaries()) : Map.of());
+                "SELECT %s FROM %s WHERE change <> 0".formatted(items(wanted), signed) + BARRIER, List.of(), inputs);
     }
 
     /** A row's sign, which is 0 if it is not wanted. */
@@ -263,11 +284,43 @@ public final class DeadRows {
         };
     }
 
+    /** The stored rows, with a {@link #RANK} if they need one. It finds an added row's step by halving, since DuckDB may plan a join by ranges as a nested loop. */
+    private String ranked(Map<String, Input> inputs) {
+        AddedRanks ranks = addedRanks();
+        if (ranks == null) {
+            return STORED;
+        }
+        List<Column> columns = List.of(
+                new Column(0, "ends", ColumnType.BIGINT, false), new Column(1, "bases", ColumnType.BIGINT, false));
+        BatchBuilder steps = new BatchBuilder(columns);
+        ranks.forEachStep((through, basis) -> {
+            steps.column(0).addLong(through);
+            steps.column(1).addLong(basis);
+        });
+        ColumnBatch all = steps.build();
+        inputs.put(STEPS, new Input.Batches(Results.columnsOf(columns), List.of(all)));
+        String position = nameOf(Column.POSITION);
+        String rows = with(
+                "0",
+                "passed",
+                STORED
+                        + " CROSS JOIN (SELECT list(ends ORDER BY ends) AS ends, list(bases ORDER BY ends) AS bases FROM "
+                        + STEPS + ")");
+        for (int stride = Integer.highestOneBit(all.rowCount()); stride > 0; stride /= 2) {
+            rows =
+                    "(SELECT * REPLACE (passed + CASE WHEN ends[passed + %1$s] < %2$s THEN %1$s ELSE 0 END AS passed) FROM %3$s)"
+                            .formatted(stride, position, rows);
+        }
+        return "(SELECT * EXCLUDE (ends, bases, passed), CASE WHEN %s = 0 THEN %s ELSE bases[passed + 1] END AS %s FROM %s)"
+                .formatted(nameOf(Column.PARTITION), position, RANK, rows);
+    }
+
     /** Each becomes a list. In a join by partition DuckDB may hash the stored rows, whose few values make that a hundred times slower. */
-    private String withBoundaries() {
+    private String withBoundaries(String rows, Map<String, Input> inputs) {
+        inputs.put(BOUNDARIES, boundaries());
         return IntStream.rangeClosed(0, deletions.size())
                 .mapToObj("list(b%1$s ORDER BY partition_id) AS b%1$s"::formatted)
-                .collect(Collectors.joining(", ", STORED + " CROSS JOIN (SELECT ", " FROM " + BOUNDARIES + ")"));
+                .collect(Collectors.joining(", ", rows + " CROSS JOIN (SELECT ", " FROM " + BOUNDARIES + ")"));
     }
 
     private static String isWithin(int boundary) {
@@ -322,7 +375,11 @@ public final class DeadRows {
         return "PARTITION BY %s ORDER BY %s"
                 .formatted(
                         Stream.concat(Stream.of(namesOf(key)), alike.stream()).collect(Collectors.joining(", ")),
-                        rank().stream().map(column -> nameOf(column) + " DESC").collect(Collectors.joining(", ")));
+                        Stream.concat(
+                                        Stream.of(RANK).filter(_ -> needsRanks(table, cut)),
+                                        rank().stream().map(DeadRows::nameOf))
+                                .map(name -> name + " DESC")
+                                .collect(Collectors.joining(", ")));
     }
 
     private static String with(String value, String name, String rows) {

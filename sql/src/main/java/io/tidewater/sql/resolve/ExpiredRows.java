@@ -15,10 +15,12 @@ import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.Deletion;
+import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +47,7 @@ public final class ExpiredRows {
     /** Whether the cut's floors have taken a row of these ranges, which lie within the cut. */
     public boolean anyIn(Cut cut, PositionRanges ranges, Deadline deadline) {
         PositionRanges covered = cut.floors().coveredPartOf(ranges);
-        return !covered.isEmpty()
-                && countKept(cut, covered, null, deadline) < countWritten(cut.tableId(), covered, deadline);
+        return !covered.isEmpty() && countKept(cut, covered, null, deadline) < countWritten(cut, covered, deadline);
     }
 
     /** Likewise for the rows of the DELETEs between two cuts. It is true if their positions are not known, or are too many to send. */
@@ -72,8 +73,21 @@ public final class ExpiredRows {
         return count;
     }
 
+    private long countWritten(Cut cut, PositionRanges ranges, Deadline deadline) {
+        if (cut.edits() == 0) {
+            return countInLogs(cut.tableId(), ranges, deadline);
+        }
+        EditLog edits = tools.catalog().edits().require(cut.tableId(), cut.edits(), deadline);
+        int logs = edits.recent().getLast().basis().size();
+        PositionRanges added = ranges.onlyPartitions(partition -> partition == logs);
+        return countInLogs(cut.tableId(), ranges.minus(added), deadline)
+                + IntStream.range(0, added.size())
+                        .mapToLong(range -> edits.added().count(added.after(range), added.through(range)))
+                        .sum();
+    }
+
     /** Counts each range's last epoch, and goes on with what is left before that epoch's start record. */
-    private long countWritten(long tableId, PositionRanges ranges, Deadline deadline) {
+    private long countInLogs(long tableId, PositionRanges ranges, Deadline deadline) {
         long count = 0;
         for (PositionRanges left = ranges; !left.isEmpty(); ) {
             List<Token.Mark> starts = new ArrayList<>();

@@ -1,10 +1,13 @@
 package io.tidewater.sql.resolve;
 
 import io.tidewater.columns.filter.PositionSet;
+import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.StoredConditions;
 import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.EditStore;
+import io.tidewater.spi.table.AddedRanks;
 import io.tidewater.spi.table.DeletedPositions;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.EditLog;
@@ -27,15 +30,45 @@ public record ResolveTools(Engine engine, Catalog catalog) {
         Edited NONE = (_, _, _) -> List.of();
 
         List<Deletion> between(int after, int through, Predicate<Deletion> isWanted);
+
+        /** Those of the added rows up to this position. */
+        default AddedRanks ranksThrough(long position) {
+            throw new UnsupportedOperationException();
+        }
     }
 
     /** Its calls may block on the store. */
     Edited editsOf(long tableId, Deadline deadline) {
-        return (after, through, isWanted) -> merged(
-                removedBetween(tableId, after, through, deadline).stream()
-                        .filter(isWanted)
-                        .toList(),
-                deadline);
+        return new Edited() {
+            @Override
+            public List<Deletion> between(int after, int through, Predicate<Deletion> isWanted) {
+                return merged(
+                        removedBetween(tableId, after, through, deadline).stream()
+                                .filter(isWanted)
+                                .toList(),
+                        deadline);
+            }
+
+            @Override
+            public AddedRanks ranksThrough(long position) {
+                EditStore edits = catalog.edits();
+                if (edits.known(tableId).log().added().through() < position) {
+                    deadline.await(catalog.whenCurrent(tableId, deadline));
+                }
+                return ranksOf(edits.known(tableId).log(), deadline);
+            }
+        };
+    }
+
+    /** They cover the cut's added rows, if the table needs them. It may block on the store. */
+    public AddedRanks ranksAt(TableDefinition table, Cut cut, Deadline deadline) {
+        return DeadRows.needsRanks(table, cut)
+                ? editsOf(table.id(), deadline).ranksThrough(cut.position(table.partitionCount()))
+                : AddedRanks.NONE;
+    }
+
+    public AddedRanks ranksOf(EditLog log, Deadline deadline) {
+        return AddedRanks.of(log, ranks -> catalog.positionsOf(ranks, deadline));
     }
 
     /** Its calls never block, and may give more rows than are asked for. They serve only to tell whether there can be any. */

@@ -5,6 +5,7 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
+import io.tidewater.spi.table.AddedRanks;
 import io.tidewater.sql.direct.Frame;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -60,7 +61,7 @@ public final class Winners {
         Comparator<Integer> byKey = orderBy(dead.key());
         List<Integer> sorted = IntStream.range(0, rowCount)
                 .boxed()
-                .sorted(byKey.thenComparing(orderBy(dead.rank()).reversed()))
+                .sorted(byKey.thenComparing(byRank().reversed()))
                 .toList();
         IntPredicate isNew = newRows();
         int[] rows = new int[rowCount];
@@ -93,6 +94,16 @@ public final class Winners {
             }
         }
         return count == 0 ? List.of() : List.of(batch.build());
+    }
+
+    private Comparator<Integer> byRank() {
+        AddedRanks added = rowCount < 2 ? null : dead.addedRanks();
+        long[] partitions = valuesOf(Column.PARTITION).words;
+        long[] positions = valuesOf(Column.POSITION).words;
+        return added == null
+                ? orderBy(dead.rank())
+                : Comparator.<Integer>comparingLong(row -> added.rankOf(partitions[row], positions[row]))
+                        .thenComparing(orderBy(dead.rank()));
     }
 
     private IntPredicate newRows() {

@@ -210,6 +210,10 @@ final class Ddl {
         TableDefinition table = names.require(command.table(), query.access(), Access.Right.ERASE, query.deadline())
                 .require(ObjectKind.TABLE)
                 .table();
+        return edits.betweenEdits(table, query, () -> erase(command, table, query));
+    }
+
+    private Deletes.Done erase(ParsedCommand.Delete command, TableDefinition table, RunningQuery query) {
         Erases.Prepared prepared = withoutEffect(() -> erases.prepare(command, table, query), query);
         AuditLog.run(
                 query.access(),

@@ -5,9 +5,17 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.schema.Column;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.lake.ColumnBounds;
+import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.EditStore;
 import io.tidewater.spi.lake.TableEdits;
 import io.tidewater.spi.stage.EditCommits;
+import io.tidewater.spi.table.AddedRanks;
+import io.tidewater.spi.table.AddedRows;
 import io.tidewater.spi.table.DeletedPositions;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.Edit;
@@ -19,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -28,58 +37,108 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
     /** Sets of positions are merged up to this size. Larger ones gain little by it, and would be written again and again. */
     private static final int MERGED_BYTES = 1 << 20;
 
+    private static final long FIRST_PAUSE_MILLIS = 10;
+    private static final long MAX_PAUSE_MILLIS = 500;
+
+    /** Which of the table's {@linkplain EditStore.Queue queues} a statement waits in. */
+    enum Queues {
+        COMMITS,
+        /** It waits for the second once it has written its rows, and so holds up no DELETE meanwhile. */
+        POSITIONS_THEN_COMMITS,
+        BOTH
+    }
+
+    /** The rows that it has written under this definition, which serve every attempt that goes on from the same position. */
+    record Written(TableDefinition table, long after, List<TableEdits.AddedFile> files) {}
+
     private final long id = ThreadLocalRandom.current().nextLong();
+    private final TableDefinition table;
     private final long tableId;
-    private final int partitionCount;
+    private final Queues queues;
+    private final Cluster cluster;
     private final EditStore store;
     private final EditCommits commits;
     private final ResolveTools tools;
     private final RunningQuery query;
     private final Deadline deadline;
-    private final EditStore.Turn turn;
+    private final List<EditStore.Turn> turns = new ArrayList<>();
     private final List<String> uploads = new ArrayList<>();
     private long version;
     private EditLog log = EditLog.EMPTY;
+    private AddedRows added = AddedRows.NONE;
     private @Nullable DeletedPositions imported;
+    private @Nullable Written written;
+    private long pauseMillis = FIRST_PAUSE_MILLIS;
 
     /** The number under which it last proposed its edit, or 0. */
     private int proposed;
 
-    EditTurn(TableDefinition table, EditCommits commits, ResolveTools tools, RunningQuery query) {
+    EditTurn(
+            TableDefinition table,
+            Queues queues,
+            Cluster cluster,
+            EditCommits commits,
+            ResolveTools tools,
+            RunningQuery query) {
+        this.table = table;
         this.tableId = table.id();
-        this.partitionCount = table.partitionCount();
+        this.queues = queues;
+        this.cluster = cluster;
         this.store = tools.catalog().edits();
         this.commits = commits;
         this.tools = tools;
         this.query = query;
         this.deadline = query.deadline();
-        this.turn = store.takeTurn(tableId, deadline);
+        turns.add(store.takeTurn(
+                tableId, queues == Queues.COMMITS ? EditStore.Queue.COMMITS : EditStore.Queue.POSITIONS, deadline));
     }
 
-    /** Waits for the turn, and finishes any pending edit. It gives the statement's own edit, if an earlier attempt has landed late.
+    /**
+     * Waits for the turn, and finishes any pending edit. It gives the statement's own edit, if an earlier attempt has landed late.
      *
-     * @param patience if given, it waits no longer
+     * @param patience if given, it waits no longer in its first queue
      */
     Optional<Edit> beginAttempt(@Nullable Deadline patience) {
+        CompletableFuture<Long> first = turns.getFirst().start();
         if (patience != null) {
-            query.await(turn.start().copy().completeOnTimeout(0L, patience.remainingMillis(), TimeUnit.MILLISECONDS));
-            if (!turn.start().isDone()) {
-                throw Problem.of(ErrorCode.OVERLOADED, "Another statement is editing the table; run this one again")
+            query.await(first.copy().completeOnTimeout(0L, patience.remainingMillis(), TimeUnit.MILLISECONDS));
+            if (!first.isDone()) {
+                throw Problem.of(
+                                ErrorCode.OVERLOADED,
+                                "Another statement is adding rows to the table; run this one again")
                         .withRetryHint()
                         .toException();
             }
         }
-        version = query.await(turn.start());
-        TableEdits edits = store.ofVersion(tableId, version, deadline);
+        version = query.await(first);
+        if (!mayCommit() && (queues == Queues.BOTH || written != null)) {
+            turns.add(store.takeTurn(tableId, EditStore.Queue.COMMITS, deadline));
+        }
+        TableEdits edits = store.ofVersion(tableId, query.await(turns.getLast().start()), deadline);
         while (edits.pending() != null) {
             edits = commits.finishPending(tableId, edits, deadline);
         }
         log = edits.log();
+        ClusterState state = cluster.state();
+        int logEpoch = state.table(tableId).assignments().stream()
+                .mapToInt(Assignment::epoch)
+                .findFirst()
+                .orElse(0);
+        // A failover must not move the positions of rows that are written already.
+        added = written != null
+                        && added.leaps().size() > log.added().leaps().size()
+                        && added.leaps().getLast().from() == log.added().through()
+                ? added
+                : log.added().resumedIn(state.history(), tableId, logEpoch);
         uploads.clear();
-        imported = null;
         return proposed == 0 || proposed > log.count()
                 ? Optional.empty()
                 : Optional.of(log.get(proposed, store.pages(deadline))).filter(edit -> edit.id() == id);
+    }
+
+    /** If not, the next attempt may, once the rows are written. */
+    boolean mayCommit() {
+        return queues == Queues.COMMITS || turns.size() > 1;
     }
 
     /** The table's edits when this attempt began. */
@@ -92,9 +151,22 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
         return proposed > 0;
     }
 
-    /** The rows get the positions that follow those of the earlier edits. */
-    EditStore.RowFiles writeRows(TableDefinition table) {
-        return store.writeRows(table, version, log.addedThrough());
+    /** The position that the rows of this attempt follow. */
+    long rowsAfter() {
+        return added.through();
+    }
+
+    EditStore.RowFiles writeRows(TableDefinition now) {
+        return store.writeRows(now, version, rowsAfter());
+    }
+
+    /** Has the rows written, unless those of an earlier attempt still fit. */
+    Written writeOnce(TableDefinition now, Edits.RowWriting rows) {
+        if (written == null || written.after != rowsAfter()) {
+            imported = null;
+            written = new Written(now, rowsAfter(), rows.write(now, this));
+        }
+        return written;
     }
 
     /** That of the catalog when the turn began, after which other nodes name this attempt's files. */
@@ -114,25 +186,24 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
     }
 
     /**
-     * Empty if it has been overtaken, so that the statement must make another attempt.
+     * Empty if it has been overtaken or must wait, so that the statement must make another attempt.
      *
+     * @param now the table as it was before the attempt read it
      * @param basis the rows that it has read, which must be durable
      */
-    Optional<Edit> commit(Cut basis, Edits.Found found, Edit.@Nullable Origin origin) {
+    Optional<Edit> commit(TableDefinition now, Cut basis, Edits.Found found, Edit.@Nullable Origin origin) {
         Cut all = log.count() == 0 ? basis : basis.join(log.recent().getLast().cutIn(tableId));
-        found.files().forEach(added -> uploads.add(added.file().key()));
-        long addedRows = found.files().stream()
-                .mapToLong(added -> added.file().rowCount())
-                .sum();
+        found.files().forEach(file -> uploads.add(file.file().key()));
+        Optional.ofNullable(imported).map(DeletedPositions::object).ifPresent(object -> uploads.add(object.key()));
         EditLog next = log.with(
                 new Edit(
                         log.count() + 1,
                         id,
                         all.schemaVersion(),
-                        Deletes.boundaryOf(all).subList(0, partitionCount),
+                        Deletes.boundaryOf(all).subList(0, table.partitionCount()),
                         found.rows(),
                         found.removed().get(),
-                        log.addedThrough() + addedRows,
+                        found.files().isEmpty() ? log.added() : addedWith(found.files()),
                         origin,
                         imported),
                 this);
@@ -142,7 +213,58 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
             throw ended;
         }
         proposed = next.count();
-        return commits.commit(tableId, next, found.files(), List.copyOf(uploads), deadline);
+        Optional<Edit> made = commits.commit(
+                tableId,
+                new TableEdits.Pending(next, cluster.state().incarnation(), found.files(), now.floorCount()),
+                List.copyOf(uploads),
+                deadline);
+        if (made.isEmpty()) {
+            afterRefusal();
+        }
+        return made;
+    }
+
+    /** Without another edit in its place, an ERASE or a floor is coming in force. */
+    private void afterRefusal() {
+        if (!uploads.isEmpty() && store.hasCondemned(tableId, version)) {
+            throw Edits.overtaken();
+        }
+        if (store.known(tableId).count() == log.count()) {
+            query.await(new CompletableFuture<Boolean>().completeOnTimeout(true, pauseMillis, TimeUnit.MILLISECONDS));
+            pauseMillis = Math.min(2 * pauseMillis, MAX_PAUSE_MILLIS);
+        }
+    }
+
+    private AddedRows addedWith(List<TableEdits.AddedFile> files) {
+        AddedRows next = added.plus(
+                files.stream().mapToLong(file -> file.file().rowCount()).sum(),
+                files.stream()
+                        .mapToLong(file -> highestIn(file.file(), table.timeFieldId()))
+                        .max()
+                        .orElseThrow());
+        if (files.stream()
+                .mapToLong(file -> highestIn(file.file(), Column.POSITION.fieldId()))
+                .anyMatch(position -> position != Long.MAX_VALUE && position > next.through())) {
+            throw new TidewaterException(ErrorCode.INTERNAL, "The positions of the statement's rows have a gap");
+        }
+        return next;
+    }
+
+    private static long highestIn(DataFile file, int fieldId) {
+        return file.bounds().stream()
+                .filter(bounds -> bounds.fieldId() == fieldId)
+                .mapToLong(bounds -> bounds.nullCount() == file.rowCount()
+                        ? Long.MIN_VALUE
+                        : ColumnBounds.number(bounds.upper(), Long.MAX_VALUE))
+                .findAny()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    @Override
+    public @Nullable DeletedPositions ranksOf(EditLog page) {
+        return AddedRanks.areNeededBy(table)
+                ? storePositions(tools.ranksOf(page, deadline).toBytes())
+                : null;
     }
 
     @Override
@@ -184,6 +306,6 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
 
     @Override
     public void close() {
-        turn.close();
+        turns.forEach(EditStore.Turn::close);
     }
 }

@@ -86,7 +86,7 @@ final class Edits {
     }
 
     Deletes.Done delete(ParsedCommand.Delete command, RunningQuery query) {
-        return run(command.table(), Access.Right.DELETE, null, query, (table, turn) -> {
+        return run(command.table(), Access.Right.DELETE, EditTurn.Queues.COMMITS, null, query, (table, turn) -> {
             Deletes.Begun begun = deletes.begin(command, table, query);
             if (begun.cut().edits() != turn.log().count()) {
                 return Optional.empty();
@@ -107,10 +107,16 @@ final class Edits {
         });
     }
 
-    /** Adds rows to a table without a primary key. */
+    /** Adds rows, which replace those of their keys as a batch's do. */
     Deletes.Done insert(String name, @Nullable Deadline patience, RowWriting rows, RunningQuery query) {
-        return run(name, Access.Right.WRITE, patience, query, (table, turn) -> {
-            List<TableEdits.AddedFile> files = rows.write(table, turn);
+        return run(name, Access.Right.WRITE, EditTurn.Queues.POSITIONS_THEN_COMMITS, patience, query, (table, turn) -> {
+            EditTurn.Written written = turn.writeOnce(table, rows);
+            List<TableEdits.AddedFile> files = written.files();
+            if (!files.isEmpty() && !turn.mayCommit()) {
+                // The edits before it may need its place among the running queries.
+                query.endReading();
+                return Optional.empty();
+            }
             Cut cut = query.await(cuts.get().choose(table.id(), List.of(), List.of(), false, query.deadline()))
                     .cut();
             Token seen = deletes.tokenOf(cut, query);
@@ -119,7 +125,7 @@ final class Edits {
                             .definition()
                             .schema()
                             .columns()
-                            .equals(table.schema().columns())
+                            .equals(written.table().schema().columns())
                     || !seen.hasAllLastRows()) {
                 throw overtaken();
             }
@@ -159,7 +165,7 @@ final class Edits {
 
     /** Gives a staging table its rows, and returns their count. Nobody else can edit it. */
     long fill(TableDefinition staging, RowWriting rows, RunningQuery query) {
-        try (EditTurn turn = new EditTurn(staging, cuts.get().editCommits(), tools, query)) {
+        try (EditTurn turn = newTurn(staging, EditTurn.Queues.COMMITS, query)) {
             var _ = turn.beginAttempt(null);
             List<TableEdits.AddedFile> files = rows.write(staging, turn);
             Cut basis = new Cut(
@@ -169,11 +175,27 @@ final class Edits {
                     Floors.NONE);
             Found found = new Found(
                     basis, rowsIn(files), List::of, files, () -> new Deletes.Done(0, Token.of(List.of(basis))));
-            return files.isEmpty()
-                    ? 0
-                    : turn.commit(basis, found, null)
-                            .orElseThrow(Edits::overtaken)
-                            .rows();
+            if (files.isEmpty()) {
+                return 0;
+            }
+            Edit edit = turn.commit(staging, basis, found, null).orElseThrow(Edits::overtaken);
+            cuts.get().editCommits().confirm(staging.id(), edit.number(), query.deadline());
+            return edit.rows();
+        }
+    }
+
+    private EditTurn newTurn(TableDefinition table, EditTurn.Queues queues, RunningQuery query) {
+        return new EditTurn(table, queues, cluster, cuts.get().editCommits(), tools, query);
+    }
+
+    /** Runs an ERASE between the table's edits, if one that came meanwhile would make it start again. */
+    <T> T betweenEdits(TableDefinition table, RunningQuery query, Supplier<T> erase) {
+        if (table.primaryKey() == null || !table.isEdited()) {
+            return erase.get();
+        }
+        try (EditTurn turn = newTurn(table, EditTurn.Queues.COMMITS, query)) {
+            var _ = Proposals.withoutEffect(() -> turn.beginAttempt(null), query);
+            return erase.get();
         }
     }
 
@@ -220,7 +242,12 @@ final class Edits {
 
     /** If the name passes to another table meanwhile, a statement without a sequence starts again on that. */
     Deletes.Done run(
-            String name, Access.Right right, @Nullable Deadline patience, RunningQuery query, Attempt attempt) {
+            String name,
+            Access.Right right,
+            EditTurn.Queues queues,
+            @Nullable Deadline patience,
+            RunningQuery query,
+            Attempt attempt) {
         ProducerSequence sequence = query.request().sequence();
         if (sequence != null) {
             TableDefinition table = Proposals.withoutEffect(
@@ -229,16 +256,28 @@ final class Edits {
                             : names.requireById(sequence.tableId(), name, query.access(), right, query.deadline()),
                     query);
             Deletes.Done done =
-                    runOn(table, () -> names.isNameOf(name, table, query.deadline()), patience, query, attempt);
-            return done != null ? done : answerWithoutName(name, table, query);
+                    runOn(table, () -> names.isNameOf(name, table, query.deadline()), queues, patience, query, attempt);
+            return confirmed(done != null ? done : answerWithoutName(name, table, query), query);
         }
         while (true) {
             TableDefinition table = Proposals.withoutEffect(() -> tableNamed(name, right, query), query);
-            Deletes.Done done =
-                    runOn(table, () -> tableNamed(name, right, query).id() == table.id(), patience, query, attempt);
+            Deletes.Done done = runOn(
+                    table, () -> tableNamed(name, right, query).id() == table.id(), queues, patience, query, attempt);
             if (done != null) {
-                return done;
+                return confirmed(done, query);
             }
+        }
+    }
+
+    /** The next statement has its turn by now. */
+    private Deletes.Done confirmed(Deletes.Done done, RunningQuery query) {
+        try {
+            done.token()
+                    .cuts()
+                    .forEach(cut -> cuts.get().editCommits().confirm(cut.tableId(), cut.edits(), query.deadline()));
+            return done;
+        } catch (TidewaterException e) {
+            throw withOutcome(e, Outcome.UNKNOWN);
         }
     }
 
@@ -255,12 +294,13 @@ final class Edits {
     private Deletes.@Nullable Done runOn(
             TableDefinition table,
             BooleanSupplier hasName,
+            EditTurn.Queues queues,
             @Nullable Deadline patience,
             RunningQuery query,
             Attempt attempt) {
         long tableId = table.id();
         Edit.Origin origin = originOf(query);
-        try (EditTurn turn = new EditTurn(table, cuts.get().editCommits(), tools, query)) {
+        try (EditTurn turn = newTurn(table, queues, query)) {
             try {
                 while (true) {
                     Optional<Deletes.Done> done = turn.beginAttempt(patience).map(own -> doneBy(tableId, own, query));
@@ -337,7 +377,7 @@ final class Edits {
                                 found.rows,
                                 table.name(),
                                 turn.log().count() + 1),
-                () -> turn.commit(basis, found, origin).ifPresent(made::add));
+                () -> turn.commit(table, basis, found, origin).ifPresent(made::add));
         return made.stream()
                 .findFirst()
                 .map(edit -> new Deletes.Done(

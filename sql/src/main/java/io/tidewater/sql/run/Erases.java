@@ -99,25 +99,46 @@ final class Erases {
                 null,
                 null,
                 new Deletes.Done(found.rows.count(), deletes.tokenOf(found.next, query)));
-        return deletes.storesPositions() && found.rows.count() > 0 && HeldKeys.canLoseToEarlierRows(table)
+        return deletes.storesPositions()
+                        && found.rows.count() > 0
+                        && (HeldKeys.canLoseToEarlierRows(table) || (table.primaryKey() != null && table.isEdited()))
                 ? holdingKeys(prepared, found.closed, new LateLosers(table, found.stored), found.begun, query)
                 : prepared;
     }
 
-    /** A row that loses to an erased one is then either erased with it, or written once the ERASE is in force. */
+    /**
+     * A row that loses to an erased one is then either erased with it, or written once the ERASE is in force. No edit adds a row
+     * meanwhile, since that could be an erased one in a new form.
+     */
     private Prepared holdingKeys(
             Prepared found, ClosedCondition closed, LateLosers losers, Deletes.Begun begun, RunningQuery query) {
         TableDefinition table = begun.table();
-        HeldKeys keys = deletes.asPartOf(
-                query,
-                List.of(begun.at()),
-                part -> losers.keys(selects.plan(closed.rows(), part).matches(begun.cut(), true)));
+        boolean hasLosers = HeldKeys.canLoseToEarlierRows(table);
+        HeldKeys keys = !hasLosers
+                ? HeldKeys.NONE
+                : deletes.asPartOf(
+                        query,
+                        List.of(begun.at()),
+                        part -> losers.keys(selects.plan(closed.rows(), part).matches(begun.cut(), true)));
         KeyHold hold = query.hold(
                 readers.cuts().get().hold(table.id(), table.schema().version(), keys, query.deadline()), held -> {
                     var _ = held.end(false);
                 });
         try {
             query.await(hold.whenEffective());
+            if (table.isEdited()
+                    && readers.cuts()
+                                    .get()
+                                    .editCommits()
+                                    .settle(table.id(), query.deadline())
+                                    .added()
+                                    .through()
+                            != begun.cut().position(table.partitionCount())) {
+                throw KeyHold.overtaken(table);
+            }
+            if (!hasLosers) {
+                return new Prepared(found.erasure, null, hold, found.done);
+            }
             Deletes.Begun later = deletes.begin(begun.command(), table, query);
             if (later.cut().schemaVersion() != table.schema().version()) {
                 throw KeyHold.overtaken(table);

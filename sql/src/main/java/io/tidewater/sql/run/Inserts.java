@@ -107,7 +107,9 @@ final class Inserts {
         if (rows.rest == null) {
             return Optional.empty();
         }
-        requireEditable(rows.table, edits.areOn());
+        if (!edits.areOn()) {
+            throw tooLarge("below feature level 7");
+        }
         return Optional.of(edits.insert(
                 insert.table(),
                 Deadline.afterMillis(TURN_PATIENCE_MILLIS),
@@ -120,18 +122,7 @@ final class Inserts {
                 || !table.schema().columns().equals(rows.table.schema().columns())) {
             throw Edits.overtaken();
         }
-        if (table.primaryKey() != null) {
-            throw new TidewaterException(
-                    ErrorCode.INVALID_REQUEST,
-                    "An INSERT into a table with a primary key takes no producer; write its rows as batches");
-        }
         return rows.batches();
-    }
-
-    private static void requireEditable(TableDefinition table, boolean hasEdits) {
-        if (!hasEdits || table.primaryKey() != null) {
-            throw tooLarge(hasEdits ? "into a table with a primary key" : "below feature level 7");
-        }
     }
 
     private static TidewaterException tooLarge(String where) {

@@ -226,7 +226,7 @@ final class QueryAdmission {
         Ticket ticket = held == null || isLong ? add(query, tableIds, isLong) : held;
         ticket.running = query;
         if (!ticket.equals(held)) {
-            query.hold(ticket, this::leave);
+            query.holdWhileReading(() -> leave(ticket));
             Deadline.awaitWithoutLimit(awaitTurn(query, ticket, isLong));
         }
         query.start(isLong);

@@ -17,7 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -53,6 +55,7 @@ final class RunningQuery {
     private @Nullable RequestMemory requestMemory;
     private @Nullable PausePlaces pauses;
     private boolean keepsPlace;
+    private final List<Runnable> readingReleases = new CopyOnWriteArrayList<>();
     private @Nullable Runnable beforeLongWait;
     private volatile boolean isLong;
     private volatile boolean hasExpired;
@@ -245,6 +248,23 @@ final class RunningQuery {
         }
         release.accept(resource);
         throw reasonOr(cancelled());
+    }
+
+    /** Like {@link #hold}, for what {@link #endReading} gives back sooner. */
+    void holdWhileReading(Runnable release) {
+        AtomicBoolean isHeld = new AtomicBoolean(true);
+        readingReleases.add(hold(
+                () -> {
+                    if (isHeld.getAndSet(false)) {
+                        release.run();
+                    }
+                },
+                Runnable::run));
+    }
+
+    /** For a statement that has read all it needs, and goes on to wait for others. */
+    void endReading() {
+        readingReleases.forEach(Runnable::run);
     }
 
     /** Waits for work that has the statement's deadline, and a moment longer, since its own error says more. */

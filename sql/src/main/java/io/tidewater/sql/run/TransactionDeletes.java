@@ -137,28 +137,29 @@ final class TransactionDeletes implements SqlService.HeldDeletes {
             Cut basis = parts.stream().map(Part::basis).reduce(Cut::join).orElseThrow();
             PositionSet rows = all.build();
             try {
-                Deletes.Done done = edits.run(target.name(), Access.Right.DELETE, null, query, (now, turn) -> {
-                    if (now.id() != target.id() || isOvertaken(now, turn.log(), rows, deadline)) {
-                        throw new Overtaken();
-                    }
-                    return Optional.of(new Edits.Found(
-                            basis,
-                            parts.stream().mapToLong(Part::count).sum(),
-                            () -> List.of(Deletion.ofEdits(
-                                    turn.storePositions(rows.toBytes()),
-                                    parts.stream()
-                                            .mapToLong(Part::firstTime)
-                                            .min()
-                                            .orElseThrow(),
-                                    parts.stream()
-                                            .mapToLong(Part::lastTime)
-                                            .max()
-                                            .orElseThrow())),
-                            List.of(),
-                            () -> {
-                                throw new IllegalStateException("Only statements that found rows are held");
-                            }));
-                });
+                Deletes.Done done = edits.run(
+                        target.name(), Access.Right.DELETE, EditTurn.Queues.COMMITS, null, query, (now, turn) -> {
+                            if (now.id() != target.id() || isOvertaken(now, turn.log(), rows, deadline)) {
+                                throw new Overtaken();
+                            }
+                            return Optional.of(new Edits.Found(
+                                    basis,
+                                    parts.stream().mapToLong(Part::count).sum(),
+                                    () -> List.of(Deletion.ofEdits(
+                                            turn.storePositions(rows.toBytes()),
+                                            parts.stream()
+                                                    .mapToLong(Part::firstTime)
+                                                    .min()
+                                                    .orElseThrow(),
+                                            parts.stream()
+                                                    .mapToLong(Part::lastTime)
+                                                    .max()
+                                                    .orElseThrow())),
+                                    List.of(),
+                                    () -> {
+                                        throw new IllegalStateException("Only statements that found rows are held");
+                                    }));
+                        });
                 query.addRows(done.rows());
                 query.end(null);
                 return Optional.of(done.token());
