@@ -54,6 +54,21 @@ statement is blamed only if no other can have done it: if it was alone, or for m
 the longest would blame an honest scan for a quick bomb. The price is that beside another heavy statement, a hopeless one gets `OVERLOADED`. Two
 copies of `len(list(body))` sent together got one `OVERLOADED` and one `TOO_LARGE`, in eight tries of eight.
 
+### What ended statements leave behind
+
+`LeastNodeTest` once failed with `TOO_LARGE` for a query that fits. Twelve repeats passed, so the process's memory was sampled in a passing run. It began at 56 MiB, stood at 100 to 110 between statements after 15 s, and peaked at 128 of its 153.
+The growth was spread over the heap, the C allocator and DuckDB's, and trimming freed nothing. So a statement that is alone may have less than half of a new process's room, and the rule above blamed it all the same.
+
+A statement that began in a process with over a quarter of its room gone now runs again in the next one, and is judged there. A hopeless one can therefore cost one restart more.
+
+| The limit, lowered for the trial | Before | After |
+|---|---|---|
+| 124 MiB | Not run | 4 of 4 passed |
+| 114 MiB | 1 of 3 passed | 1 of 5 passed |
+
+**So the fault in the rule is mended, but the trials do not show that it caused that failure.** At 114 MiB even new processes were full within two seconds, of statements that came and went while the blamed one ran. Counting those would leave no
+hopeless statement blamed on a busy node.
+
 ## What went wrong
 
 - **Running lost statements again after a random pause** did not part them. The test's crashing statement killed its innocent neighbour three

@@ -31,6 +31,7 @@ final class EngineAttempt {
     private volatile boolean waitsForEngine;
     private volatile boolean waitsForInput;
     private volatile boolean cancelled;
+    private volatile boolean metLeftovers;
 
     interface Wait<T> {
         T run() throws IOException;
@@ -60,8 +61,13 @@ final class EngineAttempt {
         movedBytes.addAndGet(rows.sizeBytes());
     }
 
-    void connected(EngineSocket value) {
+    void connected(EngineSocket value, boolean meetsLeftovers) {
+        metLeftovers = meetsLeftovers;
         socket = value;
+    }
+
+    boolean metLeftovers() {
+        return metLeftovers;
     }
 
     /** The time spent in here is the engine's. Waiting for an input or for the result's reader is not. */

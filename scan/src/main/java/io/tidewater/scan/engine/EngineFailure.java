@@ -24,6 +24,8 @@ record EngineFailure(Cause cause, boolean isHeavy, Company company) {
         NONE,
         LIGHT,
         HEAVY,
+        /** No heavy one, but earlier ones had left much memory behind, which the next process will have free. */
+        LEFTOVERS,
         /** One of them has been in a process that was lost before. */
         SUSPECT
     }
@@ -38,7 +40,8 @@ record EngineFailure(Cause cause, boolean isHeavy, Company company) {
 
     /** Heavy statements that did not fit together would only meet again. */
     boolean deservesRerun() {
-        return !isToBlame() && (company == Company.SUSPECT || !(isForMemory() && isHeavy));
+        return !isToBlame()
+                && (company == Company.SUSPECT || company == Company.LEFTOVERS || !(isForMemory() && isHeavy));
     }
 
     boolean isForMemory() {

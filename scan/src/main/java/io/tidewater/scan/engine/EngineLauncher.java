@@ -75,7 +75,7 @@ public record EngineLauncher(Path directory, long memoryBytes, long maxBytes, in
         builder.environment().putIfAbsent("MALLOC_MMAP_THRESHOLD_", Integer.toString(LARGE_BYTES));
         builder.environment().putIfAbsent("MALLOC_TRIM_THRESHOLD_", Integer.toString(2 * LARGE_BYTES));
         try {
-            return new EngineProcess(builder.redirectErrorStream(true).start(), socket, spill);
+            return new EngineProcess(builder.redirectErrorStream(true).start(), socket, spill, maxBytes);
         } catch (IOException e) {
             removeSocket(socket);
             throw e;

@@ -41,6 +41,8 @@ final class EngineProcess {
     private final Process process;
     private final Path socket;
     private final Path spill;
+    private final long maxBytes;
+    private final Leftovers leftovers;
     private final AtomicLong spillRefusedAtNanos = new AtomicLong(System.nanoTime() - SPILL_LINGERS_NANOS);
 
     /** Those that were lost stay, so that each is judged against the same set of concurrent statements. */
@@ -50,7 +52,9 @@ final class EngineProcess {
     private final CompletableFuture<EngineFailure.Cause> ended = new CompletableFuture<>();
     private volatile long heavyGoneAtNanos = System.nanoTime();
 
-    EngineProcess(Process process, Path socket, Path spill) {
+    EngineProcess(Process process, Path socket, Path spill, long maxBytes) {
+        this.maxBytes = maxBytes;
+        this.leftovers = new Leftovers(this::residentBytes, maxBytes);
         this.process = process;
         this.socket = socket;
         this.spill = spill;
@@ -61,6 +65,7 @@ final class EngineProcess {
         try (BufferedReader lines = process.inputReader()) {
             for (String line = lines.readLine(); line != null; line = lines.readLine()) {
                 if (line.equals(EngineLauncher.READY)) {
+                    leftovers.begin();
                     onReady.run();
                     continue;
                 }
@@ -98,7 +103,7 @@ final class EngineProcess {
     /** The attempt must then be released, refused or lost. */
     EngineSocket connect(EngineAttempt attempt) throws IOException {
         EngineSocket connection = new EngineSocket(SocketChannel.open(UnixDomainSocketAddress.of(socket)));
-        attempt.connected(connection);
+        attempt.connected(connection, leftovers.areLarge());
         attempts.add(attempt);
         return connection;
     }
@@ -162,12 +167,12 @@ final class EngineProcess {
     }
 
     /** Ends the process if it has outgrown its limit, or if a cancelled statement will not stop. */
-    void tick(long maxBytes) {
+    void tick() {
         if (knownCause.get() != null) {
             return;
         }
         attempts.forEach(EngineAttempt::tick);
-        if (residentBytes() > maxBytes) {
+        if (leftovers.measure() > maxBytes) {
             LOG.warn("Ending the SQL engine, which has passed its limit of {} MiB", maxBytes >> 20);
             kill(EngineFailure.Cause.MEMORY);
         } else if (attempts.stream().anyMatch(EngineAttempt::isStuck)) {
@@ -193,6 +198,8 @@ final class EngineProcess {
             company = EngineFailure.Company.SUSPECT;
         } else if (heavyGoneAtNanos - System.nanoTime() > 0 || EngineAttempt.areHeavy(others)) {
             company = EngineFailure.Company.HEAVY;
+        } else if (cause == EngineFailure.Cause.MEMORY && attempt.metLeftovers()) {
+            company = EngineFailure.Company.LEFTOVERS;
         } else {
             company = others.isEmpty() ? EngineFailure.Company.NONE : EngineFailure.Company.LIGHT;
         }

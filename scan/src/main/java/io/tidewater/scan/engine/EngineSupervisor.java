@@ -85,7 +85,7 @@ final class EngineSupervisor implements AutoCloseable {
     void tick() {
         EngineProcess process = newest;
         if (process != null) {
-            process.tick(launcher.maxBytes());
+            process.tick();
         }
     }
 

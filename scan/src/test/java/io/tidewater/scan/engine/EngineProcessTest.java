@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -299,6 +300,23 @@ class EngineProcessTest {
         assertThat(new EngineFailure(EngineFailure.Cause.MEMORY, true, EngineFailure.Company.HEAVY).deservesRerun())
                 .isFalse();
         assertThat(new EngineFailure(EngineFailure.Cause.MEMORY, false, EngineFailure.Company.HEAVY).deservesRerun())
+                .isTrue();
+    }
+
+    @Test
+    void aStatementIsNotBlamedForWhatEndedOnesLeftBehind() {
+        AtomicLong resident = new AtomicLong(60);
+        Leftovers leftovers = new Leftovers(resident::get, 160);
+        leftovers.begin();
+        resident.set(150);
+        leftovers.measure();
+
+        resident.set(110);
+        assertThat(leftovers.areLarge()).isTrue();
+        resident.set(80);
+        assertThat(leftovers.areLarge()).isFalse();
+        assertThat(codeOf(true, EngineFailure.Company.LEFTOVERS)).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(new EngineFailure(EngineFailure.Cause.MEMORY, true, EngineFailure.Company.LEFTOVERS).deservesRerun())
                 .isTrue();
     }
 
