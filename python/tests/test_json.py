@@ -74,8 +74,9 @@ def test_text_that_is_no_json_is_refused(cluster, client, events, tmp_path):
     )
     with pytest.raises(TidewaterError, match="not valid JSON"):
         client.producer(events).write(pyarrow.table({"doc": ["[1,]"]}))
-    with pytest.raises(TidewaterError, match="not valid JSON"):
-        client.query(f"INSERT INTO {events} SELECT 1, 'nan'")
+    for value in ["'nan'", "'nan'::DOUBLE", "['inf'::DOUBLE]", "'[NaN]'::JSON"]:
+        with pytest.raises(TidewaterError, match="not valid JSON"):
+            client.query(f"INSERT INTO {events} SELECT 1, {value}")
     with (
         connect(cluster) as port,
         pytest.raises(psycopg.DataError),

@@ -16,9 +16,9 @@ final class InsertCasts {
         return new Expr.Cast(value, type.toString(), true);
     }
 
-    /** Text stays as it is, and any other value is spelled as JSON. */
+    /** Text stays as it is, and any other value is spelled as JSON. It comes as TEXT, to be checked, since DuckDB's JSON allows NaN. */
     static Expr json(Expr value) {
-        return new Expr.Cast(value, Column.Syntax.JSON.name(), true);
+        return Expr.Cast.of(new Expr.Cast(value, Column.Syntax.JSON.name(), true), "TEXT");
     }
 
     /** A DECIMAL with places takes the digits that print a float, as in a write. DuckDB would multiply the float, and so add noise to it. */
