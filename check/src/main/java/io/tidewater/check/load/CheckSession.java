@@ -60,6 +60,7 @@ final class CheckSession {
     final AtomicLong listedMicros = new AtomicLong(-1);
 
     private final AtomicLong batchIds = new AtomicLong();
+    private volatile boolean hasEdits;
 
     CheckSession(Testbed testbed, HttpCalls http, RecordedHistory history, int partitions, KeyType keys) {
         this.keys = keys;
@@ -139,6 +140,17 @@ final class CheckSession {
 
     <T extends Event> T define(SplittableRandom random, String sql, Function<Call, T> event) {
         return administer(random, "/v1/sql", Map.of("sql", sql), reply -> event.apply(reply.call()));
+    }
+
+    /** Whether a statement may name a producer. Below feature level 7, a node of 0.5.0 would ignore it. */
+    boolean hasEdits(SplittableRandom random) {
+        if (!hasEdits) {
+            Sql.Question question = Sql.Question.of("FROM system.nodes WHERE feature_level >= 7");
+            if (!http.ask(anyNode(random), question).rows().isEmpty()) {
+                hasEdits = true;
+            }
+        }
+        return hasEdits;
     }
 
     /** Drops one abandoned table. It has a thread of its own, since a drop is slow just when the others have work. */

@@ -109,10 +109,9 @@ final class Corrector {
     /** Returns whether its outcome is known. One in doubt is settled or sent again, and so are some that have succeeded. */
     private boolean delete(String name) {
         int feeder = random.nextInt(ObservedRead.FEEDERS);
-        Call call = delete(name, feeder, true, false);
-        if (call.failedWith("INVALID_REQUEST")) {
-            // Below feature level 7 it takes no producer.
-            call = delete(name, feeder, false, false);
+        boolean hasProducer = session.hasEdits(random);
+        Call call = delete(name, feeder, hasProducer, false);
+        if (!hasProducer) {
             deletes += call.succeeded() ? 1 : 0;
             return call.succeeded() || call.addedNothing();
         }

@@ -58,7 +58,7 @@ final class Remover {
             for (int batch = 0; batch < BATCHES; batch++) {
                 write(trial, round > 0);
             }
-            if (!keyed) {
+            if (!keyed && session.hasEdits(random)) {
                 insertAsEdit(trial);
             }
             // A table that a fragile condition has spoilt would hide what the others do.
@@ -89,7 +89,7 @@ final class Remover {
         trial.write(AckLevel.REPLICATED, csv, call -> new TrialWrite(call, trial.table, ids, false));
     }
 
-    /** It is sent twice, and must take effect once. Below feature level 7 it is refused. */
+    /** It is sent twice, and must take effect once. */
     private void insertAsEdit(Trial trial) {
         List<String> ids = IntStream.range(nextId, nextId + ROWS)
                 .mapToObj(Integer::toString)
