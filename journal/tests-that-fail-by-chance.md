@@ -162,3 +162,11 @@ The product was right. Each test now waits for its own ERASEs, and they run in a
 
 `VoterDiskTest.aVoterThatTheLogHasAlreadyExpelledIsTakenBack` failed once on a busy machine, waiting for another voter's log to catch up. It stops all voters at once, and then rewrites their logs to expel one.
 By reading, that one can have had an entry that the others lacked, which they then wait for. A voter that really was expelled gets no entries. The test now stops it first and commits a change, with the same assertions.
+
+## Another test's upkeep took the controller's turn
+
+CI refused a commit because an ERASE in `EraseHoldsTest` said `not_written`, where its scene needs one that the controller has begun when the store goes down.
+
+The first guess was a node that still took the store for down after the test before. Classes that share a cluster now wait for that to end, with `healStore`. But the test failed again in the next run, and had taken 121 s:
+the ERASE had started over, and waited for the store. So its change had never begun. The controller makes one at a time, and the log showed the table of the test before still making its own for an ERASE, which the scene's slow store prolongs.
+Each test now drops its table. No assertion changed.

@@ -75,8 +75,11 @@ class EraseHoldsTest {
     @AfterEach
     void endFaults() {
         OVERRIDES.clear();
-        cluster.setStoreFaults("{}");
+        cluster.healStore();
         eventually(() -> definition().erasures().holds() == null);
+        // The controller makes one change at a time, so this table's upkeep could take the turn that the next scene
+        // needs.
+        run(0, "DROP TABLE @ PURGE").ok();
     }
 
     @Test

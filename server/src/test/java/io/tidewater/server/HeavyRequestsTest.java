@@ -117,7 +117,7 @@ class HeavyRequestsTest {
                     .asText();
             assertLimitsOfLookups();
         } finally {
-            cluster.setStoreFaults("{}");
+            cluster.healStore();
         }
         cluster.post(0, "/v1/wait", Map.of("tokens", List.of(token), "stage", "durable", "timeout_ms", 120_000))
                 .ok();
@@ -153,7 +153,7 @@ class HeavyRequestsTest {
             assertThat(write.isDone() || reservedBytes >= 10_000_000).isTrue();
             cluster.write(0, "waiting", "", "{}").ok();
         } finally {
-            cluster.setStoreFaults("{}");
+            cluster.healStore();
         }
         write.join().ok();
     }
@@ -194,7 +194,7 @@ class HeavyRequestsTest {
                             Map.of("sql", "INSERT INTO slow VALUES (1)", "level", "durable", "timeout_ms", 120_000))
                     .ok();
         } finally {
-            cluster.setStoreFaults("{}");
+            cluster.healStore();
         }
 
         assertThat(count("slow")).isEqualTo(1);

@@ -190,6 +190,13 @@ final class InProcessCluster implements AutoCloseable {
         store.setFaults(Faults.parse(json));
     }
 
+    /** Each node learns that the store is back from a probe of its own, and until then refuses some requests at once. */
+    void healStore() {
+        setStoreFaults("{}");
+        eventually(() -> IntStream.range(0, nodes.length)
+                .allMatch(node -> nodes[node] == null || metric(node, "store_down") == 0));
+    }
+
     TidewaterClient.Builder client() {
         return TidewaterClient.builder(IntStream.range(0, NODES)
                         .mapToObj(node -> "127.0.0.1:" + (port(node) + 1))

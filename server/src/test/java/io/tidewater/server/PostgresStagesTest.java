@@ -30,7 +30,7 @@ class PostgresStagesTest extends PostgresFixture {
                     .isEqualTo("57014");
             run("BEGIN; FROM total");
         } finally {
-            cluster.setStoreFaults("{}");
+            cluster.healStore();
         }
         try (PreparedStatement wait = other.prepareStatement("SELECT tidewater.wait(?, ?)")) {
             wait.setString(1, token);

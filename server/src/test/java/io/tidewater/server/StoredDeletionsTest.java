@@ -111,7 +111,7 @@ class StoredDeletionsTest {
             atWrite = Query.of("FROM raced ORDER BY id").at(insert("raced", 2));
             assertThat(rows(atWrite)).isEqualTo("[[1], [2]]");
         } finally {
-            cluster.setStoreFaults("{}");
+            cluster.healStore();
         }
         delete.join();
 
@@ -131,7 +131,7 @@ class StoredDeletionsTest {
                     .POST(HttpRequest.BodyPublishers.ofString(delete));
             assertThat(cluster.sendOnce(request).text()).contains("not_written");
         } finally {
-            cluster.setStoreFaults("{}");
+            cluster.healStore();
         }
         assertThat(cluster.sql(0, "DELETE FROM spared WHERE id = 2").get("rows").asInt())
                 .isZero();
