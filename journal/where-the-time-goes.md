@@ -66,8 +66,43 @@ The nodes took **50 cores**. The target is 30, and a bare skeleton of the data p
 
 So the order of work is: keep a leader's answers prompt while it is full; replace robbed machines by spares; make fewer and larger rounds of the log; and let idle nodes be idle.
 
+## After packing, placement by weight and prompt leaders
+
+The same run on `d3c9937d`. Every answer was right. The hosts took 37 cores from the machines, against 22 before, so the two runs do not rank the builds. The records were lost before the machines' shares of time had been written down.
+
+| Phase | Limit | Half | 90% | Last |
+|---|---|---|---|---|
+| Start, until `/ready` | 12 s | 80 s | 101 s | 170 s |
+| Drain, until all is durable | 0.3 s | 5 s | 5 s | 19 s |
+
+| Slowest 1% on the median generator, ms | Before | After | Halyard's limit |
+|---|---|---|---|
+| Acknowledgment | 87 | 217 | |
+| Write to answer, typically 58 | 1,949 | **1,406** | 100 |
+| View | 2,841 | 664 | 1,000 |
+| Raw aggregate | 1,077 | **18,530**, all in the first 45 s | 1,000 |
+| Search | 5,708 | **4,238** | 2,000 |
+| Durable acknowledgment, typically 1,669 | 1,493 | 4,569 | 5,000 |
+| Lag of views | 813 | **3,166** | 2,000 |
+| Cores, of which about 5 and 8 answered the recorder | 51 | **69** | 30 |
+
+**It did not improve.** These were the suspects.
+
+| Suspect | Evidence |
+|---|---|
+| One thread without priority for all batched scans of a two-core node | Scans fell from 43M to 5.5M rows a second |
+| Cold spares that lead | 29 replaced robbed nodes, 21 of them in the first two minutes |
+| A sealed file for each day, on 60 leaders | 50 files a second against 22, and merges of 6.4M rows a second against 3.9M |
+| The first minute | Compilers took 15 cores |
+
 ## Pushing to 12M rows a second
 
-The next question needs 60 leaders on whole machines, and room for the ring and the readers to grow, so 192 nodes: with packed batches, placement by weight and [prompt leaders](prompt-leaders.md), what breaks first at three times the burst, from three times the producers?
+The question was what breaks first at three times the burst, from three times the producers (`--scale 3`, 18 generators).
 
-After those changes, 300 machines are asked for the first table again, and whether a warm cluster whose ring can grow takes 12M.
+| Run | What happened |
+|---|---|
+| 192 machines, which a wrong option left cold | About 5M rows a second were taken. The ring never grew, which was then mended |
+| 300 warm machines | About 10M were taken, with acknowledgments of up to 45 s. From the 17th second nearly all reads failed, and never came back |
+
+Lookups whose mirror had fallen behind took the general path, where each asks every leader: 97,000 calls a second for cuts, 168,000 to vouch and 78,000 to find rows. That filled the leaders, so no mirror caught up.
+The ring took the load for writes, and grew from 60 nodes to 120 and 237, which multiplied the calls.
