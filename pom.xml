@@ -150,8 +150,8 @@
         <version>3.5.6</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-          <!-- Most slow tests wait for leases and timeouts. One process for every six cores, and at least one. -->
-          <forkCount>0.17C</forkCount>
+          <!-- Most slow tests wait for leases and timeouts. One process for every five cores, and at least one. -->
+          <forkCount>0.22C</forkCount>
         </configuration>
       </plugin>
       <plugin>
