@@ -91,7 +91,8 @@ public final class LogPart implements AutoCloseable {
                 context.settings().get(LogSettings.LINGER_MICROS));
         FileDisk disk = newDisk.apply(folder, thread);
         disk.onSync(context.metrics().latency("log_sync_seconds", "Syncs of the write-ahead log")::recordNanos);
-        LogLimits limits = LogSettings.limits(context, disk.availableBytes());
+        context.background().pacer().yieldDiskWhile(disk::isClaimed);
+LogLimits limits = LogSettings.limits(context, disk.availableBytes());
         NodeLogEnvironment world =
                 new NodeLogEnvironment(context.peers(), cluster, durableTables, storeKnownDown, thread);
         LogNode node = new LogNode(

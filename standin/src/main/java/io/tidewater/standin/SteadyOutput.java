@@ -10,7 +10,7 @@ import java.nio.channels.FileChannel;
  * otherwise queue behind all of a large object.
  */
 final class SteadyOutput extends OutputStream {
-    private static final int STEP_BYTES = 2 << 20;
+    private static final int STEP_BYTES = 1 << 20;
 
     private final FileChannel file;
     private final OutputStream out;

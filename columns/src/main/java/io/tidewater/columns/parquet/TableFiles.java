@@ -67,7 +67,7 @@ public final class TableFiles implements ParquetFiles {
     private final MemoryPool pool;
     private final long sliceBytes;
 
-    /** For large seals and merges. Without one, nothing is paced or synced. */
+    /** For large merges. Without one, nothing is paced or synced. */
     private final @Nullable BulkPacer pacer;
 
     /**
@@ -118,7 +118,7 @@ public final class TableFiles implements ParquetFiles {
         DaySeal seal = new DaySeal(table, rows.batches(), pool, sealSliceBytes(), recentMicros());
         Plan plan = new Plan(seal.columns(), Floors.NONE, seal.partitioner(), sliceBytes);
         try (OutputFiles files =
-                new OutputFiles(seal.columns(), newPath, OutputFiles.ONE_FILE, isPaced ? pacer : null)) {
+                new OutputFiles(seal.columns(), newPath, OutputFiles.ONE_FILE, null)) {
             seal.writeTo(files, slices -> write(plan, slices, files, pool::forSeal, sealSpaces, null));
             return files.finish();
         } catch (IOException e) {

@@ -41,7 +41,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final ExecutorService chores = singleThread("log-chores");
     private final Set<MappedFile> files = ConcurrentHashMap.newKeySet();
     private final SyncDelay syncDelay = new SyncDelay(System.nanoTime());
-    private final HangWatch hangs = new HangWatch();
+    private final DiskClaim claim = new DiskClaim(System.nanoTime());
+private final HangWatch hangs = new HangWatch();
     private final LongAdder unsyncedBytes = new LongAdder();
     private @Nullable UnnamedFile scratch;
     private CompletableFuture<Void> measuring = CompletableFuture.completedFuture(null);
@@ -185,7 +186,10 @@ public final class FileDisk implements Disk, AutoCloseable {
         onSync = listener;
     }
 
-    /** See {@link SyncDelay}. */
+    /** See {@link DiskClaim}. */
+public boolean isClaimed() { return claim.holdsAt(System.nanoTime()); }
+
+/** See {@link SyncDelay}. */
     public long syncDelayNanos() {
         return syncDelay.nanos();
     }
@@ -202,6 +206,7 @@ public final class FileDisk implements Disk, AutoCloseable {
                         }
                         long endNanos = System.nanoTime();
                         syncDelay.record(bytes, startNanos, endNanos);
+claim.record(bytes, startNanos, endNanos, syncDelay.nanos());
                         onSync.accept(endNanos - startNanos);
                     },
                     done);

@@ -36,4 +36,19 @@ class FilePoolTest {
             assertThat(disk.isFullOrHung()).isFalse();
         }
     }
+
+@Test
+    void unusedSparesAreDeletedOneEachSecond(@TempDir Path folder) {
+        try (FileDisk disk = new FileDisk(folder, _ -> {})) {
+            FilePool pool = new FilePool(disk, FILE_BYTES);
+            for (int spare = 0; spare < 10; spare++) {
+                pool.add(disk.allocate(FILE_BYTES));
+            }
+            for (long now = 61_000; now < 64_000; now += 20) {
+                pool.tick(now);
+            }
+        }
+
+        assertThat(folder.toFile().list()).hasSize(7);
+    }
 }

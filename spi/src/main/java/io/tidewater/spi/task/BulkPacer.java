@@ -1,14 +1,17 @@
 package io.tidewater.spi.task;
 
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Lock;
+
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
 /**
  * Spreads out a node's bulk writes, to its disk and to the store, so that the log's do not queue behind them. Their shared rate starts low
- * after a pause, rises while it is used, and falls while the log's syncs are slow. It also holds back what can wait while CPU is short,
- * or a busy log waits for its disk.
- * Any thread may call. journal/seal-once.md and journal/disk-traffic.md have the reasons.
+ * after a pause, rises while it is used, and falls while the log's syncs are slow. They stop while the log claims the disk.
+ * It also holds back what can wait while CPU is short. Any thread may call. journal/seal-once.md and journal/disk-spells.md have the reasons.
  */
 public final class BulkPacer {
     /** In bytes a nanosecond, which is gigabytes a second. */
@@ -30,7 +33,16 @@ public final class BulkPacer {
     /** So work that gives way still runs for a third of the time. */
     private static final int RESTS_PER_WORK = 2;
 
-    private volatile LongSupplier syncDelayNanos = () -> 0;
+    /** So writing that nobody waits for takes a quarter of the disk's time. */
+private static final int RESTS_PER_WRITE = 3;
+
+private static final long CLAIM_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+/** Otherwise all files of a seal would wait for the floor side by side, and then go at once. */
+private final Lock turns = new ReentrantLock(true);
+
+private volatile BooleanSupplier isDiskClaimed = () -> false;
+private volatile LongSupplier syncDelayNanos = () -> 0;
     private volatile boolean isCpuShort;
 
     // Guarded by this.
@@ -48,15 +60,45 @@ public final class BulkPacer {
         syncDelayNanos = delayNanos;
     }
 
-    /** Takes the share of the machine's CPU that has lately been in use. */
+    /** @param isClaimed must turn false again within seconds */
+public void yieldDiskWhile(BooleanSupplier isClaimed) { isDiskClaimed = isClaimed; }
+
+/** Takes the share of the machine's CPU that has lately been in use. */
     public void noteCpu(double share) {
         isCpuShort = share > SHORT_CPU_SHARE;
     }
 
     /** Waits for the turn of a write of a few megabytes. An interrupt ends the wait, and stays set. */
     public void awaitTurn(long bytes) {
-        pause(reserve(bytes, System.nanoTime()));
+        if (syncDelayNanos.getAsLong() > SLOW_SYNC_NANOS && !isDiskClaimed.getAsBoolean()) {
+    pause(reserve(bytes, System.nanoTime()));
+    return;
+}
+try {
+    turns.lockInterruptibly();
+} catch (InterruptedException _) {
+    Thread.currentThread().interrupt();
+    return;
+}
+try {
+    awaitDisk();
+    pause(reserve(bytes, System.nanoTime()));
+} finally {
+    turns.unlock();
+}
+}
+
+/** For writing that nobody waits for, after each small step. */
+public void restAfterWriting(long tookNanos) {
+    pause(Math.min(SECOND_NANOS, RESTS_PER_WRITE * tookNanos));
+    awaitDisk();
+}
+
+private void awaitDisk() {
+    while (isDiskClaimed.getAsBoolean() && !Thread.currentThread().isInterrupted()) {
+        pause(CLAIM_POLL_NANOS);
     }
+}
 
     /** For work that can wait, between its steps and with nothing held. */
     public void giveWay(long workedNanos) {
