@@ -92,7 +92,7 @@ public final class LogPart implements AutoCloseable {
         FileDisk disk = newDisk.apply(folder, thread);
         disk.onSync(context.metrics().latency("log_sync_seconds", "Syncs of the write-ahead log")::recordNanos);
         context.background().pacer().yieldDiskWhile(disk::isClaimed);
-LogLimits limits = LogSettings.limits(context, disk.availableBytes());
+        LogLimits limits = LogSettings.limits(context, disk.availableBytes());
         NodeLogEnvironment world =
                 new NodeLogEnvironment(context.peers(), cluster, durableTables, storeKnownDown, thread);
         LogNode node = new LogNode(

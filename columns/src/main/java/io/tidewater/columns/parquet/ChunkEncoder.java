@@ -175,7 +175,9 @@ final class ChunkEncoder implements AutoCloseable {
             return List.of();
         }
         List<Numbered> pages = new ArrayList<>();
-        dictionary.reset(rows.breaks()[rows.pageCount()] - rows.breaks()[0]);
+        dictionary.reset(
+                rows.breaks()[rows.pageCount()] - rows.breaks()[0],
+                rows.source().codeBits());
         levels.at = 0;
         for (int number = 0; number < rows.pageCount(); number++) {
             int levelsStart = levels.at;

@@ -13,6 +13,11 @@ interface ColumnRows {
 
     boolean hasValue(int from, int to);
 
+    /** Every code fits so many bits. */
+    default int codeBits() {
+        return Long.SIZE;
+    }
+
     /** Turns codes into values. */
     default void widen(long[] words, int count) {}
 

@@ -29,9 +29,13 @@ final class Dictionary {
     private int maxSize;
     private int entryBytes;
 
-    /** Starts on a chunk of this many rows. */
-    void reset(int rows) {
-        Arrays.fill(slots, (char) 0);
+    /** Whether each word is its own slot. */
+    private boolean isDirect;
+
+    /** Starts on a chunk of this many rows, whose words fit so many bits. */
+    void reset(int rows, int wordBits) {
+        isDirect = wordBits <= SLOT_BITS;
+        Arrays.fill(slots, 0, 1 << Math.min(wordBits, SLOT_BITS), (char) 0);
         numbers = numbers.length < rows ? new char[rows] : numbers;
         maxSize = Math.min(MAX_ENTRIES, rows / 4);
         size = 0;
@@ -41,7 +45,9 @@ final class Dictionary {
 
     /** Adds {@code words[0..count)}, or gives up. */
     boolean add(ColumnValues column, long[] words, int count) {
-        boolean fits = ColumnValues.isBinary(column.type) ? addSpans(column, words, count) : addWords(words, count);
+        boolean fits = ColumnValues.isBinary(column.type)
+                ? addSpans(column, words, count)
+                : isDirect ? addCodes(words, count) : addWords(words, count);
         valueCount += count;
         return fits;
     }
@@ -73,6 +79,18 @@ final class Dictionary {
         }
         long[] used = isUsed.stream().mapToLong(entry -> entries[entry]).toArray();
         return ValueRange.of(column, used, 0, used.length);
+    }
+
+    private boolean addCodes(long[] codes, int count) {
+        char[] into = numbers;
+        for (int index = 0, first = valueCount; index < count; index++) {
+            int slot = (char) codes[index];
+            if (slots[slot] == 0 && !insert(slot, slot)) {
+                return false;
+            }
+            into[first + index] = (char) (slots[slot] - 1);
+        }
+        return true;
     }
 
     private boolean addWords(long[] words, int count) {

@@ -188,6 +188,11 @@ final class RecordWriter implements AutoCloseable {
         }
 
         @Override
+        public int codeBits() {
+            return field.code.width();
+        }
+
+        @Override
         public boolean isOnGrid() {
             return !isSorted && field.isOnGrid();
         }

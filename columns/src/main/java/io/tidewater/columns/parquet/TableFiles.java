@@ -117,8 +117,7 @@ public final class TableFiles implements ParquetFiles {
         }
         DaySeal seal = new DaySeal(table, rows.batches(), pool, sealSliceBytes(), recentMicros());
         Plan plan = new Plan(seal.columns(), Floors.NONE, seal.partitioner(), sliceBytes);
-        try (OutputFiles files =
-                new OutputFiles(seal.columns(), newPath, OutputFiles.ONE_FILE, null)) {
+        try (OutputFiles files = new OutputFiles(seal.columns(), newPath, OutputFiles.ONE_FILE, null)) {
             seal.writeTo(files, slices -> write(plan, slices, files, pool::forSeal, sealSpaces, null));
             return files.finish();
         } catch (IOException e) {

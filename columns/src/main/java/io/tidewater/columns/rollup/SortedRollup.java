@@ -170,11 +170,12 @@ public final class SortedRollup {
         private boolean addKeysInWindows(Window by) {
             ColumnValues times = keys.get(by.key());
             long step = rollup.keys().get(by.key()).step();
+            Divisor divisor = new Divisor(step);
+            long[] words = times.words;
             boolean ordinary = true;
-            for (int row = 0; row < times.size; row++) {
-                // An infinite time, or one so far off that rounding it down could overflow, is not.
-                ordinary &= (times.words[row] >> 61) == (times.words[row] >> 63);
-                times.words[row] = Math.floorDiv(times.words[row], step);
+            for (int row = 0, end = times.size; row < end; row++) {
+                ordinary &= Divisor.isOrdinary(words[row]);
+                words[row] = divisor.floorOf(words[row]);
             }
             RadixGroups.Code bucket = RadixGroups.Code.of(times, by.bits());
             boolean fits = ordinary

@@ -9,7 +9,6 @@ import io.tidewater.core.schema.ColumnType;
  * its sizes, so neither is taken on trust. It throws {@link IllegalArgumentException}.
  */
 final class PackedCheck {
-    private static final int BLOCK_ROWS = 512;
 
     private PackedCheck() {}
 
@@ -19,14 +18,14 @@ final class PackedCheck {
         long widenedBytes = batch.widenedBytes();
         require(widenedBytes <= ColumnBatch.MAX_WRITE_BYTES, "it is too large once it is unpacked");
         require(widenedBytes <= (long) BatchPacker.MAX_RATIO * batch.sizeBytes(), "it lacks its padding");
-        long[] block = new long[Math.min(BLOCK_ROWS, batch.rowCount())];
+
         for (int index = 0; index < batch.columnCount(); index++) {
             ColumnVector column = batch.column(index);
             require(column.packedWidth() <= Packing.MAX_WIDTH, "a column is too wide");
             Packing packing = column.packing();
             if (packing != null) {
                 verifyBounds(column.type(), packing);
-                verifyDistances(column, packing.span(), block);
+                verifyDistances(column, packing.span());
             }
         }
     }
@@ -49,16 +48,13 @@ final class PackedCheck {
         require(fits, "a column's bounds do not fit its type");
     }
 
-    private static void verifyDistances(ColumnVector column, long span, long[] block) {
-        boolean canExceed = span != (1L << column.packedWidth()) - 1;
-        long room = 0;
-        for (int from = 0; canExceed && from < column.rowCount(); from += BLOCK_ROWS) {
-            int count = Math.min(BLOCK_ROWS, column.rowCount() - from);
-            column.copyDistances(from, count, span, -1, block, 0);
-            for (int row = 0; row < count; row++) {
-                room |= block[row];
-            }
-        }
-        require(room >= 0, "a value lies beyond its column's bounds");
+    private static void verifyDistances(ColumnVector column, long span) {
+        int width = column.packedWidth();
+        long start =
+                column.valuesOffset() + PackedValues.headBytes(column.type().kind());
+        require(
+                span == (1L << width) - 1
+                        || !PackedValues.anyExceeds(column.bytes(), start, width, column.rowCount() + 1L, span),
+                "a value lies beyond its column's bounds");
     }
 }

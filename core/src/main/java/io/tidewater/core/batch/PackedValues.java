@@ -43,6 +43,27 @@ final class PackedValues {
         return Packing.hasStep(kind) ? bytes.get(LONG, head + Long.BYTES) : 1;
     }
 
+    /**
+     * Whether one of the distances that start at a byte is above {@code span}. It adds what that lacks of the width's greatest number
+     * to a word of them at once, and looks for a carry out of any.
+     *
+     * @param width at least 1
+     */
+    static boolean anyExceeds(MemorySegment bytes, long start, int width, long count, long span) {
+        int wordBits = Packing.MAX_WIDTH / width * width;
+        long most = (1L << width) - 1;
+        long ones = ((1L << wordBits) - 1) / most;
+        long lacks = ones * (most - span);
+        long end = Byte.SIZE * start + count * width;
+        long carries = 0;
+        for (long bit = Byte.SIZE * start; bit < end; bit += wordBits) {
+            long word = bytes.get(LONG, bit >>> 3) >>> (bit & 7);
+            word &= (1L << Math.min(wordBits, end - bit)) - 1;
+            carries |= (word + lacks) ^ word ^ lacks;
+        }
+        return (carries & ones << width) != 0;
+    }
+
     /** Sets {@code into[from..to)} to {@code base + factor * distance}, starting with the distance at a bit of the batch. */
     static void copy(
             MemorySegment bytes, long firstBit, int width, long base, long factor, long[] into, int from, int to) {

@@ -42,7 +42,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final Set<MappedFile> files = ConcurrentHashMap.newKeySet();
     private final SyncDelay syncDelay = new SyncDelay(System.nanoTime());
     private final DiskClaim claim = new DiskClaim(System.nanoTime());
-private final HangWatch hangs = new HangWatch();
+    private final HangWatch hangs = new HangWatch();
     private final LongAdder unsyncedBytes = new LongAdder();
     private @Nullable UnnamedFile scratch;
     private CompletableFuture<Void> measuring = CompletableFuture.completedFuture(null);
@@ -187,9 +187,11 @@ private final HangWatch hangs = new HangWatch();
     }
 
     /** See {@link DiskClaim}. */
-public boolean isClaimed() { return claim.holdsAt(System.nanoTime()); }
+    public boolean isClaimed() {
+        return claim.holdsAt(System.nanoTime());
+    }
 
-/** See {@link SyncDelay}. */
+    /** See {@link SyncDelay}. */
     public long syncDelayNanos() {
         return syncDelay.nanos();
     }
@@ -206,7 +208,7 @@ public boolean isClaimed() { return claim.holdsAt(System.nanoTime()); }
                         }
                         long endNanos = System.nanoTime();
                         syncDelay.record(bytes, startNanos, endNanos);
-claim.record(bytes, startNanos, endNanos, syncDelay.nanos());
+                        claim.record(bytes, startNanos, endNanos, syncDelay.nanos());
                         onSync.accept(endNanos - startNanos);
                     },
                     done);

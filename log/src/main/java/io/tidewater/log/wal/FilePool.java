@@ -16,9 +16,9 @@ final class FilePool {
     private static final long KEEP_SPARE_MILLIS = 60_000;
 
     /** A disk that discards freed blocks holds up syncs meanwhile, so spares go one at a time. */
-private static final long DELETE_GAP_MILLIS = 1_000;
+    private static final long DELETE_GAP_MILLIS = 1_000;
 
-/** One is the slack for a full disk, and the other is the next segment. */
+    /** One is the slack for a full disk, and the other is the next segment. */
     private static final int MIN_SPARES = 2;
 
     /** A full disk's last bytes are taken in files of this part of a segment. */
@@ -45,7 +45,7 @@ private static final long DELETE_GAP_MILLIS = 1_000;
     private boolean refused;
 
     private long nowMillis;
-private long nextDeleteMillis = Long.MIN_VALUE;
+    private long nextDeleteMillis = Long.MIN_VALUE;
 
     FilePool(Disk disk, int fileBytes) {
         this.disk = disk;
@@ -151,8 +151,9 @@ private long nextDeleteMillis = Long.MIN_VALUE;
             return true;
         });
         if (spares.size() > MIN_SPARES
-                && (disk.lacksRoomToSeal() || (now >= nextDeleteMillis && now - spares.getFirst().sinceMillis() > KEEP_SPARE_MILLIS))) {
-nextDeleteMillis = now + DELETE_GAP_MILLIS;
+                && (disk.lacksRoomToSeal()
+                        || (now >= nextDeleteMillis && now - spares.getFirst().sinceMillis() > KEEP_SPARE_MILLIS))) {
+            nextDeleteMillis = now + DELETE_GAP_MILLIS;
             delete(spares.removeFirst().file());
         }
     }

@@ -37,7 +37,7 @@ class FilePoolTest {
         }
     }
 
-@Test
+    @Test
     void unusedSparesAreDeletedOneEachSecond(@TempDir Path folder) {
         try (FileDisk disk = new FileDisk(folder, _ -> {})) {
             FilePool pool = new FilePool(disk, FILE_BYTES);

@@ -40,15 +40,21 @@ final class BlockFetcher {
     private final ObjectStore store;
     private final CacheSpace space;
     private final BulkPacer pacer;
-private final Writeback writeback;
+    private final Writeback writeback;
     private final long trustNanos;
     private final Semaphore urgentHeap;
     private final Semaphore otherHeap;
     private final LongAdder damaged;
 
     BlockFetcher(
-            ObjectStore store, CacheSpace space, long heapBytes, long trustMillis, BulkPacer pacer, Writeback writeback, Metrics metrics) {
-this.writeback = writeback;
+            ObjectStore store,
+            CacheSpace space,
+            long heapBytes,
+            long trustMillis,
+            BulkPacer pacer,
+            Writeback writeback,
+            Metrics metrics) {
+        this.writeback = writeback;
         this.pacer = pacer;
         this.store = store;
         this.space = space;
@@ -128,9 +134,9 @@ this.writeback = writeback;
             if (isBulk) {
                 pacer.awaitTurn(length);
                 object.writeOut();
-} else if (run.end() > Writeback.MIN_BYTES / CachedObject.BLOCK_BYTES) {
-writeback.add(object.path(), object.offsetOf(run.first()), length, Deadline.nowMillis());
-}
+            } else if (run.end() > Writeback.MIN_BYTES / CachedObject.BLOCK_BYTES) {
+                writeback.add(object.path(), object.offsetOf(run.first()), length, Deadline.nowMillis());
+            }
         } finally {
             heap.release(length);
         }

@@ -61,7 +61,7 @@ public final class DiskCache implements FileCache, AutoCloseable {
 
     private static final long TRIM_INTERVAL_SECONDS = 2;
     private static final long WRITEBACK_INTERVAL_MILLIS = 1_000;
-private static final long ERASE_INTERVAL_MILLIS = 20_000;
+    private static final long ERASE_INTERVAL_MILLIS = 20_000;
     private static final long LOOK_MILLIS = 60_000;
     private static final int LOOKS_AT_ONCE = 64;
 
@@ -77,7 +77,10 @@ private static final long ERASE_INTERVAL_MILLIS = 20_000;
             ObjectStore store,
             CacheSpace space,
             BlockFetcher fetcher,
-            CacheReplicator replicator, Writeback writeback, Threads writer, Threads trimmer,
+            CacheReplicator replicator,
+            Writeback writeback,
+            Threads writer,
+            Threads trimmer,
             LongAdder hits,
             LongAdder misses,
             LongAdder fetched,
@@ -117,16 +120,24 @@ private static final long ERASE_INTERVAL_MILLIS = 20_000;
             metrics.gauge("cache_max_bytes", "The file cache's budget", space::maxBytes);
             metrics.gauge("cache_objects", "Objects in the file cache, whole or in part", space::objectCount);
             long verifyMillis = context.settings().get(VERIFY_INTERVAL);
-            Writeback writeback = new Writeback(new DirtyPages(Path.of("/proc")), context.background().pacer()::restAfterWriting);
-Threads writer = Threads.platform("cache-writeback", 1);
-context.background().task("Writing out cached files", Background.NO_TABLE, writer,
- () -> writeback.writeNext(Deadline.nowMillis()) ? 0 : WRITEBACK_INTERVAL_MILLIS).wake();
-BlockFetcher fetcher = new BlockFetcher(
+            Writeback writeback = new Writeback(
+                    new DirtyPages(Path.of("/proc")), context.background().pacer()::restAfterWriting);
+            Threads writer = Threads.platform("cache-writeback", 1);
+            context.background()
+                    .task(
+                            "Writing out cached files",
+                            Background.NO_TABLE,
+                            writer,
+                            () -> writeback.writeNext(Deadline.nowMillis()) ? 0 : WRITEBACK_INTERVAL_MILLIS)
+                    .wake();
+            BlockFetcher fetcher = new BlockFetcher(
                     store,
                     space,
                     context.bytesFor(MemoryShare.FILE_FETCHES),
                     verifyMillis,
-                    context.background().pacer(), writeback, metrics);
+                    context.background().pacer(),
+                    writeback,
+                    metrics);
             Threads trimmer = Threads.virtual("cache-trim");
             context.background()
                     .repeat(
@@ -141,7 +152,18 @@ BlockFetcher fetcher = new BlockFetcher(
             CacheReplicator replicator = new CacheReplicator(context, store, space, fetcher);
             return new DiskCache(
                     new Shared(
-                            scratch, store, space, fetcher, replicator, writeback, writer, trimmer, hits, misses, fetched, verifyMillis),
+                            scratch,
+                            store,
+                            space,
+                            fetcher,
+                            replicator,
+                            writeback,
+                            writer,
+                            trimmer,
+                            hits,
+                            misses,
+                            fetched,
+                            verifyMillis),
                     Priority.URGENT,
                     () -> {});
         } catch (IOException e) {
@@ -338,7 +360,7 @@ BlockFetcher fetcher = new BlockFetcher(
     public void close() {
         shared.replicator().close();
         shared.writer().close();
-shared.trimmer().close();
+        shared.trimmer().close();
     }
 
     private byte[] download(String key, long offset, int length, Deadline deadline) {
@@ -367,7 +389,9 @@ shared.trimmer().close();
                 if (slot.object().adopt(file, System.nanoTime())) {
                     unusedBytes = 0;
                     shared.replicator().noteWritten(key, sizeBytes);
-if (sizeBytes >= Writeback.MIN_BYTES) { shared.writeback().add(slot.object().path(), 0, sizeBytes, Deadline.nowMillis()); }
+                    if (sizeBytes >= Writeback.MIN_BYTES) {
+                        shared.writeback().add(slot.object().path(), 0, sizeBytes, Deadline.nowMillis());
+                    }
                 }
             }
         } finally {

@@ -55,8 +55,6 @@ final class Writeback {
         }
     }
 
-    
-
     /** Writes out one file if any is due, and returns whether one was. It blocks. */
     boolean writeNext(long nowMillis) {
         Dirty file = takeDue(nowMillis);
@@ -69,7 +67,9 @@ final class Writeback {
             MemorySegment mapped = channel.map(FileChannel.MapMode.READ_WRITE, 0, channel.size(), arena);
             for (int step : file.steps().stream().toArray()) {
                 long length = Math.clamp(mapped.byteSize() - step * STEP_BYTES, 0, STEP_BYTES);
-                if (length == 0 || !file.path().toFile().exists() || Thread.currentThread().isInterrupted()) {
+                if (length == 0
+                        || !file.path().toFile().exists()
+                        || Thread.currentThread().isInterrupted()) {
                     break;
                 }
                 long startNanos = System.nanoTime();

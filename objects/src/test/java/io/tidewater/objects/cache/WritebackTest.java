@@ -51,13 +51,13 @@ class WritebackTest {
 
     @Test
     void manyDirtyPagesMakeTheNewestFileDue() throws IOException {
-writeback.add(Files.write(folder.resolve("newer"), new byte[(4 << 20) + 1]), 4 * MIB, 1, 1);
-assertThat(writeback.writeNext(3)).isFalse();
-setDirtyPercent(85);
+        writeback.add(Files.write(folder.resolve("newer"), new byte[(4 << 20) + 1]), 4 * MIB, 1, 1);
+        assertThat(writeback.writeNext(3)).isFalse();
+        setDirtyPercent(85);
 
-writeback.writeNext(3);
+        writeback.writeNext(3);
 
-assertThat(steps).hasSize(1);
+        assertThat(steps).hasSize(1);
     }
 
     @Test

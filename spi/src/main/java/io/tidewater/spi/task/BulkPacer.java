@@ -1,11 +1,10 @@
 package io.tidewater.spi.task;
 
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.Lock;
-
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -34,15 +33,15 @@ public final class BulkPacer {
     private static final int RESTS_PER_WORK = 2;
 
     /** So writing that nobody waits for takes a quarter of the disk's time. */
-private static final int RESTS_PER_WRITE = 3;
+    private static final int RESTS_PER_WRITE = 3;
 
-private static final long CLAIM_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long CLAIM_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-/** Otherwise all files of a seal would wait for the floor side by side, and then go at once. */
-private final Lock turns = new ReentrantLock(true);
+    /** Otherwise all files of a seal would wait for the floor side by side, and then go at once. */
+    private final Lock turns = new ReentrantLock(true);
 
-private volatile BooleanSupplier isDiskClaimed = () -> false;
-private volatile LongSupplier syncDelayNanos = () -> 0;
+    private volatile BooleanSupplier isDiskClaimed = () -> false;
+    private volatile LongSupplier syncDelayNanos = () -> 0;
     private volatile boolean isCpuShort;
 
     // Guarded by this.
@@ -61,9 +60,11 @@ private volatile LongSupplier syncDelayNanos = () -> 0;
     }
 
     /** @param isClaimed must turn false again within seconds */
-public void yieldDiskWhile(BooleanSupplier isClaimed) { isDiskClaimed = isClaimed; }
+    public void yieldDiskWhile(BooleanSupplier isClaimed) {
+        isDiskClaimed = isClaimed;
+    }
 
-/** Takes the share of the machine's CPU that has lately been in use. */
+    /** Takes the share of the machine's CPU that has lately been in use. */
     public void noteCpu(double share) {
         isCpuShort = share > SHORT_CPU_SHARE;
     }
@@ -71,34 +72,34 @@ public void yieldDiskWhile(BooleanSupplier isClaimed) { isDiskClaimed = isClaime
     /** Waits for the turn of a write of a few megabytes. An interrupt ends the wait, and stays set. */
     public void awaitTurn(long bytes) {
         if (syncDelayNanos.getAsLong() > SLOW_SYNC_NANOS && !isDiskClaimed.getAsBoolean()) {
-    pause(reserve(bytes, System.nanoTime()));
-    return;
-}
-try {
-    turns.lockInterruptibly();
-} catch (InterruptedException _) {
-    Thread.currentThread().interrupt();
-    return;
-}
-try {
-    awaitDisk();
-    pause(reserve(bytes, System.nanoTime()));
-} finally {
-    turns.unlock();
-}
-}
-
-/** For writing that nobody waits for, after each small step. */
-public void restAfterWriting(long tookNanos) {
-    pause(Math.min(SECOND_NANOS, RESTS_PER_WRITE * tookNanos));
-    awaitDisk();
-}
-
-private void awaitDisk() {
-    while (isDiskClaimed.getAsBoolean() && !Thread.currentThread().isInterrupted()) {
-        pause(CLAIM_POLL_NANOS);
+            pause(reserve(bytes, System.nanoTime()));
+            return;
+        }
+        try {
+            turns.lockInterruptibly();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return;
+        }
+        try {
+            awaitDisk();
+            pause(reserve(bytes, System.nanoTime()));
+        } finally {
+            turns.unlock();
+        }
     }
-}
+
+    /** For writing that nobody waits for, after each small step. */
+    public void restAfterWriting(long tookNanos) {
+        pause(Math.min(SECOND_NANOS, RESTS_PER_WRITE * tookNanos));
+        awaitDisk();
+    }
+
+    private void awaitDisk() {
+        while (isDiskClaimed.getAsBoolean() && !Thread.currentThread().isInterrupted()) {
+            pause(CLAIM_POLL_NANOS);
+        }
+    }
 
     /** For work that can wait, between its steps and with nothing held. */
     public void giveWay(long workedNanos) {

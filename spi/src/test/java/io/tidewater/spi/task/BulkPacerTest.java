@@ -1,9 +1,8 @@
 package io.tidewater.spi.task;
 
-import java.util.concurrent.atomic.AtomicInteger;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class BulkPacerTest {
@@ -35,20 +34,20 @@ class BulkPacerTest {
     }
 
     @Test
-void writesWaitUntilTheLogGivesUpItsClaim() {
-    AtomicInteger claimsLeft = new AtomicInteger(3);
-    pacer.watchSyncs(() -> 20_000_000);
-    pacer.yieldDiskWhile(() -> claimsLeft.getAndDecrement() > 0);
+    void writesWaitUntilTheLogGivesUpItsClaim() {
+        AtomicInteger claimsLeft = new AtomicInteger(3);
+        pacer.watchSyncs(() -> 20_000_000);
+        pacer.yieldDiskWhile(() -> claimsLeft.getAndDecrement() > 0);
 
-    pacer.awaitTurn(1);
-    assertThat(claimsLeft).hasValue(-1);
+        pacer.awaitTurn(1);
+        assertThat(claimsLeft).hasValue(-1);
 
-    claimsLeft.set(3);
-    pacer.restAfterWriting(1);
-    assertThat(claimsLeft).hasValue(-1);
-}
+        claimsLeft.set(3);
+        pacer.restAfterWriting(1);
+        assertThat(claimsLeft).hasValue(-1);
+    }
 
-private long megabytesIn(int seconds) {
+    private long megabytesIn(int seconds) {
         long megabytes = 0;
         for (long endNanos = nowNanos + seconds * SECOND_NANOS; nowNanos < endNanos; megabytes++) {
             nowNanos += pacer.reserve(1_000_000, nowNanos);
