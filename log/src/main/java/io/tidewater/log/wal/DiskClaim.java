@@ -36,7 +36,7 @@ final class DiskClaim {
         long claimedNanos = Math.clamp(untilNanos - lastEndNanos, 0, passedNanos);
         lastEndNanos = endNanos;
         bytesPerNano = bytesPerNano * Math.max(0, 1 - passedNanos / MEMORY_NANOS)
-                + bytes / Math.max(MEMORY_NANOS, passedNanos);
+                + bytes / Math.max(MEMORY_NANOS, (double) passedNanos);
         creditNanos -= claimedNanos;
         if (delayNanos <= SLOW_NANOS) {
             creditNanos =
