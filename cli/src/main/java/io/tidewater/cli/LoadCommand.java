@@ -5,8 +5,10 @@ import io.tidewater.cli.load.Convention;
 import io.tidewater.cli.load.LoadOptions;
 import io.tidewater.cli.load.Loader;
 import io.tidewater.cli.load.RepeatGuard;
+import io.tidewater.cli.load.StoreLoader;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Level;
+import io.tidewater.spi.objects.StoreAddress;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
@@ -20,14 +22,18 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "load",
         description = "Loads CSV, JSON Lines or Parquet files, also gzipped. Running it again adds nothing twice.")
 final class LoadCommand extends Subcommand {
     private static final int MAX_FOOTER_ROWS = 1_000;
+    private static final Set<String> FOR_STORE = Set.of("--skip", "--cut-nanoseconds", "--level");
     private static final long DESCRIBE_MILLIS = 30_000;
 
     @Parameters(index = "0", paramLabel = "TABLE")
@@ -37,8 +43,9 @@ final class LoadCommand extends Subcommand {
             index = "1..*",
             arity = "1..*",
             paramLabel = "FILE",
-            description = "Named .parquet, .json, .jsonl or .ndjson; any other is CSV.")
-    private List<Path> files;
+            description =
+                    "Named .parquet, .json, .jsonl or .ndjson; any other is CSV. Or s3:// addresses of Parquet files, which the nodes read.")
+    private List<String> sources;
 
     @Option(names = "--create", description = "Makes the table from the first file, if it does not exist.")
     private boolean create;
@@ -121,11 +128,24 @@ final class LoadCommand extends Subcommand {
     @Option(names = "--allow-missing", description = "Goes on although the table lacks rows that were written.")
     private boolean allowMissing;
 
+    @Option(
+            names = "--cut-nanoseconds",
+            description = "For s3://: cuts times to the microsecond, in place of refusing them.")
+    private boolean cutsNanoseconds;
+
+    @Spec
+    private CommandSpec command;
+
     @Mixin
     private ClusterOptions cluster;
 
     @Override
     public Integer call() throws IOException {
+        if (sources.stream().anyMatch(StoreAddress::looksLike)) {
+            loadFromStore();
+            return 0;
+        }
+        List<Path> files = sources.stream().map(Path::of).toList();
         Set<Convention> given = new HashSet<>();
         choose("--dates", dates, Map.of("day-first", Convention.DAY_FIRST, "month-first", Convention.MONTH_FIRST))
                 .ifPresent(given::add);
@@ -164,6 +184,22 @@ final class LoadCommand extends Subcommand {
             new Loader(client, table, options, guard, out(), err()).load(files);
         }
         return 0;
+    }
+
+    private void loadFromStore() throws IOException {
+        List<StoreAddress> addresses = sources.stream().map(StoreAddress::parse).toList();
+        for (OptionSpec option : command.commandLine().getParseResult().matchedOptions()) {
+            if (!FOR_STORE.contains(option.longestName())
+                    && command.mixins().values().stream()
+                            .noneMatch(mixin -> mixin.options().contains(option))) {
+                throw new IllegalArgumentException(option.longestName() + " is only for local files");
+            }
+        }
+        StoreLoader loader = new StoreLoader(
+                cluster.api(StoreLoader.STATEMENT_MILLIS), table, skippedColumns, cutsNanoseconds, out(), err());
+        for (StoreAddress address : addresses) {
+            loader.load(address);
+        }
     }
 
     private static <T> Optional<T> choose(String option, @Nullable String word, Map<String, T> choices) {

@@ -25,7 +25,11 @@ final class StoreCommand extends Subcommand {
     @Option(names = "--port", paramLabel = "P", defaultValue = "7400", description = "The port to listen on.")
     private int port;
 
-    @Option(names = "--bucket", paramLabel = "NAME", defaultValue = "tidewater", description = "Its one bucket.")
+    @Option(
+            names = "--bucket",
+            paramLabel = "NAME",
+            defaultValue = "tidewater",
+            description = "The cluster's bucket. It also has one named files.")
     private String bucket;
 
     @Option(

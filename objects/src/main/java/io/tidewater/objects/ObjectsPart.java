@@ -6,6 +6,7 @@ import io.tidewater.objects.s3.StoreSettings;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.objects.ExternalStore;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.task.Background;
@@ -54,6 +55,10 @@ public final class ObjectsPart implements AutoCloseable {
 
     public ObjectStore store() {
         return client.store();
+    }
+
+    public ExternalStore external() {
+        return client.external();
     }
 
     public FileCache cache() {

@@ -25,6 +25,7 @@ import io.tidewater.spi.log.PartitionLogs;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.objects.ExternalStore;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.sql.Access;
@@ -39,6 +40,7 @@ import io.tidewater.spi.stage.DerivedStages;
 import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.bulk.BulkServices;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.run.BatchedReads;
 import io.tidewater.sql.run.ConditionConverter;
@@ -112,6 +114,7 @@ public final class QueryPart implements AutoCloseable {
             Catalog catalog,
             ObjectStore store,
             FileCache cache,
+            ExternalStore external,
             Supplier<Cuts> cuts,
             RowWriter writer,
             List<SystemTable> systemTables) {
@@ -137,7 +140,14 @@ public final class QueryPart implements AutoCloseable {
         Splits splits = new Splits(node, engine, cluster, catalog, cache, scans);
         QueryReaders readers = new QueryReaders(
                 cuts, catalog, remembering, derived.views(), derived.searches(), splits, derived.deadLists());
-        Coordinator coordinator = new Coordinator(node, engine, cluster, readers, writer, systemTables);
+        Coordinator coordinator = new Coordinator(
+                node,
+                engine,
+                cluster,
+                readers,
+                writer,
+                systemTables,
+                new BulkServices(node, engine, catalog, cache, external));
         ScanSource scanSource = new ScanSource(node.nodeId(), cluster, catalog, remembering, worker);
         ReadAdmission admission = coordinator.readAdmission();
         BatchScheduler batches = new BatchScheduler(node, cluster, cuts, admission);

@@ -223,6 +223,7 @@ public final class Node implements AutoCloseable {
                 interposer.catalogForQueries(lake.catalog()),
                 store,
                 objects.cache(),
+                objects.external(),
                 laterStages::join,
                 inserts,
                 systemTables));

@@ -6,6 +6,7 @@ import io.tidewater.standin.Faults.Fate;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.commons.io.input.TaggedInputStream;
@@ -20,14 +21,14 @@ final class S3Handler implements HttpHandler {
     private static final long MAX_DISCARDED_BYTES = 128 << 20;
 
     private final StoreServer.Options options;
-    private final S3Operations operations;
+    private final Map<String, S3Operations> operations;
     private final Bandwidth link;
     private final RequestCounts counts;
     private final Executor executor;
 
     S3Handler(
             StoreServer.Options options,
-            S3Operations operations,
+            Map<String, S3Operations> operations,
             Bandwidth link,
             RequestCounts counts,
             Executor executor) {
@@ -85,7 +86,7 @@ final class S3Handler implements HttpHandler {
         if (fate == Fate.THROTTLED) {
             throw new S3Error(503, "SlowDown", "Please reduce your request rate");
         }
-        Action action = operations.receive(request, new Payload(request, signature, body));
+        Action action = receive(request, new Payload(request, signature, body));
         if (fate == Fate.APPLIED_LATE) {
             executor.execute(() -> applyLate(action));
             throw new Bandwidth.Dropped();
@@ -93,6 +94,22 @@ final class S3Handler implements HttpHandler {
         try (action) {
             return action.apply();
         }
+    }
+
+    private Action receive(Request request, Payload payload) throws IOException {
+        if (request.bucket().isEmpty() && request.method().equals("GET")) {
+            Xml list = new Xml("ListAllMyBucketsResult").open("Buckets");
+            operations
+                    .keySet()
+                    .forEach(name -> list.open("Bucket").add("Name", name).close());
+            return () -> Reply.xml(200, list);
+        }
+        S3Operations bucket = operations.get(request.bucket());
+        if (bucket == null) {
+            throw new S3Error(
+                    404, "NoSuchBucket", "This store's buckets are " + String.join(" and ", operations.keySet()));
+        }
+        return bucket.receive(request, payload);
     }
 
     private static void applyLate(Action action) {

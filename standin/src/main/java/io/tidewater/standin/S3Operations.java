@@ -32,25 +32,14 @@ final class S3Operations {
     private final Supplier<Faults> faults;
 
     S3Operations(String bucketName, Bucket bucket, Supplier<Faults> faults) {
-        this.faults = faults;
         this.bucketName = bucketName;
+        this.faults = faults;
         this.bucket = bucket;
         this.uploads = new Uploads(bucket);
     }
 
     /** Reads the body, and returns what the request asks to have done. */
     Action receive(Request request, Payload payload) throws IOException {
-        if (request.bucket().isEmpty() && request.method().equals("GET")) {
-            return () -> Reply.xml(
-                    200,
-                    new Xml("ListAllMyBucketsResult")
-                            .open("Buckets")
-                            .open("Bucket")
-                            .add("Name", bucketName));
-        }
-        if (!request.bucket().equals(bucketName)) {
-            throw new S3Error(404, "NoSuchBucket", "This store's only bucket is " + bucketName);
-        }
         if (request.header("x-amz-copy-source") != null) {
             throw S3Error.notImplemented("copying");
         }

@@ -6,12 +6,17 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** A stand-in for S3: one bucket in one folder, with faults that can be changed while it runs. */
+/** A stand-in for S3: buckets in one folder, with faults that can be changed while it runs. */
 public final class StoreServer implements AutoCloseable {
     private static final int CONNECTION_BACKLOG = 4_096;
+
+    /** A second bucket that it always has, for files to import and export. */
+    public static final String FILES_BUCKET = "files";
 
     static {
         // The JDK's server takes these only as system properties, which it reads once.
@@ -49,23 +54,25 @@ public final class StoreServer implements AutoCloseable {
 
     private final Bandwidth link = new Bandwidth();
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-    private final Bucket bucket;
+    private final Map<String, Bucket> buckets = new LinkedHashMap<>();
     private final HttpServer server;
 
     private StoreServer(Options options, boolean hasControls) throws IOException {
-        bucket = new Bucket(options.directory());
         try {
-            server = HttpServer.create(options.address(), CONNECTION_BACKLOG);
+            buckets.put(options.bucket(), new Bucket(options.directory()));
+            if (!options.bucket().equals(FILES_BUCKET)) {
+                buckets.put(FILES_BUCKET, new Bucket(options.directory().resolve(FILES_BUCKET)));
+            }
+            server = listen(options.address());
         } catch (IOException e) {
-            bucket.close();
-            throw new IOException("Cannot listen on %s: %s".formatted(options.address(), e.getMessage()), e);
+            closeBuckets();
+            throw e;
         }
+        Map<String, S3Operations> operations = new LinkedHashMap<>();
+        buckets.forEach((name, bucket) -> operations.put(name, new S3Operations(name, bucket, link::faults)));
         server.setExecutor(executor);
         RequestCounts counts = new RequestCounts();
-        server.createContext(
-                "/",
-                new S3Handler(
-                        options, new S3Operations(options.bucket(), bucket, link::faults), link, counts, executor));
+        server.createContext("/", new S3Handler(options, operations, link, counts, executor));
         if (hasControls) {
             ControlHandler control = new ControlHandler(link, counts, options);
             server.createContext("/_faults", control);
@@ -105,9 +112,23 @@ public final class StoreServer implements AutoCloseable {
         executor.shutdownNow();
         executor.close();
         try {
-            bucket.close();
+            closeBuckets();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private static HttpServer listen(InetSocketAddress address) throws IOException {
+        try {
+            return HttpServer.create(address, CONNECTION_BACKLOG);
+        } catch (IOException e) {
+            throw new IOException("Cannot listen on %s: %s".formatted(address, e.getMessage()), e);
+        }
+    }
+
+    private void closeBuckets() throws IOException {
+        for (Bucket bucket : buckets.values()) {
+            bucket.close();
         }
     }
 }

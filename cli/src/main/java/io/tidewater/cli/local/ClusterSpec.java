@@ -1,6 +1,7 @@
 package io.tidewater.cli.local;
 
 import io.tidewater.server.auth.Secrets;
+import io.tidewater.standin.StoreServer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -162,6 +163,9 @@ public record ClusterSpec(
         if (!settings.containsKey("store.credentials")) {
             all.put("store.access_key", accessKey);
             all.put("store.secret_key", secretKey);
+        }
+        if (hasOwnStore()) {
+            all.put("external.locations", "s3://" + StoreServer.FILES_BUCKET);
         }
         all.putAll(settings);
         return all;

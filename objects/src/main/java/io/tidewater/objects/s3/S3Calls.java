@@ -6,6 +6,7 @@ import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.objects.FailedDeletes;
 import io.tidewater.spi.objects.ObjectStore.Entry;
 import io.tidewater.spi.objects.ObjectStore.Versioned;
+import io.tidewater.spi.objects.StoreAddress;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -99,6 +100,18 @@ final class S3Calls implements AutoCloseable {
                 .build();
     }
 
+    private S3Calls(S3Calls shared, StoreAddress folder) {
+        s3 = shared.s3;
+        endpoint = shared.endpoint;
+        bucket = folder.bucket();
+        prefix = folder.path();
+    }
+
+    /** The calls for another folder, over the same connections. It is not to be closed. */
+    S3Calls in(StoreAddress folder) {
+        return new S3Calls(this, folder);
+    }
+
     String locationOf(String key) {
         return "s3://" + bucket + "/" + prefix + key;
     }
@@ -174,7 +187,10 @@ final class S3Calls implements AutoCloseable {
                 .findFirst()
                 .map(page -> page.contents().stream()
                         .map(object -> new Entry(
-                                object.key().substring(prefix.length()), object.size(), object.lastModified()))
+                                object.key().substring(prefix.length()),
+                                object.size(),
+                                object.lastModified(),
+                                Objects.requireNonNullElse(object.eTag(), "")))
                         .toList())
                 .orElse(List.of()));
     }

@@ -11,6 +11,7 @@ import io.tidewater.objects.policy.StorePolicy.Request;
 import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.FailedDeletes;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.objects.StoreAddress;
 import java.io.ByteArrayInputStream;
 import java.util.Collection;
 import java.util.List;
@@ -33,14 +34,21 @@ record S3ObjectStore(
         KeyBackoff conditionalPuts,
         LongAdder bytesRead,
         LongAdder bytesWritten,
-        Priority priority)
+        Priority priority,
+        boolean isExternal)
         implements ObjectStore {
     private static final Logger LOG = LoggerFactory.getLogger(S3ObjectStore.class);
     private static final int MAX_KEYS_IN_DELETE = 1_000;
 
     @Override
     public ObjectStore at(Priority other) {
-        return new S3ObjectStore(calls, policy, pace, conditionalPuts, bytesRead, bytesWritten, other);
+        return new S3ObjectStore(calls, policy, pace, conditionalPuts, bytesRead, bytesWritten, other, isExternal);
+    }
+
+    /** See {@link io.tidewater.spi.objects.ExternalStore}. */
+    ObjectStore external(StoreAddress folder) {
+        return new S3ObjectStore(
+                calls.in(folder), policy, pace, new KeyBackoff(), bytesRead, bytesWritten, Priority.BACKGROUND, true);
     }
 
     @Override
@@ -51,11 +59,15 @@ record S3ObjectStore(
     @Override
     public byte[] getRange(String key, long offset, int length, Deadline deadline) {
         // HTTP has no empty range, and the answer must still say whether the key exists.
-        String range = "bytes=" + offset + "-" + (offset + Math.max(1, length) - 1);
-        byte[] bytes = read(key, range, length, deadline)
+        byte[] bytes = getVersionedRange(key, offset, Math.max(1, length), deadline)
                 .orElseThrow(() -> new TidewaterException(ErrorCode.NOT_FOUND, "There is no object " + locationOf(key)))
                 .bytes();
         return length == 0 ? new byte[0] : bytes;
+    }
+
+    @Override
+    public Optional<Versioned> getVersionedRange(String key, long offset, int length, Deadline deadline) {
+        return read(key, "bytes=" + offset + "-" + (offset + length - 1), length, deadline);
     }
 
     @Override
@@ -150,7 +162,21 @@ record S3ObjectStore(
     }
 
     private <T> T perform(Mode mode, String description, long sizeBytes, Supplier<T> attempt, Deadline deadline) {
-        return policy.perform(new Request<>(mode, description, sizeBytes, attempt), priority, deadline);
+        try {
+            return policy.perform(new Request<>(mode, description, sizeBytes, attempt), priority, deadline);
+        } catch (TidewaterException e) {
+            // An operator must mend the cluster's own bucket, but here the user may just have named the wrong one.
+            if (isExternal
+                    && mode != Mode.ONCE
+                    && e.getCause() instanceof AttemptFailure failure
+                    && failure.kind() == AttemptFailure.Kind.REFUSED) {
+                throw new TidewaterException(
+                        ErrorCode.INVALID_REQUEST,
+                        "The store refuses a request for %s: %s".formatted(locationOf(""), failure.getMessage()),
+                        e);
+            }
+            throw e;
+        }
     }
 
     /** Unlike {@link RequestBody#fromBytes}, it makes no copy. */

@@ -4,6 +4,7 @@ import io.tidewater.objects.policy.KeyBackoff;
 import io.tidewater.objects.policy.StorePolicy;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.objects.ExternalStore;
 import io.tidewater.spi.objects.ObjectStore;
 import java.net.URI;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ public final class StoreClient implements AutoCloseable {
     private final List<S3ObjectStore> endpoints = new ArrayList<>();
     private final StoreCredentials credentials;
     private final ObjectStore store;
+    private final ExternalLocations locations;
 
     public StoreClient(Settings settings, Metrics metrics) {
         this(settings, metrics, _ -> {});
@@ -33,6 +35,7 @@ public final class StoreClient implements AutoCloseable {
             throw new IllegalArgumentException("Settings store.max_requests and store.attempt_timeout cannot be 0");
         }
         StoreSettings.requireTlsBeyondLoopback(settings);
+        locations = ExternalLocations.of(settings);
         credentials = new StoreCredentials(settings);
         LongAdder read = metrics.counter("store_read_bytes_total", "Bytes read from the store");
         LongAdder written = metrics.counter("store_written_bytes_total", "Bytes written to the store");
@@ -41,13 +44,21 @@ public final class StoreClient implements AutoCloseable {
             String labels = urls.size() == 1 ? "" : "{endpoint=\"" + endpoints.size() + "\"}";
             StorePolicy policy = new StorePolicy(maxRequests, timeoutMillis, calls::probe, metrics, labels);
             endpoints.add(new S3ObjectStore(
-                    calls, policy, pace, new KeyBackoff(), read, written, ObjectStore.Priority.URGENT));
+                    calls, policy, pace, new KeyBackoff(), read, written, ObjectStore.Priority.URGENT, false));
         }
         store = endpoints.size() == 1 ? endpoints.getFirst() : new ShardedStore(List.copyOf(endpoints));
     }
 
     public ObjectStore store() {
         return store;
+    }
+
+    /** Of several stand-ins, the first has the other buckets. */
+    public ExternalStore external() {
+        return folder -> {
+            locations.require(folder);
+            return endpoints.getFirst().external(folder);
+        };
     }
 
     @Override

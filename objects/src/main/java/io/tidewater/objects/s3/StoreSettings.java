@@ -70,7 +70,8 @@ public final class StoreSettings {
             ROLE_ARN,
             STS_URL,
             MAX_REQUESTS,
-            ATTEMPT_TIMEOUT);
+            ATTEMPT_TIMEOUT,
+            ExternalLocations.SETTING);
 
     private StoreSettings() {}
 

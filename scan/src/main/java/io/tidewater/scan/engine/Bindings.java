@@ -178,9 +178,7 @@ final class Bindings {
         // A column of that name hides DuckDB's own.
         boolean isByPlace = !files.stored().isEmpty()
                 && files.stored().stream().noneMatch(column -> Identifiers.same(column.name(), "file_row_number"));
-        String paths = files.paths().stream()
-                .map(path -> literal(path.toString().replaceAll("[\\[*?]", "[$0]")))
-                .collect(joining(", "));
+        String paths = files.paths().stream().map(SqlText::pathLiteral).collect(joining(", "));
         return "SELECT %s FROM (FROM read_parquet([%s], hive_partitioning = false%s%s)"
                         .formatted(
                                 columns.stream()
@@ -223,9 +221,5 @@ final class Bindings {
 
     private static int fieldIndex(List<Column> columns, Column wanted) {
         return columns.stream().map(Column::fieldId).toList().indexOf(wanted.fieldId());
-    }
-
-    private static String literal(String text) {
-        return "'" + text.replace("'", "''") + "'";
     }
 }

@@ -1,8 +1,9 @@
 package io.tidewater.scan.engine;
 
+import java.nio.file.Path;
 import java.util.regex.Pattern;
 
-/** Changes to a statement's text that keep its meaning. */
+/** Pieces of a statement's text, and changes to it that keep its meaning. */
 public final class SqlText {
     /** What is changed, or else whatever can hold such text without meaning it. */
     private static final Pattern TOKEN = Pattern.compile(
@@ -20,6 +21,11 @@ public final class SqlText {
             Pattern.DOTALL);
 
     private SqlText() {}
+
+    /** A file's path for {@code read_parquet}, which would take some characters for wildcards. */
+    public static String pathLiteral(Path path) {
+        return "'" + path.toString().replaceAll("[\\[*?]", "[$0]").replace("'", "''") + "'";
+    }
 
     /** {@code $3} becomes {@code $p3}. */
     public static String withNamedParameters(String sql) {

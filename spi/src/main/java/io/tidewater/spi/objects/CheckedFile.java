@@ -29,14 +29,25 @@ public record CheckedFile(Path path, long sizeBytes, int[] checksums) {
         return new CheckedFile(Files.write(path, bytes), bytes.length, BlockChecksums.of(bytes));
     }
 
+    /** For a file that another process has just written, and that is taken as it reads now. */
+    public static CheckedFile of(Path path) {
+        return read(path, new CRC32C());
+    }
+
     /** For a file of which only the CRC32C of the whole is known. It reads the file, and fails if that differs. */
     public static CheckedFile read(Path path, int wholeChecksum) {
+        CRC32C whole = new CRC32C();
+        CheckedFile file = read(path, whole);
+        if ((int) whole.getValue() != wholeChecksum) {
+            throw damaged(path, null);
+        }
+        return file;
+    }
+
+    private static CheckedFile read(Path path, CRC32C whole) {
         BlockChecksums blocks = new BlockChecksums();
-        try (CheckedInputStream in = new CheckedInputStream(Files.newInputStream(path), new CRC32C())) {
+        try (CheckedInputStream in = new CheckedInputStream(Files.newInputStream(path), whole)) {
             long sizeBytes = in.transferTo(new CheckedOutputStream(OutputStream.nullOutputStream(), blocks));
-            if ((int) in.getChecksum().getValue() != wholeChecksum) {
-                throw damaged(path, null);
-            }
             return new CheckedFile(path, sizeBytes, blocks.toArray());
         } catch (IOException e) {
             throw damaged(path, e);

@@ -29,7 +29,11 @@ public interface ObjectStore {
 
     record Versioned(byte[] bytes, String etag) {}
 
-    record Entry(String key, long sizeBytes, Instant modified) {}
+    record Entry(String key, long sizeBytes, Instant modified, String etag) {
+        public Entry(String key, long sizeBytes, Instant modified) {
+            this(key, sizeBytes, modified, "");
+        }
+    }
 
     /** The same store, at another priority. It starts at URGENT. */
     ObjectStore at(Priority priority);
@@ -39,6 +43,11 @@ public interface ObjectStore {
 
     /** Fails with NOT_FOUND if there is no such key. */
     byte[] getRange(String key, long offset, int length, Deadline deadline);
+
+    /** At least one byte of an object that may change, with the ETag that it had then. Empty if there is no such key. */
+    default Optional<Versioned> getVersionedRange(String key, long offset, int length, Deadline deadline) {
+        throw new UnsupportedOperationException();
+    }
 
     /** Those of the keys that the store says it does not have. Each takes a request, which has this much time. */
     default List<String> absent(Collection<String> keys, long timeoutMillis) {

@@ -29,6 +29,8 @@ import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.sql.Untyped;
 import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.bulk.BulkServices;
+import io.tidewater.sql.bulk.Imports;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.statement.CommandParser;
 import io.tidewater.sql.statement.ParsedCommand;
@@ -36,6 +38,7 @@ import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -48,7 +51,8 @@ import java.util.stream.Stream;
 /** Runs each kind of statement, with this node as its coordinator. */
 public final class Coordinator implements SqlService, AutoCloseable {
     public static final List<Setting<?>> SETTINGS = Stream.concat(
-                    QueryAdmission.SETTINGS.stream(), Stream.of(Ddl.UNDROP_TIME, Selects.SMALL_TABLE_ROWS))
+                    QueryAdmission.SETTINGS.stream(),
+                    Stream.of(Ddl.UNDROP_TIME, Selects.SMALL_TABLE_ROWS, Imports.STEP_TIME))
             .toList();
 
     private static final int MAX_SQL_CHARS = 1 << 20;
@@ -74,6 +78,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
     private final Inserts inserts;
     private final Ddl ddl;
     private final CreateTableAs.Services creating;
+    private final Copies copies;
     private final ShowCreate showCreate;
     private final PausePlaces pauses;
 
@@ -83,7 +88,8 @@ public final class Coordinator implements SqlService, AutoCloseable {
             Cluster cluster,
             QueryReaders readers,
             RowWriter writer,
-            List<SystemTable> otherSystemTables) {
+            List<SystemTable> otherSystemTables,
+            BulkServices bulk) {
         this.engine = engine;
         this.cluster = cluster;
         pauses = new PausePlaces(node.memory(), node.bytesFor(MemoryShare.PAUSED_STATEMENTS));
@@ -104,8 +110,9 @@ public final class Coordinator implements SqlService, AutoCloseable {
         inserts = new Inserts(names, parser, selects, writer, node.memory());
         showCreate = new ShowCreate(names, parser, views);
         ddl = new Ddl(cluster, readers, names, parser, views, selects, log, engine, node.settings());
+        copies = new Copies(bulk, () -> Objects.requireNonNull(readers.splits()).nodes(), ddl.edits(), selects);
         creating = new CreateTableAs.Services(
-                node.runId(), cluster, readers.catalog(), ddl, parser, selects, node.memory(), readers.cuts());
+                node.runId(), cluster, readers.catalog(), ddl, selects, node.memory(), readers.cuts());
     }
 
     @Override
@@ -274,6 +281,16 @@ public final class Coordinator implements SqlService, AutoCloseable {
                             describe(request, delete.start(), access, deadline).parameters(), List.of());
                 case ParsedCommand.ShowCreate _, ParsedCommand.ShowCreateAll _ ->
                     new Description(List.of(), STATEMENT_COLUMNS);
+                case ParsedCommand.CopyFrom _ -> new Description(List.of(), List.of());
+                case ParsedCommand.CopyTo copy ->
+                    new Description(
+                            describe(
+                                            request.withStatement(copy.select(), request.params()),
+                                            copy.start(),
+                                            access,
+                                            deadline)
+                                    .parameters(),
+                            List.of());
                 case ParsedCommand.ShowTarget _ -> new Description(List.of(), TARGET_COLUMNS);
                 case ParsedCommand.ShowTables _ -> new Description(List.of(), TABLE_COLUMNS);
                 case ParsedCommand.DescribeTable _, ParsedCommand.DescribeSelect _ ->
@@ -313,6 +330,8 @@ public final class Coordinator implements SqlService, AutoCloseable {
                         case ParsedCommand.Explain explain -> shown.apply(explain.start());
                         case ParsedCommand.Delete delete -> shown.apply(delete.start());
                         case ParsedCommand.CreateTableAs create -> shown.apply(create.start());
+                        case ParsedCommand.CopyTo copy ->
+                            new Selects.Typed(selects.parse(copy.select(), copy.start(), deadline), List.of());
                         case ParsedCommand.CreateView view -> shown.apply(view.start());
                         case ParsedCommand.Insert insert -> inserts.sourceOf(insert, sql, access, deadline);
                         default -> null;
@@ -347,6 +366,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
 
     @Override
     public void close() {
+        copies.close();
         selects.planCache().close();
         log.close();
     }
@@ -375,13 +395,16 @@ public final class Coordinator implements SqlService, AutoCloseable {
     }
 
     private SqlResult run(ParsedCommand command, RunningQuery query) {
-        if (query.request().sequence() != null && !ddl.isEdit(command)) {
+        if (query.request().sequence() != null
+                && !ddl.isEdit(command)
+                && !(command instanceof ParsedCommand.CopyFrom)) {
             throw Problem.of(ErrorCode.INVALID_REQUEST, ParsedCommand.Editing.ONLY_THESE)
                     .withOutcome(Outcome.NOT_WRITTEN)
                     .toException();
         }
         if (command instanceof ParsedCommand.Editing
                 || command instanceof ParsedCommand.CreateTableAs
+                || command instanceof ParsedCommand.CopyTo
                 || command instanceof ParsedCommand.Definition) {
             query.noteChange();
         }
@@ -416,6 +439,11 @@ public final class Coordinator implements SqlService, AutoCloseable {
                         .run()
                         .map(edit -> edited("CREATE TABLE AS", edit, query))
                         .orElseGet(() -> done("CREATE TABLE", head(List.of()), query));
+            case ParsedCommand.CopyFrom copy ->
+                copy.isIncremental()
+                        ? copies.fromIncrementally(copy, query)
+                        : edited("COPY", copies.from(copy, query), query);
+            case ParsedCommand.CopyTo copy -> copies.to(copy, query);
             case ParsedCommand.Definition definition -> {
                 ddl.run(definition, query);
                 yield done(definition.tag(), head(List.of()), query);

@@ -8,27 +8,18 @@ import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
-import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.EditStore;
 import io.tidewater.spi.node.MemoryPool;
-import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.StagingTables;
 import io.tidewater.spi.table.TableDefinition;
-import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.statement.ParsedCommand;
 import io.tidewater.sql.statement.TableDefinitions;
-import io.tidewater.sql.tree.Expr;
-import io.tidewater.sql.tree.Item;
-import io.tidewater.sql.tree.Parser;
-import io.tidewater.sql.tree.Query;
-import io.tidewater.sql.tree.Relation;
-import io.tidewater.sql.tree.Select;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +43,6 @@ final class CreateTableAs {
             Cluster cluster,
             Catalog catalog,
             Ddl ddl,
-            Parser parser,
             Selects selects,
             MemoryPool pool,
             Supplier<Cuts> cuts) {}
@@ -106,18 +96,7 @@ final class CreateTableAs {
     }
 
     private Source open() {
-        String sql = SqlDialect.trimmed(query.sql());
-        Query select = services.parser.parse(sql, command.start(), query.deadline());
-        Selects.Planned planned = services.selects.plan(new ParsedSelect(select, SqlDialect.of(sql)), query);
-        List<ResultColumn> shown = planned.plan().columns();
-        if (shown.stream().anyMatch(column -> column.sqlType().equals(ResultColumn.NUMERIC_TEXT))) {
-            // Such a numeric has no fixed scale. It leaves a subquery as a DECIMAL of the same value, or fails.
-            TableDefinitions.requireColumnNames(
-                    shown.stream().map(ResultColumn::name).toList());
-            Relation inner = new Relation.Derived(select, Relation.Alias.of("stored"));
-            Query outer = Query.of(Select.of(List.of(Item.of(Expr.Star.ALL)), inner, null));
-            planned = services.selects.plan(new ParsedSelect(outer, SqlDialect.of(sql)), query);
-        }
+        Selects.Planned planned = services.selects.planStored(query.sql(), command.start(), query);
         TableDefinition table = StagingTables.openToEdits(
                 TableDefinitions.createFor(command.table(), planned.plan().columns(), tableId));
         if (!query.tables().isEmpty()) {

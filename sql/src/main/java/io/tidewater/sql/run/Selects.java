@@ -22,6 +22,7 @@ import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.MetType;
+import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.spi.sql.Untyped;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
@@ -52,6 +53,13 @@ import io.tidewater.sql.run.NameResolver.Entry;
 import io.tidewater.sql.statement.CommandParser;
 import io.tidewater.sql.statement.ParsedCommand;
 import io.tidewater.sql.statement.ParsedCommand.ObjectKind;
+import io.tidewater.sql.statement.TableDefinitions;
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Item;
+import io.tidewater.sql.tree.Parser;
+import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Relation;
+import io.tidewater.sql.tree.Select;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -394,6 +402,24 @@ final class Selects {
 
     Planned plan(ParsedSelect statement, RunningQuery query) {
         return new Planned(statement, query.request().params(), query, null);
+    }
+
+    /** For a SELECT whose own types are stored, in a new table or in files. */
+    Planned planStored(String text, int start, RunningQuery query) {
+        String sql = SqlDialect.trimmed(text);
+        Query select = new Parser(engine).parse(sql, start, query.deadline());
+        Planned planned = plan(new ParsedSelect(select, SqlDialect.of(sql)), query);
+        List<ResultColumn> shown = planned.plan().columns();
+        if (shown.stream().noneMatch(column -> column.sqlType().equals(ResultColumn.NUMERIC_TEXT))) {
+            return planned;
+        }
+        // Such a numeric has no fixed scale. It leaves a subquery as a DECIMAL of the same value, or fails.
+        TableDefinitions.requireColumnNames(
+                shown.stream().map(ResultColumn::name).toList());
+        Relation inner = new Relation.Derived(select, Relation.Alias.of("stored"));
+        return plan(
+                new ParsedSelect(Query.of(Select.of(List.of(Item.of(Expr.Star.ALL)), inner, null)), SqlDialect.of(sql)),
+                query);
     }
 
     /** For a SELECT that sees the rows which DELETEs have hidden in the tables with these IDs. */

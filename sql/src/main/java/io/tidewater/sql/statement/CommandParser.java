@@ -33,6 +33,7 @@ public final class CommandParser {
     /** @param maxLength as in a {@link Column} */
     private record Declared(ColumnType type, @Nullable Integer maxLength, Column.@Nullable Syntax syntax) {}
 
+    private final String sql;
     private final SqlTokenizer tokens;
     private final boolean keepsLengths;
     private final boolean hasJson;
@@ -40,6 +41,7 @@ public final class CommandParser {
     private final int featureLevel;
 
     private CommandParser(String sql, int featureLevel) {
+        this.sql = sql;
         tokens = new SqlTokenizer(sql);
         this.featureLevel = featureLevel;
         hasJson = featureLevel >= 7;
@@ -86,6 +88,9 @@ public final class CommandParser {
                 tokens.expect("FROM");
                 yield new ParsedCommand.Delete(tableName(path()), start, keyword.equals("ERASE"));
             }
+            case "COPY" ->
+                new CopyParser(sql, tokens)
+                        .parse(() -> tableName(path()), () -> list(() -> tokens.name("a column's name")));
             case "CREATE" -> create();
             case "ALTER" -> ended(alter());
             case "DROP" -> ended(drop());
@@ -131,7 +136,7 @@ public final class CommandParser {
             default ->
                 throw tokens.errorAt(
                         first,
-                        "A statement starts with SELECT, INSERT, DELETE, ERASE, CREATE, ALTER, DROP, UNDROP, PURGE, EXPLAIN, SHOW, DESCRIBE or CANCEL");
+                        "A statement starts with SELECT, INSERT, DELETE, ERASE, COPY, CREATE, ALTER, DROP, UNDROP, PURGE, EXPLAIN, SHOW, DESCRIBE or CANCEL");
         };
     }
 

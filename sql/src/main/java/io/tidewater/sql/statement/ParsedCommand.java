@@ -2,6 +2,7 @@ package io.tidewater.sql.statement;
 
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.spi.objects.StoreAddress;
 import io.tidewater.spi.table.Stemming;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,24 @@ public sealed interface ParsedCommand {
 
     /** No columns means all of the table's, in order. */
     record Insert(String table, List<String> columns, int start) implements Editing {}
+
+    /**
+     * @param columns if there are any, the files' others are left out
+     * @param isIncremental whether it is many edits, which leave out the files that the table has
+     * @param isPartial whether it ends after some of those
+     */
+    record CopyFrom(
+            String table,
+            List<String> columns,
+            StoreAddress address,
+            List<String> skipped,
+            boolean isIncremental,
+            boolean isPartial,
+            boolean cutsNanoseconds)
+            implements Editing {}
+
+    /** Its query is the text of {@code select} from {@code start} on. */
+    record CopyTo(String select, int start, StoreAddress address) implements ParsedCommand {}
 
     record ShowTables() implements ParsedCommand {}
 

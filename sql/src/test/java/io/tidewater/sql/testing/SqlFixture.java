@@ -15,6 +15,7 @@ import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.SqlResult;
 import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.bulk.BulkServices;
 import io.tidewater.sql.run.Coordinator;
 import io.tidewater.sql.run.QueryReaders;
 import io.tidewater.sql.statement.CommandParser;
@@ -51,7 +52,14 @@ public final class SqlFixture implements AutoCloseable {
         engine = new DuckEngine(node.context());
         tables = new MemoryTables(engine);
         QueryReaders readers = new QueryReaders(() -> tables, tables, tables, null, null);
-        sql = new Coordinator(node.context(), engine, controller(), readers, null, List.of());
+        sql = new Coordinator(
+                node.context(),
+                engine,
+                controller(),
+                readers,
+                null,
+                List.of(),
+                new BulkServices(node.context(), engine, readers.catalog(), null, null));
     }
 
     public static QueryRequest request(String statement, int timeoutMillis, Object... parameters) {

@@ -230,7 +230,8 @@ final class Backend {
             return deleteInTransaction(change, flat, parameters, deadline, cancel);
         }
         boolean deletes = change.deletes();
-        if (deletes && block != null) {
+        boolean copies = change.keyword().equals("copy");
+        if ((deletes || copies) && block != null) {
             throw SqlState.ACTIVE_TRANSACTION.error(change.keyword().toUpperCase(Locale.ROOT)
                     + " cannot be rolled back, so it cannot run in a transaction; turn autocommit on");
         }
@@ -247,6 +248,12 @@ final class Backend {
         }
         QueryRequest request = requestOf(change, flat, parameters, deadline, cancel);
         try (SqlResult result = execute(request, session.access(), cancel)) {
+            if (copies) {
+                if (!result.command().equals("COPY TO")) {
+                    noteWrite(result.head().cut(), Level.DURABLE);
+                }
+                return "COPY " + result.readChangedRows();
+            }
             if (result.isOfEdit()) {
                 noteWrite(result.head().cut(), Level.DURABLE);
                 if (!inserts && !deletes) {
@@ -272,7 +279,7 @@ final class Backend {
             List<@Nullable Object> parameters,
             Deadline deadline,
             CompletableFuture<Void> cancel) {
-        boolean inserts = change.keyword().equals("insert") || isTableAs(change);
+        boolean inserts = change.keyword().equals("insert") || change.keyword().equals("copy") || isTableAs(change);
         boolean reads = inserts || change.deletes();
         List<Token> at =
                 reads ? cutThatIsSet(flat.sql(), deadline) : session.variables().at();

@@ -3,6 +3,7 @@ package io.tidewater.server.postgres.statement;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.server.postgres.statement.Lexeme.Kind;
 import io.tidewater.server.postgres.wire.SqlState;
+import io.tidewater.spi.objects.StoreAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -259,6 +260,9 @@ public final class StatementParser {
     }
 
     private Statement copy() {
+        if (namesAddress()) {
+            return new Statement.Change(words.restWithDialect(), "copy");
+        }
         words.take();
         if (words.accept("(")) {
             Statement.Sql query = query(words.enclosed());
@@ -280,9 +284,24 @@ public final class StatementParser {
         return new Statement.CopyOut(new Statement.Sql(query, 0, query.length()), copyOptions());
     }
 
+    /** Whether the COPY that comes next is from or to the object store. */
+    private boolean namesAddress() {
+        int depth = 0;
+        for (int ahead = 0; words.peek(ahead).kind() != Kind.END; ahead++) {
+            Lexeme word = words.peek(ahead);
+            depth += word.is("(") ? 1 : word.is(")") ? -1 : 0;
+            if (depth == 0 && (word.is("from") || word.is("to"))) {
+                return words.peek(ahead + 1).kind() == Kind.STRING
+                        && StoreAddress.looksLike(words.peek(ahead + 1).value());
+            }
+        }
+        return false;
+    }
+
     private void direction(String phrase) {
         if (!words.accept(phrase)) {
-            throw words.unsupported("COPY reaches no files: use FROM STDIN or TO STDOUT, or psql's \\copy");
+            throw words.unsupported(
+                    "COPY reaches no local files: use FROM STDIN or TO STDOUT, psql's \\copy, or an s3:// address");
         }
     }
 

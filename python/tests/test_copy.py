@@ -1,0 +1,223 @@
+"""COPY and load with addresses in the store, on files that other programs have written and read."""
+
+import datetime as dt
+import io
+import uuid
+from decimal import Decimal
+
+import polars
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from pyarrow.fs import FileSelector, S3FileSystem
+
+from tidewater import TidewaterError
+
+NOON = dt.datetime(2024, 3, 31, 12, 0, 0, 123456)
+UTC_NOON = NOON.replace(tzinfo=dt.UTC)
+NOON_NANOS = 1_711_886_400_123_456_000
+ID = uuid.UUID("00112233-4455-6677-8899-aabbccddeeff")
+
+
+class Folder:
+    def __init__(self, store: dict, name: str) -> None:
+        keys = {"access_key": store["access_key"], "secret_key": store["secret_key"]}
+        self.files = S3FileSystem(endpoint_override=store["url"], region="us-east-1", **keys)
+        self.path = f"files/{name}"
+        self.address = f"s3://{self.path}/"
+
+    def put(self, key: str, content: bytes | dict | pa.Table, **options) -> None:
+        with self.files.open_output_stream(f"{self.path}/{key}") as out:
+            if isinstance(content, bytes):
+                out.write(content)
+            else:
+                pq.write_table(pa.table(content), out, **options)
+
+    def keys(self) -> list[str]:
+        return sorted(info.base_name for info in self.files.get_file_info(FileSelector(self.path, True)))
+
+
+@pytest.fixture
+def folder(cluster, table):
+    return Folder(cluster.record["store"], table)
+
+
+def values(client, sql):
+    return [tuple(row.values()) for row in client.query(sql).to_dicts()]
+
+
+KEPT = {
+    "small": ("BIGINT", pa.array([-128], pa.int8()), -128),
+    "unsigned": ("DECIMAL(20,0)", pa.array([2**64 - 1], pa.uint64()), Decimal(2**64 - 1)),
+    "narrowed": ("INTEGER", pa.array([2**31 - 1]), 2**31 - 1),
+    "whole_float": ("BIGINT", pa.array([3.0]), 3),
+    "price": ("DECIMAL(12,2)", pa.array([1234567.89]), Decimal("1234567.89")),
+    "rescaled": ("DECIMAL(9,2)", pa.array([Decimal("-0.5000")], pa.decimal128(30, 4)), Decimal("-0.50")),
+    "wide": ("DECIMAL(38,9)", pa.array([Decimal("9" * 29 + ".5")], pa.decimal128(38, 9)), Decimal("9" * 29 + ".5")),
+    "as_float": ("DOUBLE", pa.array([Decimal("0.1")], pa.decimal128(38, 20)), 0.1),
+    "single": ("REAL", pa.array([0.5]), 0.5),
+    "zoned": ("TIMESTAMPTZ", pa.array([UTC_NOON], pa.timestamp("us", "Europe/Berlin")), UTC_NOON),
+    "unzoned": ("TIMESTAMP", pa.array([UTC_NOON], pa.timestamp("us", "Asia/Tokyo")), NOON),
+    "nanos": ("TIMESTAMP", pa.array([NOON_NANOS], pa.timestamp("ns")), NOON),
+    "zoned_nanos": ("TIMESTAMPTZ", pa.array([NOON_NANOS], pa.timestamp("ns", "UTC")), UTC_NOON),
+    "millis": ("TIMESTAMPTZ", pa.array([1500], pa.timestamp("ms")), dt.datetime.fromtimestamp(1.5, dt.UTC)),
+    "midnight": ("DATE", pa.array([dt.datetime(2024, 2, 29)]), dt.date(2024, 2, 29)),
+    "day": ("TIMESTAMP", pa.array([dt.date(1969, 12, 31)]), dt.datetime(1969, 12, 31)),
+    "spelled_time": ("TIMESTAMP", pa.array(["2024-03-31T14:00:00.123456+02:00"]), NOON),
+    "spelled_number": ("DECIMAL(5,2)", pa.array(["1.5"]), Decimal("1.50")),
+    "spelled_id": ("UUID", pa.array([str(ID)]), str(ID)),
+    "id": ("UUID", pa.array([ID.bytes], pa.uuid()), str(ID)),
+    "category": ("TEXT", pa.array(["nörth"]).dictionary_encode(), "nörth"),
+    "old_text": ("TEXT", pa.array(["é".encode()]), "é"),
+    "bytes": ("BLOB", pa.array([b"\x00\xff"]), b"\x00\xff"),
+    "text_bytes": ("BLOB", pa.array(["\\x"]), b"\\x"),
+    "flag": ("BOOLEAN", pa.array([True]), True),
+    "nested": ("JSON", pa.array([{"a": [1, None], "b": "x"}]), '{"a":[1,null],"b":"x"}'),
+    "nothing": ("DATE", pa.array([None]), None),
+}
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"compression": "snappy"},
+        {"compression": "gzip", "data_page_version": "2.0", "use_dictionary": False},
+        {"compression": "brotli", "use_deprecated_int96_timestamps": True},
+        {"compression": "lz4", "store_decimal_as_integer": True, "write_page_index": True},
+    ],
+    ids=lambda options: options["compression"],
+)
+def test_values_keep_their_meaning(client, table, folder, options):
+    client.query(f"CREATE TABLE {table} ({', '.join(f'{name} {kept[0]}' for name, kept in KEPT.items())}, absent TEXT)")
+    columns = {name.upper(): pa.concat_arrays([kept[1], pa.nulls(1, kept[1].type)]) for name, kept in KEPT.items()}
+    folder.put("a.parquet", dict(reversed(columns.items())), row_group_size=1, **options)
+
+    assert client.query(f"COPY {table} FROM '{folder.address}*.parquet'").to_dicts()[0]["rows"] == 2
+
+    first, second = client.query(f"FROM {table} ORDER BY _position").to_dicts()
+    expected = {name: kept[2] for name, kept in KEPT.items()} | {"absent": None}
+    assert {name: str(value) for name, value in first.items() if value != expected[name]} == {}
+    assert set(second.values()) == {None}
+
+
+@pytest.mark.parametrize(
+    ("declared", "good", "bad"),
+    [
+        ("INTEGER", 1, 2**31),
+        ("BIGINT", 1.0, 1.5),
+        ("DOUBLE", 1, 2**53 + 1),
+        ("REAL", 0.1, 0.123456789),
+        ("DECIMAL(5,2)", Decimal("1.250"), Decimal("1.255")),
+        ("DECIMAL(5,2)", 1.25, float("nan")),
+        ("BIGINT", "1", "1.5"),
+        ("BOOLEAN", 1, 2),
+        ("DATE", dt.datetime(2024, 1, 1), NOON),
+        ("TIMESTAMP", pa.scalar(1000, pa.timestamp("ns")), pa.scalar(1001, pa.timestamp("ns"))),
+        ("TIMESTAMP", pa.scalar(0, pa.timestamp("us")), pa.scalar(2**62, pa.timestamp("us"))),
+        ("TEXT", b"a", b"\xff"),
+        ("JSON", "{}", "{"),
+        ("BIGINT NOT NULL", 1, None),
+        ("BIGINT", None, [1]),
+    ],
+)
+def test_a_value_that_would_change_is_refused_with_its_place(client, table, folder, declared, good, bad):
+    client.query(f"CREATE TABLE {table} (v {declared}) WITH (partitions = 1)")
+    folder.put("a.parquet", {"v": [good]})
+    folder.put("b.parquet", {"v": [good] * 4999 + [bad, good]}, row_group_size=3000)
+
+    with pytest.raises(TidewaterError, match=f"INVALID_ROW: {folder.address}b.parquet, row 5000, column v: ") as error:
+        client.query(f"COPY {table} FROM '{folder.address}'")
+
+    assert error.value.outcome == "not_written"
+    assert values(client, f"FROM {table}") == []
+
+
+def test_folders_give_columns_and_hidden_files_are_left_out(client, table, folder):
+    client.query(f"CREATE TABLE {table} (n BIGINT, region TEXT, day DATE)")
+    written = io.BytesIO()
+    polars.DataFrame({"n": [1, 2], "note": ["a", "b"]}).write_parquet(written)
+    folder.put("region=a%2Fb+c/day=2024-01-05/000000_0", written.getvalue())
+    folder.put("region=__HIVE_DEFAULT_PARTITION__/day=2024-01-06/x y.parquet", {"n": [3], "day": [dt.date(2000, 1, 1)]})
+    folder.put("region=c/empty.parquet", pa.table({"n": pa.array([], pa.int64())}))
+    for hidden in ("_SUCCESS", "_temporary/0/part.parquet", "region=c/.part.crc"):
+        folder.put(hidden, b"")
+
+    with pytest.raises(TidewaterError, match=f"000000_0: {table} has no column note"):
+        client.query(f"COPY {table} FROM '{folder.address}'")
+    client.query(f"COPY {table} FROM '{folder.address}' (FORMAT parquet, SKIP note)")
+    client.query(f"COPY {table} (n) FROM '{folder.address}**/x*'")
+
+    assert values(client, f"SELECT n, region, day::TEXT FROM {table} ORDER BY _position") == [
+        (3, None, "2000-01-01"),
+        (1, "a/b+c", "2024-01-05"),
+        (2, "a/b+c", "2024-01-05"),
+        (3, None, None),
+    ]
+
+
+def test_a_damaged_file_is_named(client, table, folder):
+    client.query(f"CREATE TABLE {table} (n BIGINT) WITH (partitions = 1)")
+    written = io.BytesIO()
+    pq.write_table(pa.table({"n": range(1000)}), written)
+    whole = written.getvalue()
+    for name, content in {
+        "empty": b"",
+        "csv": b"n\n1\n2\n3\n4\n5\n6\n",
+        "short": whole[:-100],
+        "headless": whole[2000:],
+        "footer": whole[:-300] + b"\xff" * 292 + whole[-8:],
+        "pages": whole[:4] + b"\xff" * 100 + whole[104:],
+    }.items():
+        folder.put(name, content)
+        with pytest.raises(TidewaterError, match=f"INVALID_ROW: {folder.address}{name}"):
+            client.query(f"COPY {table} FROM '{folder.address}{name}'", timeout=20)
+
+
+def test_load_adds_only_the_files_that_are_new(cluster, client, table, folder):
+    client.query(f"CREATE TABLE {table} (ts TIMESTAMP)")
+    folder.put("2024/b.parquet", {"ts": pa.array([-1], pa.timestamp("ns"))})
+    load = ("load", table, folder.address, "--cut-nanoseconds")
+    assert "Loaded 1 rows from 1 files" in cluster.run(*load)
+
+    folder.put("2023/a.parquet", {"ts": [NOON]})
+    assert "had 1 more files already" in cluster.run(*load)
+    assert "Loaded 0 rows" in cluster.run("load", table, f"{folder.address}2024/*.parquet")
+    folder.put("2023/a.parquet", {"ts": [NOON, NOON]})
+    with pytest.raises(AssertionError, match=r"2023/a\.parquet has changed since it was loaded"):
+        cluster.run(*load)
+
+    assert values(client, f"FROM {table} ORDER BY ts") == [(dt.datetime(1969, 12, 31, 23, 59, 59, 999999),), (NOON,)]
+
+
+def test_an_export_is_read_by_others_and_by_copy(cluster, client, table, folder):
+    client.query(f"CREATE TABLE {table} AS SELECT n, n % 3 AS k, (n / 4)::DECIMAL(9,2) AS d FROM range(5000) t(n)")
+    host, port = cluster.record["nodes"][1]["postgres"].split(":")
+    with psycopg.connect(host=host, port=port, user="tidewater", dbname="tidewater", autocommit=True) as connection:
+        assert connection.execute(f"COPY {table} TO '{folder.address}all/'").statusmessage == "COPY 5000"
+        assert connection.execute(f"COPY {table} FROM '{folder.address}all/'").rowcount == 5000
+        query = f"SELECT k, sum(n) AS total, 7 / 2 AS whole FROM {table} WHERE k < %s GROUP BY k ORDER BY k"
+        assert connection.execute(f"COPY ({query}) TO '{folder.address}sums/' (FORMAT parquet)", [2]).rowcount == 2
+        with pytest.raises(psycopg.Error, match="cannot run in a transaction"), connection.transaction():
+            connection.execute(f"COPY {table} FROM '{folder.address}all/'")
+    rich = "SELECT [{'a': 1::HUGEINT}] AS list, 12345678901234567890123::HUGEINT AS huge, INTERVAL 1 MICROSECOND AS i"
+    client.query(f"COPY ({rich}) TO '{folder.address}rich/'")
+    client.query(f"COPY (FROM {table} LIMIT 0) TO '{folder.address}none/'")
+
+    def read(name):
+        return pq.read_table(f"{folder.path}/{name}", filesystem=folder.files)
+
+    assert values(client, f"SELECT count(*), count(DISTINCT (n, k, d)) FROM {table}") == [(10000, 5000)]
+    assert read("sums").to_pylist() == [{"k": k, "total": 2 * sum(range(k, 5000, 3)), "whole": 3} for k in range(2)]
+    assert read("rich").to_pylist() == [{"list": [{"a": 1}], "huge": 12345678901234567890123, "i": "00:00:00.000001"}]
+    assert (read("none").column_names, read("none").num_rows) == (["n", "k", "d"], 0)
+    with pytest.raises(TidewaterError, match="only into an empty folder"):
+        client.query(f"COPY {table} TO '{folder.address}all/'")
+
+
+def test_a_failed_export_leaves_nothing(client, folder):
+    failing = "SELECT CASE WHEN n < 3000000 THEN n ELSE error('late') END AS n FROM range(4000000) t(n)"
+    with pytest.raises(TidewaterError, match="late"):
+        client.query(f"COPY ({failing}) TO '{folder.address}'")
+
+    assert folder.keys() == []

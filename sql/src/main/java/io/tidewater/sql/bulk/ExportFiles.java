@@ -1,0 +1,117 @@
+package io.tidewater.sql.bulk;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Identifiers;
+import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.EngineStatement;
+import io.tidewater.scan.engine.Input;
+import io.tidewater.spi.objects.CheckedFile;
+import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.objects.StoreAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes some of an export's rows as Parquet files, on any node. DuckDB encodes them, since it has all the types that a query can give.
+ *
+ * @param id begins the name of each file
+ */
+public record ExportFiles(StoreAddress folder, String id, List<ResultColumn> columns) {
+    /** Of rows as they are in memory. The file is mostly a few times smaller. */
+    private static final long FILE_BYTES = 512 << 20;
+
+    private static final long GROUP_BYTES = 16 << 20;
+    private static final int MIN_GROUP_ROWS = 2_048;
+    private static final int MAX_GROUP_ROWS = 128 * MIN_GROUP_ROWS;
+
+    /**
+     * Returns the count of rows. It writes one file even if there are none.
+     *
+     * @param numbers gives the number of each file, just before it is uploaded
+     */
+    public long write(BatchStream rows, LongSupplier numbers, BulkServices services, Deadline deadline) {
+        ObjectStore store = services.external().open(folder);
+        FileRows next = new FileRows(rows);
+        do {
+            Path path = services.cache().scratchFile();
+            try {
+                next.sizeBytes = 0;
+                EngineStatement copy = new EngineStatement(
+                        sqlFor(path, next.first), List.of(), Map.of("exported", new Input.Stream(next)), true);
+                services.engine()
+                        .materialize(services.engine().run(copy, deadline))
+                        .close();
+                store.putFile(
+                        String.format(Locale.ROOT, "%s-%06d.parquet", id, numbers.getAsLong()),
+                        CheckedFile.of(path),
+                        deadline);
+            } finally {
+                BulkServices.delete(path);
+            }
+        } while (next.first != null);
+        return next.count;
+    }
+
+    private String sqlFor(Path path, @Nullable ColumnBatch sample) {
+        String items = IntStream.range(0, columns.size())
+                .mapToObj(index -> "CAST(#%s AS %s) AS %s"
+                        .formatted(
+                                index + 1,
+                                storedType(columns.get(index).sqlType()),
+                                Identifiers.quote(columns.get(index).name())))
+                .collect(Collectors.joining(", "));
+        long groupRows = sample == null ? 0 : GROUP_BYTES * sample.rowCount() / sample.sizeBytes();
+        return "COPY (SELECT %s FROM exported) TO '%s' (FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, ROW_GROUP_SIZE %s)"
+                .formatted(
+                        items,
+                        path.toString().replace("'", "''"),
+                        Math.clamp(groupRows, MIN_GROUP_ROWS, MAX_GROUP_ROWS));
+    }
+
+    /** DuckDB would write a HUGEINT as a DOUBLE, and an INTERVAL in whole milliseconds. */
+    private static String storedType(String sqlType) {
+        return sqlType.replaceAll("\\bU?HUGEINT\\b", "DECIMAL(38,0)").replaceAll("\\b(INTERVAL|BIGNUM)\\b", "VARCHAR");
+    }
+
+    /** Ends once a file is full, and goes on when its size is reset. */
+    private static final class FileRows implements BatchStream {
+        private final BatchStream rows;
+        private final List<ResultColumn> columns;
+        private @Nullable ColumnBatch first;
+        private long sizeBytes;
+        private long count;
+
+        FileRows(BatchStream rows) {
+            this.rows = rows;
+            first = rows.next();
+            columns = rows.columns();
+        }
+
+        @Override
+        public List<ResultColumn> columns() {
+            return columns;
+        }
+
+        @Override
+        public @Nullable ColumnBatch next() {
+            ColumnBatch batch = sizeBytes < FILE_BYTES ? first : null;
+            if (batch != null) {
+                sizeBytes += batch.sizeBytes();
+                count += batch.rowCount();
+                first = rows.next();
+            }
+            return batch;
+        }
+
+        @Override
+        public void close() {}
+    }
+}
