@@ -76,9 +76,12 @@ final class MirrorProtocol {
             in -> new Pull(ENCODED_SUBJECT.decode(in), in.readLong(), in.readLong()));
 
     private static final Codec<List<KeyRows>> ROWS = Codecs.listOf(Codecs.of(
-            (rows, out) -> out.writeLong(rows.key())
-                    .writeInt(rows.sizeBytes())
-                    .writeBytes(rows.bytes(), rows.from(), rows.sizeBytes()),
+            (found, out) -> {
+                KeyRows.Plain rows = found.plain();
+                out.writeLong(rows.key())
+                        .writeInt(found.sizeBytes())
+                        .writeBytes(rows.bytes(), rows.from(), found.sizeBytes());
+            },
             in -> {
                 long key = in.readLong();
                 byte[] bytes = Codecs.BYTES.decode(in);

@@ -4,6 +4,7 @@ import io.tidewater.columns.vector.Bytes;
 import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.schema.Column;
 import io.tidewater.sql.direct.Frame;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -47,6 +48,26 @@ public final class RowLayout {
         fixedBytes = Arrays.stream(widths).anyMatch(width -> width == 0)
                 ? 0
                 : maskBytes + Arrays.stream(widths).sum();
+    }
+
+    /** Null if rows differ in size. A view's are merged instead. */
+    @Nullable
+    RowPacker newPacker() {
+        if (fixedBytes == 0 || subject.rollup() != null) {
+            return null;
+        }
+        List<RowPacker.Word> words = new ArrayList<>();
+        int at = 0;
+        while (at < maskBytes) {
+            words.add(new RowPacker.Word(at++, 1, -1));
+        }
+        for (int place = 0; place < widths.length; place++) {
+            int width = Math.min(widths[place], Long.BYTES);
+            for (int end = at + widths[place]; at < end; at += width) {
+                words.add(new RowPacker.Word(at, width, place));
+            }
+        }
+        return new RowPacker(this, words);
     }
 
     public Subject subject() {
@@ -118,8 +139,10 @@ public final class RowLayout {
      * @return null if one of them lies below the floor
      */
     public @Nullable Frame read(List<KeyRows> found, long since, long floor) {
+        List<KeyRows.Plain> plain = new ArrayList<>(found.size());
+        found.forEach(rows -> plain.add(rows.plain()));
         int most = 0;
-        for (KeyRows rows : found) {
+        for (KeyRows.Plain rows : plain) {
             for (int at = rows.from(); at < rows.to(); at += sizeAt(rows.bytes(), at)) {
                 most++;
             }
@@ -131,7 +154,7 @@ public final class RowLayout {
             columns[index].grow(most);
         }
         int count = 0;
-        for (KeyRows rows : found) {
+        for (KeyRows.Plain rows : plain) {
             int first = count;
             byte[] bytes = rows.bytes();
             for (int at = rows.from(); at < rows.to(); at += sizeAt(bytes, at)) {

@@ -17,15 +17,20 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A subject's rows in memory, with each key's side by side in one array. An array is only ever added to or replaced, so
+ * A subject's rows in memory, with each key's side by side in one array: packed blocks, and then the rows that have come since. An array is only ever added to or replaced, so
  * what {@link #find} gave stays as it was. One thread at a time uses it.
  */
 public final class RowsByKey {
     /** Many small tables, so that growing or sweeping one is never a long pause. */
     public static final int PARTS = 256;
 
-    /** An array starts with the bytes in use, the size at which it is next merged, and its earliest time. */
+    /** About what unpacked rows take of their entries' bytes. A key is kept only once, and arrays have spare room. */
+    public static final double UNPACKED_SHARE = 2.0 / 3;
+
+    /** An array starts with the bytes in use, the size at which a view's is next merged or the end of a table's blocks, and its earliest time. */
     private static final int MERGE_AT = 4;
+
+    private static final int PACKED_TO = MERGE_AT;
 
     private static final int EARLIEST = 8;
     private static final int HEADER_BYTES = 16;
@@ -47,10 +52,14 @@ public final class RowsByKey {
     private final Step.@Nullable Group merge;
     private final List<LongObjectHashMap<byte[]>> parts =
             Stream.generate(LongObjectHashMap<byte[]>::new).limit(PARTS).toList();
+    private final @Nullable RowPacker packer;
+    private final Bytes scratch = new Bytes();
     private long sizeBytes;
+    private long entryBytes;
 
     public RowsByKey(RowLayout layout) {
         this.layout = layout;
+        this.packer = layout.newPacker();
         Rollup rollup = layout.subject().rollup();
         this.merge = rollup == null
                 ? null
@@ -61,6 +70,17 @@ public final class RowsByKey {
         return sizeBytes;
     }
 
+    /** What it takes for each byte of the entries that it holds. */
+    public double bytesPerEntryByte() {
+        return (double) sizeBytes / Math.max(1, entryBytes);
+    }
+
+    /** The same for a table's mirror that is yet to be loaded, going by some of its entries. */
+    public static double guessBytesPerEntryByte(RowLayout layout, byte[] entries) {
+        RowPacker packer = layout.newPacker();
+        return packer == null ? UNPACKED_SHARE : packer.guessRowBytes(entries) * 9 / 8 / (Long.BYTES + packer.rowBytes);
+    }
+
     /** Adds an {@link EntryExtractor}'s entries, as far as their keys lie in the first parts. */
     public void add(byte[] entries, int length, int partCount) {
         for (int at = 0; at < length; ) {
@@ -68,6 +88,7 @@ public final class RowsByKey {
             int size = layout.sizeAt(entries, at + Long.BYTES);
             if (mix(key) >>> 56 < partCount) {
                 append(key, entries, at + Long.BYTES, size);
+                entryBytes += Long.BYTES + size;
             }
             at += Long.BYTES + size;
         }
@@ -76,13 +97,13 @@ public final class RowsByKey {
     /** Gives one part's rows as entries. */
     public void writePart(int part, Bytes out) {
         for (var entry : parts.get(part).entries()) {
-            byte[] rows = entry.value();
-            for (int at = HEADER_BYTES, size; at < used(rows); at += size) {
-                size = layout.sizeAt(rows, at);
+            KeyRows.Plain rows = rowsOf(entry.key() * UNMIX, entry.value()).plain();
+            for (int at = rows.from(), size; at < rows.to(); at += size) {
+                size = layout.sizeAt(rows.bytes(), at);
                 out.reserve(Long.BYTES);
-                Bytes.LONG.set(out.array, out.at, entry.key() * UNMIX);
+                Bytes.LONG.set(out.array, out.at, rows.key());
                 out.at += Long.BYTES;
-                out.write(rows, at, size);
+                out.write(rows.bytes(), at, size);
             }
         }
     }
@@ -90,7 +111,11 @@ public final class RowsByKey {
     public @Nullable KeyRows find(long key) {
         long mixed = mix(key);
         byte[] rows = partOf(mixed).get(mixed);
-        return rows == null ? null : new KeyRows(key, rows, HEADER_BYTES, used(rows));
+        return rows == null ? null : rowsOf(key, rows);
+    }
+
+    private KeyRows rowsOf(long key, byte[] rows) {
+        return new KeyRows(key, packer, rows, HEADER_BYTES, packedTo(rows), used(rows));
     }
 
     /** Frees one part's rows before a time. */
@@ -102,17 +127,44 @@ public final class RowsByKey {
                 old.add(entry.key());
             }
         }
+        Bytes blocks = new Bytes();
         Bytes kept = new Bytes();
         for (long mixed : old) {
             byte[] rows = keys.get(mixed);
-            kept.at = 0;
-            for (int at = HEADER_BYTES, size; at < used(rows); at += size) {
-                size = layout.sizeAt(rows, at);
-                if (layout.timeAt(rows, at) >= since) {
-                    kept.write(rows, at, size);
-                }
+            blocks.at = 0;
+            if (packer != null) {
+                sweepBlocks(packer, rows, since, blocks, kept);
             }
-            replace(mixed, rows, kept);
+            keepSince(since, rows, packedTo(rows), used(rows), kept);
+            replace(mixed, rows, blocks, kept);
+        }
+    }
+
+    private void sweepBlocks(RowPacker packing, byte[] rows, long since, Bytes blocks, Bytes kept) {
+        for (int at = HEADER_BYTES, size; at < packedTo(rows); at += size) {
+            size = RowPacker.sizeAt(rows, at);
+            if (RowPacker.earliestAt(rows, at) >= since) {
+                blocks.write(rows, at, size);
+                continue;
+            }
+            packing.unpack(rows, at, at + size, scratch);
+            keepSince(since, scratch.array, 0, scratch.at, kept);
+            scratch.clear();
+            if (kept.at > 0) {
+                packing.pack(kept.array, 0, kept.at, blocks);
+            }
+        }
+    }
+
+    private void keepSince(long since, byte[] rows, int from, int to, Bytes kept) {
+        kept.at = 0;
+        for (int at = from, size; at < to; at += size) {
+            size = layout.sizeAt(rows, at);
+            if (layout.timeAt(rows, at) >= since) {
+                kept.write(rows, at, size);
+            } else {
+                entryBytes -= Long.BYTES + size;
+            }
         }
     }
 
@@ -125,7 +177,7 @@ public final class RowsByKey {
             keys.put(mixed, rows);
         } else if (used(rows) + size > rows.length) {
             sizeBytes -= rows.length;
-            rows = Arrays.copyOf(rows, Math.addExact(used(rows), used(rows) / 4 + 2 * size));
+            rows = withRoom(rows, size);
             sizeBytes += rows.length;
             keys.put(mixed, rows);
         }
@@ -141,19 +193,43 @@ public final class RowsByKey {
             if (fewer.at > MOST_MERGED_BYTES) {
                 throw new TidewaterException(ErrorCode.TOO_LARGE, "One group of the view has too many rows");
             }
-            replace(mixed, rows, fewer);
+            replace(mixed, rows, new Bytes(), fewer);
         }
     }
 
-    private void replace(long mixed, byte[] old, Bytes kept) {
+    /** It is copied anyway, so this is when its newest rows are packed. */
+    private byte[] withRoom(byte[] rows, int size) {
+        int packedTo = packedTo(rows);
+        int used = used(rows);
+        if (packer == null || used - packedTo < RowPacker.LEAST_ROWS * size) {
+            return Arrays.copyOf(rows, Math.addExact(used, used / 4 + 2 * size));
+        }
+        packer.pack(rows, packedTo, used, scratch);
+        int end = packedTo + scratch.at;
+        byte[] packed = Arrays.copyOf(rows, Math.addExact(end, end / 8 + 4 * size));
+        System.arraycopy(scratch.array, 0, packed, packedTo, scratch.at);
+        scratch.clear();
+        Bytes.INT.set(packed, 0, end);
+        Bytes.INT.set(packed, PACKED_TO, end);
+        return packed;
+    }
+
+    private void replace(long mixed, byte[] old, Bytes blocks, Bytes kept) {
         sizeBytes -= KEY_BYTES + old.length;
-        if (kept.at == 0) {
+        if (blocks.at + kept.at == 0) {
             partOf(mixed).remove(mixed);
             return;
         }
-        int room = merge == null ? kept.at / 8 : kept.at / 2 + 4 * LEAST_MERGED_BYTES;
-        byte[] rows = newArray(kept.at + room);
-        Bytes.INT.set(rows, MERGE_AT, rows.length - LEAST_MERGED_BYTES);
+        int room = merge == null ? (blocks.at + kept.at) / 8 : kept.at / 2 + 4 * LEAST_MERGED_BYTES;
+        byte[] rows = newArray(blocks.at + kept.at + room);
+        if (merge != null) {
+            Bytes.INT.set(rows, MERGE_AT, rows.length - LEAST_MERGED_BYTES);
+        }
+        for (int at = 0, size; at < blocks.at; at += size) {
+            size = RowPacker.sizeAt(blocks.array, at);
+            addBytes(rows, blocks.array, at, size, RowPacker.earliestAt(blocks.array, at));
+            Bytes.INT.set(rows, PACKED_TO, used(rows));
+        }
         for (int at = 0, size; at < kept.at; at += size) {
             size = layout.sizeAt(kept.array, at);
             addRow(rows, kept.array, at, size);
@@ -164,21 +240,29 @@ public final class RowsByKey {
     private byte[] newArray(int roomBytes) {
         byte[] rows = new byte[HEADER_BYTES + roomBytes];
         Bytes.INT.set(rows, 0, HEADER_BYTES);
-        Bytes.INT.set(rows, MERGE_AT, LEAST_MERGED_BYTES);
+        Bytes.INT.set(rows, MERGE_AT, merge == null ? HEADER_BYTES : LEAST_MERGED_BYTES);
         Bytes.LONG.set(rows, EARLIEST, Long.MAX_VALUE);
         sizeBytes += KEY_BYTES + rows.length;
         return rows;
     }
 
     private void addRow(byte[] rows, byte[] source, int offset, int size) {
+        addBytes(rows, source, offset, size, layout.timeAt(source, offset));
+    }
+
+    private static void addBytes(byte[] rows, byte[] source, int offset, int size, long earliest) {
         int used = used(rows);
         System.arraycopy(source, offset, rows, used, size);
         Bytes.INT.set(rows, 0, used + size);
-        Bytes.LONG.set(rows, EARLIEST, Math.min((long) Bytes.LONG.get(rows, EARLIEST), layout.timeAt(source, offset)));
+        Bytes.LONG.set(rows, EARLIEST, Math.min((long) Bytes.LONG.get(rows, EARLIEST), earliest));
     }
 
     private LongObjectHashMap<byte[]> partOf(long mixed) {
         return parts.get((int) (mixed >>> 56));
+    }
+
+    private int packedTo(byte[] rows) {
+        return packer == null ? HEADER_BYTES : (int) Bytes.INT.get(rows, PACKED_TO);
     }
 
     private static int used(byte[] rows) {

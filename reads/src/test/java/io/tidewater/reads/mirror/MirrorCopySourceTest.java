@@ -131,6 +131,7 @@ class MirrorCopySourceTest {
     }
 
     private static byte[] bytesOf(KeyRows rows) {
-        return Arrays.copyOfRange(rows.bytes(), rows.from(), rows.to());
+        KeyRows.Plain plain = rows.plain();
+        return Arrays.copyOfRange(plain.bytes(), plain.from(), plain.to());
     }
 }
