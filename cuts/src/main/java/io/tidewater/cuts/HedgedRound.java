@@ -12,6 +12,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,10 @@ final class HedgedRound<T> implements LeaderRound<T> {
     /** A leader is late when it has taken this many times as long as all but an eighth of them. */
     private static final int LATE_FACTOR = 3;
 
-    /** While more than these, and most of the leaders, are awaited, it is the cluster or this node that is busy. */
+    /**
+     * While more than these, and than an eighth of the leaders, are late, it is the cluster or this node that is busy. Each would cost
+     * several followers an exchange on their logs' threads, and the round would still wait for the slowest.
+     */
     private static final int FEW = 3;
 
     /** Asks others about a leader's items, and says whether they answered for all. */
@@ -55,6 +59,8 @@ final class HedgedRound<T> implements LeaderRound<T> {
         private final Map<String, List<T>> itemsByLeader;
         private final Map<String, Part> parts;
         private final int stragglers;
+        private final int few;
+        private final AtomicInteger hedges = new AtomicInteger();
 
         // Guarded by this.
         private int unanswered;
@@ -66,17 +72,19 @@ final class HedgedRound<T> implements LeaderRound<T> {
             this.parts = HashMap.newHashMap(itemsByLeader.size());
             this.unanswered = itemsByLeader.size();
             this.stragglers = Math.max(1, unanswered / 8);
+            this.few = Math.max(FEW, stragglers);
             this.patienceNanos = unanswered <= stragglers ? LEAST_PATIENCE_NANOS : MOST_PATIENCE_NANOS;
         }
 
         Map<String, CompletableFuture<List<T>>> start() {
             itemsByLeader.forEach((leader, items) -> parts.put(leader, new Part(leader, items)));
             Set<String> late = lateNodes.late();
+            boolean areFewLate = late.stream().filter(parts::containsKey).count() <= few;
             leaders.ask(itemsByLeader).forEach((leader, answer) -> {
                 Part part = parts.get(leader);
                 if (part != null) {
                     answer.whenComplete(part::onLeader);
-                    if (late.contains(leader)) {
+                    if (areFewLate && late.contains(leader)) {
                         part.hedge();
                     }
                 }
@@ -101,7 +109,7 @@ final class HedgedRound<T> implements LeaderRound<T> {
                 if (unanswered == 0) {
                     return;
                 }
-                if (leftNanos > 0 || unanswered > Math.max(FEW, parts.size() / 2)) {
+                if (leftNanos > 0 || unanswered > few) {
                     long pauseNanos = leftNanos > 0 ? Math.min(leftNanos, LEAST_PATIENCE_NANOS) : MOST_PATIENCE_NANOS;
                     alarm = timer.schedule(this::watch, pauseNanos, TimeUnit.NANOSECONDS);
                     return;
@@ -139,6 +147,10 @@ final class HedgedRound<T> implements LeaderRound<T> {
 
             void hedge() {
                 if (rest.isDone() || hedged.getAndSet(true)) {
+                    return;
+                }
+                if (hedges.incrementAndGet() > few) {
+                    hedgeEnded.complete(null);
                     return;
                 }
                 standIns.ask(leader, items).whenComplete((whole, failure) -> {

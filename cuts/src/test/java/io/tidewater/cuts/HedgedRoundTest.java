@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class HedgedRoundTest {
@@ -88,6 +90,27 @@ class HedgedRoundTest {
                                 requireNonNull(answers.get("n" + number)).complete(List.of())))
                 .get();
         assertThat(hedged.take()).isEqualTo("n0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void atMostAnEighthOfTheLeadersHaveOthersAskedHoweverManyAreLateOrFail(boolean fail) throws Exception {
+        Map<String, List<Integer>> items =
+                IntStream.range(0, 64).boxed().collect(Collectors.toMap(number -> "n" + number, List::of));
+        Map<String, CompletableFuture<List<Integer>>> answers = LeaderRound.each(items, (node, number) -> {
+            if (number.getFirst() >= 24) {
+                return CompletableFuture.completedFuture(List.of());
+            }
+            lateNodes.missed(node, System.nanoTime());
+            return fail
+                    ? CompletableFuture.failedFuture(new TidewaterException(ErrorCode.UNAVAILABLE, "busy"))
+                    : new CompletableFuture<>();
+        });
+
+        new HedgedRound<Integer>(_ -> answers, this::standIn, lateNodes, timer).ask(items);
+        timer.schedule(() -> {}, 300, TimeUnit.MILLISECONDS).get();
+
+        assertThat(hedged).hasSize(fail ? 8 : 0);
     }
 
     private CompletableFuture<Boolean> standIn(String node, List<Integer> items) {
