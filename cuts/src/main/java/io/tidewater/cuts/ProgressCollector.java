@@ -9,6 +9,7 @@ import io.tidewater.cuts.route.LeaderRound;
 import io.tidewater.cuts.route.LeaderRouter;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.Fanout;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -16,12 +17,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Gathers one {@link TableProgress} from the leaders. It answers even while some of them do not. */
 final class ProgressCollector {
     /** How long to wait for a partition that answered last time. It covers a failover or a new table's start. */
     private static final long PATIENCE_MILLIS = 1_000;
 
+    /** While most leaders are alive and have not answered, the cluster is busy, and figures without them would say nothing. */
+    private static final long BUSY_PATIENCE_MILLIS = 10_000;
+
+    private final List<CompletableFuture<?>> calls = new ArrayList<>();
     private final TablePlacement table;
     private final StartRecords starts;
     private final Map<Stage, TableProgress.OfStage> stages = new LinkedHashMap<>();
@@ -54,6 +60,8 @@ final class ProgressCollector {
         long tableId = table.definition().id();
         CompletableFuture<Floors> inForce =
                 floors.orLastKnown(table.definition(), deadline.atMostMillis(PATIENCE_MILLIS));
+        long callMillis = Math.clamp(deadline.remainingMillis() / 2, PATIENCE_MILLIS, BUSY_PATIENCE_MILLIS);
+        Deadline busyPatience = deadline.atMostMillis(callMillis);
         return memory.silentPartitions
                 .ask(
                         router,
@@ -65,10 +73,27 @@ final class ProgressCollector {
                                         StageProtocol.FIGURES,
                                         tableId,
                                         LeaderRound.each(asked, (_, _) -> Empty.VALUE),
-                                        Deadline.afterMillis(PATIENCE_MILLIS)),
-                                (nodeId, answer) -> answer.thenApply(figures ->
-                                        collector.take(nodeId, figures, asked.getOrDefault(nodeId, List.of())))))
+                                        Deadline.afterMillis(callMillis)),
+                                (nodeId, answer) -> collector.watch(answer.thenApply(figures ->
+                                        collector.take(nodeId, figures, asked.getOrDefault(nodeId, List.of()))))))
+                .thenCompose(_ -> collector.awaitBusyLeaders(busyPatience))
                 .thenCombine(inForce, (_, known) -> collector.finish(memory.silentPartitions, known));
+    }
+
+    private synchronized <T> CompletableFuture<T> watch(CompletableFuture<T> call) {
+        calls.add(call);
+        return call;
+    }
+
+    /** The fan-out fails a call to a node that shows no sign of life, so only busy ones are awaited for long. */
+    private synchronized CompletableFuture<?> awaitBusyLeaders(Deadline patience) {
+        calls.removeIf(CompletableFuture::isDone);
+        if (calls.isEmpty() || patience.hasPassed() || calls.size() <= changeCounts.size()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> true)
+                .completeOnTimeout(false, patience.remainingMillis(), TimeUnit.MILLISECONDS);
     }
 
     private synchronized List<Integer> take(String nodeId, StageProtocol.Figures figures, List<Integer> asked) {

@@ -91,7 +91,7 @@ class LateReadsTest {
 
     /** The call has ample time, and the row is durable, as a wait shows. */
     @Test
-    void expectedFailureWatermarksAreNullWhileEveryLeaderTakesOverASecond(@TempDir Path directory) throws IOException {
+    void watermarksAreAwaitedWhileEveryLeaderTakesOverASecond(@TempDir Path directory) throws IOException {
         Freezer freezer = new Freezer(0);
         try (InProcessCluster cluster = start(directory, freezer)) {
             JsonNode token =
@@ -103,7 +103,7 @@ class LateReadsTest {
             InProcessCluster.eventually(() -> durable.get().valueStream().allMatch(JsonNode::isNumber));
 
             freezer.slowProofs(3_000);
-            assertThat(durable.get()).hasSize(3).allMatch(JsonNode::isNull);
+            assertThat(durable.get()).hasSize(3).allMatch(JsonNode::isNumber);
             cluster.post(0, "/v1/wait", Map.of("tokens", List.of(token), "stage", "durable"))
                     .ok();
         }
