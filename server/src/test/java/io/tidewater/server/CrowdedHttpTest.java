@@ -22,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 @Timeout(120)
 class CrowdedHttpTest {
@@ -79,9 +81,10 @@ class CrowdedHttpTest {
         assertThat(answer(later)).startsWith("HTTP/1.1 200");
     }
 
-    /** The second request spends two seconds in its socket. A write that was known to have waited so long could be refused. */
+    /** The second request spends two seconds in its socket. Only Linux tells, and by a coarse clock. */
     @Test
-    void expectedFailureAWaitForTheConnectionsThreadIsNotCounted() throws IOException, InterruptedException {
+    @EnabledOnOs(OS.LINUX)
+    void aWaitForTheConnectionsThreadIsCounted() throws IOException, InterruptedException {
         InetSocketAddress address = listen();
         Socket socket = new Socket(address.getAddress(), address.getPort());
         sockets.add(socket);
@@ -98,7 +101,7 @@ class CrowdedHttpTest {
         send(socket, "PUT");
         Thread.sleep(2_000);
         resume.complete(null);
-        assertThat(answer(socket)).contains("late: false");
+        assertThat(answer(socket)).contains("late: true");
     }
 
     /** A POST is a statement that takes 10 ms of the connections' thread, and a GET stands for a write. Neither needs a lease. */
@@ -107,7 +110,7 @@ class CrowdedHttpTest {
         HttpRoutes routes = new HttpRoutes(security.newAuthenticator(true), new OpenCalls());
         routes.addForOperators("GET", "/work", (exchange, _) -> exchange.send(200, "text/plain", new byte[0]));
         routes.addPaced("PUT", "/work", (exchange, _) -> {
-            exchange.setHeader("late", exchange.heldMillis() >= 2_000);
+            exchange.setHeader("late", exchange.heldMillis() >= 1_900);
             exchange.send(200, "text/plain", new byte[0]);
         });
         routes.addPrompt("POST", "/work", exchange -> {

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -113,6 +114,18 @@ public final class Network implements AutoCloseable {
     static void delayAcknowledgments(Channel channel) {
         if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
             socket.config().setTcpQuickAck(false);
+        }
+    }
+
+    /** For how long the last bytes of a connection have been on this machine, as far as the kernel tells. */
+    public static long millisSinceLastBytes(Channel channel) {
+        try {
+            return channel instanceof EpollSocketChannel socket
+                    ? socket.tcpInfo().lastDataRecv()
+                    : 0;
+        } catch (ChannelException _) {
+            // It has been closed.
+            return 0;
         }
     }
 

@@ -23,6 +23,7 @@ import io.tidewater.server.http.Json;
 import io.tidewater.server.http.RequestArguments;
 import io.tidewater.server.parameters.ClientParameters;
 import io.tidewater.server.service.Services;
+import io.tidewater.spi.log.LateWrites;
 import io.tidewater.spi.sql.PageResult;
 import io.tidewater.spi.sql.SqlResult;
 import java.io.ByteArrayOutputStream;
@@ -31,6 +32,7 @@ import java.io.StringWriter;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +87,10 @@ public final class SqlEndpoint {
                 arguments.flag("without_erased"),
                 arguments.flag("without_expired"),
                 sequenceOf(arguments)));
-        long beganNanos = System.nanoTime();
+        if (exchange.heldMillis() >= 2 * LateWrites.longestWaitMillis(request.timeoutMillis())) {
+            throw HttpRoutes.crowded();
+        }
+        long beganNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(exchange.heldMillis());
         String ticket = exchange.header(StatementTickets.HEADER);
         return ticket == null
                 ? run(request, beganNanos, format, exchange)
@@ -111,7 +116,7 @@ public final class SqlEndpoint {
     private CompletableFuture<HttpRoutes.Reply> run(
             QueryRequest request, long beganNanos, RowFormat format, Exchange exchange) {
         return services.shortReads()
-                .answer(request, exchange.access())
+                .answer(exchange.heldMillis() == 0 ? request : request.begunAt(beganNanos), exchange.access())
                 .thenApply(page -> page.map(whole -> reply(exchange, format, whole))
                         .orElseGet(() -> execute(request.begunAt(beganNanos), exchange, format)));
     }

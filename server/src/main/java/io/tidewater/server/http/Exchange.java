@@ -148,13 +148,13 @@ public final class Exchange {
         return abandoned;
     }
 
-    /** For how long a crowd of other requests kept its handler from starting. */
+    /** For how long it waited for its handler: in its socket, and then behind a crowd of other requests. */
     public long heldMillis() {
         return heldMillis;
     }
 
     void noteHeld(long millis) {
-        heldMillis = millis;
+        heldMillis += millis;
     }
 
     public void setHeader(CharSequence name, Object value) {

@@ -191,6 +191,7 @@ public final class HttpRoutes {
             route.starter().start(exchange, route.namesIn(exchange.path()), done);
             return;
         }
+        exchange.noteHeld(Network.millisSinceLastBytes(exchange.channel()));
         calls.begin();
         Runnable ended = () -> {
             calls.end();
@@ -218,7 +219,7 @@ public final class HttpRoutes {
         }
     }
 
-    private static TidewaterException crowded() {
+    public static TidewaterException crowded() {
         return Problem.of(ErrorCode.OVERLOADED, "Statements arrive faster than this node can read them")
                 .withOutcome(Outcome.NOT_WRITTEN)
                 .withRetryAfterMillis(ThreadLocalRandom.current().nextLong(1_000, 5_000))
