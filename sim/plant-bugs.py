@@ -152,7 +152,8 @@ PLANNER_BUGS = {
 MIRROR_BUGS = {
     "mirror-takes-an-earlier-answer": ("PullRounds", "!isOfThisRound ||", ""),
     "mirror-adds-rows-twice": ("PullCursor", "positions[partitions[index]] != span.after()[index]", "false"),
-    "mirror-stops-within-a-batch": ("PullCursor", "open.set(partition);", ""),
+    "mirror-stops-within-a-batch": ("PullCursor", "isTorn || open.get(partition)", "open.get(partition)"),
+    "hub-hides-a-torn-batch": ("HeldQuestion", "isTorn |= hasMore;", ""),
     "mirror-trusts-a-part": ("PullCursor", "proved.get(index)", "true"),
     "hub-trusts-an-earlier-pull": ("HubFeed", "one.number <= request.lastQuestion()", "true"),
     "hub-proves-from-its-buffer": ("HeldQuestion", "!question.needsProof()", "true"),

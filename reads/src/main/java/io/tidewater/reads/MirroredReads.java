@@ -93,7 +93,7 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
         // A round answers all its reads at once, so refusing one that already waits would save nothing.
         Read read =
                 new Read(bound, queue.enter(caller, ReadAdmission.READ_BYTES, timeoutMillis / 2, null), timeoutMillis);
-        mirrors.find(bound.wanted(), timeoutMillis, read);
+        mirrors.find(bound.wanted(), timeoutMillis, read, read::refuse);
         return read.answer;
     }
 
@@ -123,6 +123,10 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
                 pass.leave();
                 answer.complete(Optional.empty());
             }
+        }
+
+        void refuse() {
+            answer.completeExceptionally(pass.expire());
         }
 
         private void finish(LookupResult found) {

@@ -39,7 +39,7 @@ final class HeldQuestion {
     /** The replicas that have a part for it alone now. */
     final List<HubFeed.Source> askedAlone = new ArrayList<>();
 
-    /** A feed numbers its questions as they come. */
+    /** A feed numbers its questions as they come. One that follows a partial answer keeps the number of its round's first. */
     long number;
 
     /** Whether it may be served from the pulls that all share. */
@@ -53,6 +53,9 @@ final class HeldQuestion {
 
     /** Partitions whose entries were cut short. The mirror takes those first, and asks again. */
     private final BitSet cutShort = new BitSet();
+
+    /** Whether any of its entries were cut short, here or when they came into the buffer. */
+    private boolean isTorn;
 
     private long sizeBytes;
     private @Nullable Problem problem;
@@ -98,12 +101,12 @@ final class HeldQuestion {
     void readFrom(PullBuffer buffer) {
         BitSet noProofs = new BitSet();
         for (PullBuffer.Chunk chunk : buffer.beyond(question.span(), cursor.positions)) {
-            offer(
+            take(
                     chunk.span(),
                     chunk.since(),
                     chunk.through(),
                     noProofs,
-                    false,
+                    chunk.hasMore(),
                     chunk.byShard().get(shard()));
         }
         if (!question.needsProof()) {
@@ -117,18 +120,23 @@ final class HeldQuestion {
 
     /** Takes entries if they follow just what it has, and go far enough back in time. */
     void offer(Span span, long since, long[] through, BitSet proved, boolean hasMore, byte[] more) {
+        if (take(span, since, through, proved, hasMore, more) && hasMore) {
+            cutShort.or(span.toSet());
+        }
+    }
+
+    private boolean take(Span span, long since, long[] through, BitSet proved, boolean hasMore, byte[] more) {
         if (since > question.pull().since()
                 || sizeBytes >= MAX_ANSWER_BYTES
-                || !cursor.advance(span, through, proved)) {
-            return;
+                || !cursor.advance(span, through, proved, hasMore)) {
+            return false;
         }
         if (more.length > 0) {
             entries.add(more);
             sizeBytes += more.length;
         }
-        if (hasMore) {
-            cutShort.or(span.toSet());
-        }
+        isTorn |= hasMore;
+        return true;
     }
 
     /** A leader has refused a span for good. The mirror hears of that only if it has got so far itself. */
@@ -171,6 +179,6 @@ final class HeldQuestion {
                 proved.set(index);
             }
         }
-        return new Answer(through, proved, !cutShort.isEmpty(), List.copyOf(entries));
+        return new Answer(through, proved, isTorn, List.copyOf(entries));
     }
 }

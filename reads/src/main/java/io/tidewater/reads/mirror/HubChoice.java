@@ -60,11 +60,10 @@ final class HubChoice {
     private final Map<String, Long> avoidedUntilNanos = new HashMap<>();
     private final Map<String, Long> heardNanos = new HashMap<>();
     private final TokenBucket passes;
-    private final TokenBucket hedges;
 
     HubChoice(String self, Runnable onAvoid, long nowNanos) {
         passes = new TokenBucket(SPARE_HEDGES, HEDGES_PER_SECOND, nowNanos);
-        hedges = new TokenBucket(SPARE_HEDGES, HEDGES_PER_SECOND, nowNanos);
+
         this.onAvoid = onAvoid;
         this.self = self;
     }
@@ -87,13 +86,12 @@ final class HubChoice {
         boolean isSilentSinceAvoided = untilNanos != null && untilNanos - AVOID_NANOS - heardAtNanos > 0;
         return isAvoided(hub, nowNanos)
                 || isSilentSinceAvoided
-                || silentNanos(hub, askedNanos, nowNanos) >= GONE_NANOS
+                || isGone(hub, askedNanos, nowNanos)
                 || passes.tryTake(nowNanos);
     }
 
-    /** Whether a question that a live hub holds may go to another too. It is charged to a budget of its own. */
-    boolean mayHedge(long nowNanos) {
-        return hedges.tryTake(nowNanos);
+    boolean isGone(String hub, long askedNanos, long nowNanos) {
+        return silentNanos(hub, askedNanos, nowNanos) >= GONE_NANOS;
     }
 
     void avoid(String hub, long nowNanos) {

@@ -13,8 +13,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A hub's work for one subject: it decides what to pull from which replica, and answers the mirrors of all shards. A question gets
- * entries from the {@link PullBuffer} and from any pull, but <b>proofs only from a pull that was made after it came</b>.
+ * entries from the {@link PullBuffer} and from any pull, but <b>proofs only from a pull that was made after a question of its round came</b>.
  *
  * <p>A mirror whose positions the buffer does not have, as after a change of hubs, gets a part of its own in the next pull. That ends
  * where the shared part does, so its next question fits. It does no I/O and reads no clock, and one thread owns it.
@@ -48,6 +50,7 @@ final class HubFeed {
     /** In a busy cluster, a leader's followers read for single questions only once it has been silent for this long. */
     private static final long FROZEN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final int MAX_ROUNDS = 1_024;
     private static final BitSet NO_PROOFS = new BitSet();
 
     /** The mirrors that share a feed: those of one subject's shards. */
@@ -80,6 +83,7 @@ final class HubFeed {
     private final PullBuffer buffer;
     private final LedSets leaders = new LedSets();
     private final LeaderPatience patience = new LeaderPatience();
+    private final LeaderPace pace = new LeaderPace();
     private final List<HeldQuestion> held = new ArrayList<>();
 
     /** A source has one request at a time, beside a few that overlap, which bounds what waits for a frozen node. */
@@ -89,6 +93,12 @@ final class HubFeed {
     private final Set<Source> resting = new HashSet<>();
 
     private final Map<Source, Integer> overlaps = new HashMap<>();
+    /**
+     * For the rounds that have had a partial answer. If their next questions counted as new, each would come just after a slow leader's
+     * next call had left, and none would ever get a proof.
+     */
+    private final SequencedMap<Long, Long> numbersByRound = new LinkedHashMap<>();
+
     private long lastQuestion;
     private long lastAdmitted;
 
@@ -114,7 +124,8 @@ final class HubFeed {
 
     /** Gives a question what the buffer has. Nothing is pulled for it before the next {@link #tick}. */
     void add(HeldQuestion one) {
-        one.number = ++lastQuestion;
+        Long first = numbersByRound.get(one.question.round());
+        one.number = first == null ? ++lastQuestion : first;
         questionNanos = one.cameNanos;
         held.add(one);
         if (!one.shares) {
@@ -150,7 +161,17 @@ final class HubFeed {
 
     /** Answers the questions that have no more to wait for. */
     void reply(long nowNanos, boolean lacksMemory) {
-        held.removeIf(one -> one.replyIfDue(nowNanos, lacksMemory));
+        held.removeIf(one -> {
+            boolean hasReplied = one.replyIfDue(nowNanos, lacksMemory);
+            Long round = one.question.round();
+            if (hasReplied && round != null && !one.cursor.open.isEmpty()) {
+                numbersByRound.putLast(round, one.number);
+                if (numbersByRound.size() > MAX_ROUNDS) {
+                    numbersByRound.pollFirstEntry();
+                }
+            }
+            return hasReplied;
+        });
     }
 
     /** The requests to send now. Followers are asked too once their leader has failed, or is later than this. */
@@ -166,6 +187,7 @@ final class HubFeed {
         }
         List<Request> requests = new ArrayList<>();
         List<Led> late = new ArrayList<>();
+        List<Led> failed = new ArrayList<>();
         int leaderCount = 0;
         for (Led led : leaders.of(current)) {
             leaderCount += asked.intersects(led.partitions()) ? 1 : 0;
@@ -173,15 +195,18 @@ final class HubFeed {
                 Source own = new Source(led.leader(), led.leader());
                 request(own, led.partitions(), nowNanos, requests);
                 if (resting.contains(own)) {
-                    askFollowers(led, current, nowNanos, lateNanos, requests);
+                    failed.add(led);
                 } else if (waitedNanos(led, nowNanos) >= patience.nanosFor(led.leader())) {
                     late.add(led);
                 }
             }
         }
-        areManyLate = late.size() > Math.max(FEW_LEADERS, leaderCount / 3);
+        long busyNanos = pace.busyNanos(leaderCount, nowNanos);
+        areManyLate = busyNanos > 0 || late.size() > Math.max(FEW_LEADERS, leaderCount / 3);
+        failed.forEach(led -> askFollowers(led, current, nowNanos, lateNanos, requests));
+        long frozenNanos = busyNanos > 0 ? Math.max(FROZEN_NANOS, 4 * busyNanos) : 8 * lateNanos;
         for (Led led : late) {
-            if (!sparesFollowersOf(led.leader(), nowNanos) || silentNanos(led, nowNanos) >= 8 * lateNanos) {
+            if (!sparesFollowersOf(led.leader(), nowNanos) || silentNanos(led, nowNanos) >= frozenNanos) {
                 askFollowers(led, current, nowNanos, lateNanos, requests);
             }
         }
@@ -214,6 +239,7 @@ final class HubFeed {
         }
         if (request.source().isLeader()) {
             patience.note(request.source().leader(), nowNanos - request.madeNanos());
+            pace.note(request.source().leader(), nowNanos - request.madeNanos(), nowNanos);
         } else {
             judgeFollower(request, nowNanos);
         }

@@ -3,11 +3,14 @@ package io.tidewater.reads.mirror;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.reads.mirror.LoadProtocol.Plan;
 import io.tidewater.reads.mirror.LoadProtocol.Share;
 import io.tidewater.reads.mirror.MirrorProtocol.Pull;
 import io.tidewater.reads.rows.Subject;
+import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.PartitionsByLeader;
@@ -31,13 +34,15 @@ import java.util.concurrent.atomic.LongAdder;
  * the partitions among those that join. So each row is read once, however many shards there are. The mirrors' thread owns it.
  */
 final class LoadPlanner {
-    /** Owners that have been invited are awaited for this long. */
-    private static final long GATHER_MILLIS = 1_000;
+    /** Owners that have been invited are awaited for this long, since each that misses the scan needs one of its own. */
+    private static final long GATHER_MILLIS = 10_000;
+
+    private static final long RETRY_MILLIS = 100;
 
     /** A mirror is needed most when the nodes are slow for lack of it, and one that fails is not tried again for a while. */
     private static final long CUT_MILLIS = 60_000;
 
-    private static final long JOIN_MILLIS = 6_000;
+    private static final long JOIN_MILLIS = GATHER_MILLIS + CUT_MILLIS + 5_000;
 
     /** A scan starts this much earlier than it must, since other readers' clocks differ, and each would need another. */
     private static final long SLACK_MICROS = TimeUnit.SECONDS.toMicros(10);
@@ -56,7 +61,7 @@ final class LoadPlanner {
         peers.serve(LoadProtocol.JOIN, this::join);
     }
 
-    /** A plan in which this node has the wanted shard. If it cannot share a scan, it makes one alone. */
+    /** A plan in which this node has the wanted shard. If it cannot reach the first owner, it makes one alone. */
     CompletableFuture<Plan> planFor(Pull wanted) {
         Subject subject = wanted.encodedSubject().subject;
         Map<Integer, String> alone = Map.of(subject.shard(), sources.node().nodeId());
@@ -64,10 +69,23 @@ final class LoadPlanner {
         return owners.size() <= 1
                 ? plan(subject, wanted.since(), alone)
                 : peers.call(owners.firstEntry().getValue(), LoadProtocol.JOIN, wanted, JOIN_MILLIS)
-                        .exceptionallyComposeAsync(_ -> plan(subject, wanted.since(), alone), loop);
+                        .exceptionallyComposeAsync(
+                                failure -> TidewaterException.from(failure).code() == ErrorCode.UNAVAILABLE
+                                        ? plan(subject, wanted.since(), alone)
+                                        : CompletableFuture.failedFuture(failure),
+                                loop);
+    }
+
+    /** A node that has not heard of a division yet would scan for its shard alone. */
+    static void requireKnown(ClusterState state, Subject subject) {
+        if (subject.shardCount() != MirrorOwners.shardCount(state, subject)) {
+            throw new TidewaterException(
+                    ErrorCode.NOT_LEADER, "The table is divided otherwise, as far as this node knows");
+        }
     }
 
     private CompletableFuture<Plan> join(Pull wanted, String node) {
+        requireKnown(sources.cluster().state(), wanted.encodedSubject().subject);
         HubFeed.Key key = HubFeed.Key.of(wanted);
         int shard = wanted.encodedSubject().subject.shard();
         Gathering gathering = gatherings.get(key);
@@ -81,7 +99,11 @@ final class LoadPlanner {
         }
         gathering.since = Math.min(gathering.since, wanted.since());
         gathering.stopAwaiting(shard);
-        return gathering.plan;
+        // Were the owners told that a leader is away, they would take this node for it, and each scan alone.
+        return gathering.plan.exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                TidewaterException.from(failure).code().isTransient()
+                        ? QueryErrors.overloaded("No cut was chosen")
+                        : failure));
     }
 
     /** By shard, as far as they are running. */
@@ -152,16 +174,24 @@ final class LoadPlanner {
                             EncodedSubject.of(subject.inShard(shard, subject.shardCount())),
                             first.incarnation(),
                             first.since());
-                    peers.call(node, LoadProtocol.INVITE, theirs, GATHER_MILLIS)
-                            .whenCompleteAsync(
-                                    (mayJoin, failure) -> {
-                                        if (failure != null || !mayJoin) {
-                                            stopAwaiting(shard);
-                                        }
-                                    },
-                                    loop);
+                    invite(node, theirs);
                 }
             });
+        }
+
+        private void invite(String node, Pull theirs) {
+            peers.call(node, LoadProtocol.INVITE, theirs, GATHER_MILLIS)
+                    .whenCompleteAsync(
+                            (mayJoin, failure) -> {
+                                if (failure != null
+                                        && TidewaterException.from(failure).code() == ErrorCode.NOT_LEADER
+                                        && !closed.isDone()) {
+                                    loop.schedule(() -> invite(node, theirs), RETRY_MILLIS, TimeUnit.MILLISECONDS);
+                                } else if (failure != null || !mayJoin) {
+                                    stopAwaiting(theirs.encodedSubject().subject.shard());
+                                }
+                            },
+                            loop);
         }
 
         void stopAwaiting(int shard) {

@@ -53,8 +53,8 @@ final class LoadRunner {
                 loop.scheduleWithFixedDelay(exchange::probe, PROBE_MILLIS, PROBE_MILLIS, TimeUnit.MILLISECONDS);
         exchange.loaded.whenComplete((_, _) -> probes.cancel(false));
         CompletableFuture<?> scanned = signal.whenCompleteAsync(
-                (_, _) -> exchange.scatter(
-                        out -> new MirrorLoader(sources, encodedSubject.subject, plan, maxReadBytes).scan(out)),
+                (_, _) -> exchange.scatter(out -> MirrorLoader.of(sources, encodedSubject.subject, plan, maxReadBytes)
+                        .scan(out)),
                 loaders);
         CompletableFuture.allOf(scanned, exchange.loaded).whenComplete((_, _) -> running.remove(address));
         return exchange;

@@ -1,5 +1,6 @@
 package io.tidewater.reads.mirror;
 
+import io.tidewater.columns.vector.Bytes;
 import io.tidewater.core.Cut;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
@@ -10,6 +11,8 @@ import io.tidewater.reads.rows.RowsByKey;
 import io.tidewater.reads.rows.Subject;
 import io.tidewater.spi.cluster.TablePlacement;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -46,7 +49,9 @@ final class Mirror implements MirrorMemory {
     /** A table may be younger than what its reads ask for, so only this much of it is taken for granted. */
     private static final double ASSUMED_SPAN_MILLIS = 300_000;
 
+    private static final int SAMPLE_BYTES = 256 << 10;
     private static final long MAX_WEIGHED_MILLIS = 40_000;
+    private static final long LEAST_REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -70,13 +75,20 @@ final class Mirror implements MirrorMemory {
     private @Nullable Future<?> poll;
     private long earlyBytes;
     private long addedBytes;
+    /** What it will take for each byte of entries. */
+    private double guessedShare = RowsByKey.UNPACKED_SHARE;
+
     private long weighedFromNanos = System.nanoTime();
     private long since;
     private long beganNanos = System.nanoTime();
+    private @Nullable Long round;
     private long halfNanos;
     private long slowRoundNanos;
     private long refreshedNanos;
     private boolean inRound;
+    /** From the start of a round to its end. Rows from files can open partitions at other times too. */
+    private boolean isAsking;
+
     private boolean needsProof;
     private int sweptPart;
     private volatile @Nullable TidewaterException failure;
@@ -123,8 +135,19 @@ final class Mirror implements MirrorMemory {
             return 0;
         }
         double spanMillis = System.currentTimeMillis() - (double) from * subject.microsPerTime() / 1_000;
-        // An entry's key is kept only once.
-        return (long) (addedBytes * Math.min(spanMillis, ASSUMED_SPAN_MILLIS) / Math.max(1, weighedMillis()) * 2 / 3);
+        // A young mirror has few rows for each key, so its own figure counts only if it is lower.
+        double share = rows == null ? guessedShare : Math.min(guessedShare, rows.bytesPerEntryByte());
+        return (long) (share * addedBytes * Math.min(spanMillis, ASSUMED_SPAN_MILLIS) / Math.max(1, weighedMillis()));
+    }
+
+    /** Finds out from the entries that have come so far how well its rows will pack. */
+    void guessPacking() {
+        Bytes sample = new Bytes();
+        for (Iterator<byte[]> each = early.iterator(); each.hasNext() && sample.at < SAMPLE_BYTES; ) {
+            byte[] entries = each.next();
+            sample.write(entries, 0, entries.length);
+        }
+        guessedShare = RowsByKey.guessBytesPerEntryByte(encodedSubject.layout, Arrays.copyOf(sample.array, sample.at));
     }
 
     /** For how long it has measured the rate of its new rows. */
@@ -170,7 +193,9 @@ final class Mirror implements MirrorMemory {
 
     /** Whether its round is stuck because no other node answers this one. The general path then sends the client elsewhere. */
     boolean isCutOff(long nowNanos) {
-        return inRound && Math.min(nowNanos - beganNanos, nowNanos - puller.heardNanos()) >= CUT_OFF_NANOS;
+        return inRound
+                && !rounds.isSuspended()
+                && Math.min(nowNanos - beganNanos, nowNanos - puller.heardNanos()) >= CUT_OFF_NANOS;
     }
 
     /** The next step of another node's copy. If this throws, the copy may start again later. */
@@ -196,10 +221,14 @@ final class Mirror implements MirrorMemory {
             weighedFromNanos += (now - weighedFromNanos) / 2;
             addedBytes /= 2;
         }
-        long fillNanos = TimeUnit.SECONDS.toNanos(KEEP_UP_BYTES) / Math.max(1, byteRate.perSecond(now));
-        if (now - beganNanos >= Math.min(fillNanos, puller.keepUpNanos())) {
+        if (now - beganNanos >= keepUpNanos(now, 0)) {
             wantRound();
         }
+    }
+
+    private long keepUpNanos(long nowNanos, long leastNanos) {
+        long fillNanos = TimeUnit.SECONDS.toNanos(KEEP_UP_BYTES) / Math.max(1, byteRate.perSecond(nowNanos));
+        return Math.clamp(fillNanos, leastNanos, puller.keepUpNanos());
     }
 
     void wantRound() {
@@ -216,16 +245,18 @@ final class Mirror implements MirrorMemory {
         needsProof = reads.needAnotherRound();
         reads.beginRound();
         rounds.begin();
+        round = puller.newRound();
+        isAsking = true;
         poll = puller.loop.schedule(this::poll, puller.lateNanos(), TimeUnit.NANOSECONDS);
         ask();
     }
 
     private void poll() {
-        if (failure == null && rounds.isOpen()) {
+        if (failure == null && isAsking) {
             long now = System.nanoTime();
             boolean isCutOff = isCutOff(now);
             reads.giveUp(read -> isCutOff || now - read.untilNanos() >= 0);
-            if (now - refreshedNanos >= puller.keepUpNanos()) {
+            if (now - refreshedNanos >= keepUpNanos(now, LEAST_REFRESH_NANOS)) {
                 refreshedNanos = now;
                 rounds.refresh();
             }
@@ -245,7 +276,9 @@ final class Mirror implements MirrorMemory {
             MirrorProtocol.Pull pull = new MirrorProtocol.Pull(encodedSubject, incarnation, since);
             HubChoice.Team team = puller.teamFor(encodedSubject, isBusy(now));
             for (PullRounds.Ask ask : rounds.due(table.assignments(), team, now, puller.lateNanos())) {
-                puller.ask(ask.hub(), new PullProtocol.Question(pull, ask.span(), needsProof, team.has(ask.hub())))
+                puller.ask(
+                                ask.hub(),
+                                new PullProtocol.Question(pull, ask.span(), needsProof, team.has(ask.hub()), round))
                         .whenCompleteAsync((answer, problem) -> hear(ask, answer, problem), puller.loop);
             }
         }
@@ -257,10 +290,16 @@ final class Mirror implements MirrorMemory {
 
     private void hear(PullRounds.Ask ask, PullProtocol.@Nullable Answer answer, @Nullable Throwable problem) {
         try {
-            if (problem != null && !TidewaterException.from(problem).code().isTransient() && rounds.awaits(ask)) {
-                end(TidewaterException.from(problem));
+            TidewaterException refusal = problem == null ? null : TidewaterException.from(problem);
+            if (refusal != null && !refusal.code().isTransient() && rounds.awaits(ask)) {
+                if (refusal.code() == ErrorCode.CUT_EXPIRED && failure == null && !isAltered()) {
+                    fillGap(ask);
+                } else {
+                    end(refusal);
+                }
+                return;
             }
-            if (failure != null || !rounds.isOpen()) {
+            if (failure != null || !isAsking) {
                 return;
             }
             if (rounds.take(ask, answer, System.nanoTime()) && answer != null) {
@@ -273,6 +312,34 @@ final class Mirror implements MirrorMemory {
             if (!rounds.isOpen()) {
                 finish(ask.hub());
             } else {
+                ask();
+            }
+        } catch (RuntimeException e) {
+            end(TidewaterException.from(e));
+        }
+    }
+
+    /** As far as this node has heard. */
+    private boolean isAltered() {
+        TablePlacement table = sources.cluster().state().tables().get(encodedSubject.subject.tableId());
+        return table == null || table.definition().schema().version() != encodedSubject.subject.schemaVersion();
+    }
+
+    private void fillGap(PullRounds.Ask ask) {
+        if (rounds.suspend(ask)) {
+            puller.loadGap(encodedSubject.subject, since, ask.span())
+                    .whenCompleteAsync((answer, problem) -> takeGap(ask, answer, problem), puller.loop);
+        }
+    }
+
+    private void takeGap(PullRounds.Ask ask, PullProtocol.Answer answer, @Nullable Throwable problem) {
+        try {
+            if (problem != null) {
+                end(TidewaterException.from(problem));
+            } else if (failure == null && rounds.resume(ask, answer)) {
+                add(answer);
+            }
+            if (isAsking) {
                 ask();
             }
         } catch (RuntimeException e) {
@@ -310,6 +377,7 @@ final class Mirror implements MirrorMemory {
                     last);
         }
         inRound = false;
+        isAsking = false;
         slowRoundNanos = Math.max(System.nanoTime() - beganNanos, slowRoundNanos / 2);
         if (reads.needAnotherRound()) {
             wantRound();

@@ -88,8 +88,7 @@ final class MirrorBuilder implements MirrorMemory {
                     } else if (first.equals(self)) {
                         scan();
                     } else if (outcome.restMillis() > 0) {
-                        throw new TidewaterException(
-                                ErrorCode.UNAVAILABLE, "Node %s could not make it".formatted(first));
+                        throw new TidewaterException(ErrorCode.NOT_FOUND, "Node %s could not make it".formatted(first));
                     } else {
                         built.complete(Optional.empty());
                     }
@@ -192,6 +191,7 @@ final class MirrorBuilder implements MirrorMemory {
 
     /** Spares a scan that could only fail. */
     private void requireRoom(Mirror mirror) {
+        mirror.guessPacking();
         expectedBytes = mirror.expectedBytes(wanted.since());
         if (expectedBytes > roomBytes) {
             throw Mirrors.tooLarge();

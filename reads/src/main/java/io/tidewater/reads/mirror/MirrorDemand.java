@@ -23,6 +23,10 @@ final class MirrorDemand {
     private static final int LOCAL_READS_PER_SECOND = 200;
 
     private static final long CANCELLED_REST_MILLIS = 200;
+    private static final long SETBACK_REST_MILLIS = 1_000;
+    /** After so many in a row the trouble lasts, as in an outage of the store, and the general path may do better. */
+    private static final int MAX_SETBACKS = 2;
+
     private static final long FIRST_REST_MILLIS = 2_000;
     private static final long MAX_REST_MILLIS = 600_000;
 
@@ -45,6 +49,9 @@ final class MirrorDemand {
     private long attemptMillis;
     private long restUntilMillis;
     private boolean tooLarge;
+    private int setbacks;
+    /** Whether its rest is only a pause, through which reads wait. */
+    private boolean isPaused;
 
     MirrorDemand(long nowMillis) {
         periodMillis = nowMillis;
@@ -93,6 +100,10 @@ final class MirrorDemand {
         return nowMillis - neededMillis > IDLE_MILLIS;
     }
 
+    boolean mayBeginAttempt(long nowMillis) {
+        return wantsMirror(nowMillis) && nowMillis >= restUntilMillis;
+    }
+
     boolean wantsMirror(long nowMillis) {
         long misses = now.misses + before.misses;
         boolean isBusy = ownerWeight > 0
@@ -115,6 +126,7 @@ final class MirrorDemand {
     /** Each attempt costs a scan, so they come ever more seldom. */
     void endAttempt(long nowMillis, boolean wasTooLarge) {
         tooLarge = wasTooLarge;
+        isPaused = false;
         now.misses = 0;
         before.misses = 0;
         restUntilMillis = nowMillis
@@ -122,10 +134,29 @@ final class MirrorDemand {
                         MAX_REST_MILLIS, FIRST_REST_MILLIS << Math.clamp(attempts + (wasTooLarge ? 2L : -1L), 0, 16));
     }
 
+    void completeAttempt(long nowMillis) {
+        setbacks = 0;
+        endAttempt(nowMillis, false);
+    }
+
     /** The attempt cost nothing, and is soon made again. */
     void cancelAttempt(long nowMillis) {
+        pause(nowMillis + CANCELLED_REST_MILLIS);
+    }
+
+    /** It failed since nodes were busy or away. Its reads would make them busier, so they wait for the next. */
+    void setBack(long nowMillis) {
+        if (++setbacks > MAX_SETBACKS) {
+            endAttempt(nowMillis, false);
+        } else {
+            pause(nowMillis + SETBACK_REST_MILLIS);
+        }
+    }
+
+    private void pause(long untilMillis) {
         attempts = Math.max(0, attempts - 1);
-        restUntilMillis = nowMillis + CANCELLED_REST_MILLIS;
+        isPaused = true;
+        restUntilMillis = untilMillis;
     }
 
     /** Whether its last mirror did not fit, so that the next probably will not either. */
@@ -133,9 +164,9 @@ final class MirrorDemand {
         return tooLarge;
     }
 
-    /** For how long no attempt will be made. */
+    /** For how long no attempt will be made, unless that is only a pause. */
     int restMillis(long nowMillis) {
-        return (int) Math.max(0, restUntilMillis - nowMillis);
+        return isPaused ? 0 : (int) Math.max(0, restUntilMillis - nowMillis);
     }
 
     /** No read has lately gone below this. */

@@ -26,25 +26,54 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one owner's share of a scan that loads mirrors, by the general path. Its calls block. */
+/** Reads rows for mirrors by the general path. Its calls block. */
 final class MirrorLoader {
     private static final long LOAD_MILLIS = 120_000;
 
     private final MirrorDependencies sources;
     private final Subject subject;
-    private final List<LoadProtocol.Share> shares;
+    private final @Nullable PositionRanges only;
+    private final List<Integer> shards;
+    private final Deadline deadline;
     private final Cut cut;
     private final long since;
     private final long maxReadBytes;
     private long readBytes;
 
-    MirrorLoader(MirrorDependencies sources, Subject subject, LoadProtocol.Plan plan, long maxReadBytes) {
+    /** @param shards those whose rows are wanted. It may give others' too */
+    MirrorLoader(
+            MirrorDependencies sources,
+            Subject subject,
+            Cut cut,
+            @Nullable PositionRanges only,
+            List<Integer> shards,
+            long since,
+            long maxReadBytes,
+            Deadline deadline) {
         this.sources = sources;
         this.subject = subject;
+        this.cut = cut;
+        this.only = only;
+        this.shards = shards;
+        this.since = since;
         this.maxReadBytes = maxReadBytes;
-        shares = plan.shares();
-        cut = plan.cut();
-        since = plan.since();
+        this.deadline = deadline;
+    }
+
+    /** For one owner's share of a scan. */
+    static MirrorLoader of(MirrorDependencies sources, Subject subject, LoadProtocol.Plan plan, long maxReadBytes) {
+        LoadProtocol.Share own = plan.shares().stream()
+                .filter(share -> share.shard() == subject.shard())
+                .findFirst()
+                .orElseThrow();
+        Cut cut = plan.cut();
+        PositionRanges only = plan.shares().size() == 1
+                ? null
+                : PositionRanges.upTo(cut.positions()).onlyPartitions(PullProtocol.setOf(own.partitions())::get);
+        List<Integer> shards =
+                plan.shares().stream().map(LoadProtocol.Share::shard).toList();
+        return new MirrorLoader(
+                sources, subject, cut, only, shards, plan.since(), maxReadBytes, Deadline.afterMillis(LOAD_MILLIS));
     }
 
     /** Gives entries, which are valid only during the call. Rows of earlier times are left out. */
@@ -74,7 +103,6 @@ final class MirrorLoader {
     }
 
     private BatchStream open() {
-        Deadline deadline = Deadline.afterMillis(LOAD_MILLIS);
         List<ColumnFilter> filters = since == Subject.ALWAYS
                 ? List.of()
                 : List.of(new ColumnFilter(
@@ -82,7 +110,7 @@ final class MirrorLoader {
         if (subject.viewId() == 0) {
             return sources.readers()
                     .scans()
-                    .scan(new ScanRequest(cut, ownRanges(), subject.columns(), filters, wantedShards()), deadline);
+                    .scan(new ScanRequest(cut, only, subject.columns(), filters, wantedShards()), deadline);
         }
         TableDefinition table =
                 sources.cluster().state().table(subject.tableId()).definition();
@@ -94,7 +122,7 @@ final class MirrorLoader {
         return sources.readers()
                 .views()
                 .partials(
-                        new Views.Read(table, view, plan, cut, null, filters, Pruning.rowFilters(plan, filters)),
+                        new Views.Read(table, view, plan, cut, only, filters, Pruning.rowFilters(plan, filters)),
                         deadline);
     }
 
@@ -103,37 +131,23 @@ final class MirrorLoader {
         String sql = "SELECT * FROM scanned WHERE %s IS NULL".formatted(Identifiers.quote(time.name()));
         ScanRequest request = new ScanRequest(
                 cut,
-                ownRanges(),
+                only,
                 subject.columns(),
                 List.of(ColumnFilter.ofNulls(time.fieldId())),
                 new ScanRequest.Fragment("scanned", EngineStatement.of(sql), null, true));
-        return sources.readers().scans().scan(request, Deadline.afterMillis(LOAD_MILLIS));
-    }
-
-    /** Null if it has all partitions. */
-    private @Nullable PositionRanges ownRanges() {
-        LoadProtocol.Share own = shares.stream()
-                .filter(share -> share.shard() == subject.shard())
-                .findFirst()
-                .orElseThrow();
-        return shares.size() == 1
-                ? null
-                : PositionRanges.upTo(cut.positions()).onlyPartitions(PullProtocol.setOf(own.partitions())::get);
+        return sources.readers().scans().scan(request, deadline);
     }
 
     /** If most rows are of shards that have not joined, this leaves them where they are, as far as SQL can tell them. */
     private ScanRequest.@Nullable Fragment wantedShards() {
-        if (2 * shares.size() > subject.shardCount()) {
+        if (2 * shards.size() > subject.shardCount()) {
             return null;
         }
         Column key = subject.columns().get(subject.keyIndex());
         if (!key.type().equals(ColumnType.BIGINT) && !key.type().equals(ColumnType.INTEGER)) {
             return null;
         }
-        String sql = "SELECT * FROM scanned WHERE "
-                + subject.shardCondition(
-                        Identifiers.quote(key.name()),
-                        shares.stream().map(LoadProtocol.Share::shard).toList());
+        String sql = "SELECT * FROM scanned WHERE " + subject.shardCondition(Identifiers.quote(key.name()), shards);
         return new ScanRequest.Fragment("scanned", EngineStatement.of(sql), null, true);
     }
 }

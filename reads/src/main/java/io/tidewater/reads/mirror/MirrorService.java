@@ -31,6 +31,9 @@ public final class MirrorService implements AutoCloseable {
     private final MirrorDependencies sources;
     private final EventExecutor loop;
     private final Threads loaders = Threads.platform("mirror-load", 2);
+    /** A gap must not wait for a load, which can take minutes. */
+    private final Threads gapLoader = Threads.platform("mirror-gap", 1);
+
     private final Mirrors mirrors;
     private final ReadForwarder forwarder;
 
@@ -43,7 +46,7 @@ public final class MirrorService implements AutoCloseable {
     public MirrorService(MirrorDependencies sources) {
         this.sources = sources;
         this.loop = sources.node().peers().loopOf(Method.Lane.READS);
-        this.mirrors = new Mirrors(sources, new Puller(sources, loop), loaders);
+        this.mirrors = new Mirrors(sources, new Puller(sources, loop, gapLoader), loaders);
         this.forwarder = new ReadForwarder(sources, loop, this::route);
         sources.cluster().prepareForQueriesBy(new MirrorHandover(sources, loop, mirrors)::copyAll);
         sources.node().peers().serve(MirrorProtocol.FIND, (wanted, _) -> findAsOwner(wanted));
@@ -52,11 +55,34 @@ public final class MirrorService implements AutoCloseable {
                 .serve(MirrorProtocol.COPY, (step, node) -> CompletableFuture.completedFuture(give(step, node)));
     }
 
-    /** Any thread may call. */
-    public void find(LookupKeys wanted, int timeoutMillis, LookupResult.Listener listener) {
-        // The other half is for the general path.
-        long spareNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis / 2);
-        loop.execute(() -> route(new WaitingReads.Read(wanted, listener, System.nanoTime() + spareNanos)));
+    /**
+     * Any thread may call. After half its time, a read that waits for a mirror may leave for the general path, but only a few a second
+     * do: the rest would cost most just when the leaders are slow.
+     *
+     * @param whenLate runs in place of the listener for one that has waited to its end
+     */
+    public void find(LookupKeys wanted, int timeoutMillis, LookupResult.Listener listener, Runnable whenLate) {
+        long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+        long halfNanos = System.nanoTime() + timeoutNanos / 2;
+        LookupResult.Listener first = found -> {
+            if (found != null || System.nanoTime() - halfNanos < 0 || forwarder.mayFallBack()) {
+                listener.accept(found);
+            } else {
+                waitOn(wanted, halfNanos + timeoutNanos * 3 / 8, listener, whenLate);
+            }
+        };
+        loop.execute(() -> route(new WaitingReads.Read(wanted, first, halfNanos)));
+    }
+
+    private void waitOn(LookupKeys wanted, long untilNanos, LookupResult.Listener listener, Runnable whenLate) {
+        LookupResult.Listener last = found -> {
+            if (found != null || System.nanoTime() - untilNanos < 0) {
+                listener.accept(found);
+            } else {
+                whenLate.run();
+            }
+        };
+        route(new WaitingReads.Read(wanted, last, untilNanos));
     }
 
     /** What was found was not enough, and a mirror from this time on would have been. Any thread may call. */
@@ -80,6 +106,7 @@ public final class MirrorService implements AutoCloseable {
     @Override
     public void close() {
         loaders.close();
+        gapLoader.close();
     }
 
     private void route(WaitingReads.Read read) {
@@ -128,7 +155,7 @@ public final class MirrorService implements AutoCloseable {
             if (isWhole || isOwned) {
                 needed.put(encodedSubject, bytes);
             } else if (mirror != null) {
-                mirror.end(new TidewaterException(ErrorCode.UNAVAILABLE, "Its shard has other owners"));
+                mirror.end(new TidewaterException(ErrorCode.NOT_FOUND, "Its shard has other owners"));
             }
         });
         List<MirrorUsage.Table> tables = meter.measure(needed);

@@ -188,6 +188,7 @@ final class Mirrors {
 
     /** Another shard's reads have paid for a scan. Returns whether this one is being built too. */
     private boolean joinScan(MirrorProtocol.Pull pull) {
+        LoadPlanner.requireKnown(sources.cluster().state(), pull.encodedSubject().subject);
         if (slots.size() >= MAX_SUBJECTS) {
             return false;
         }
@@ -258,7 +259,7 @@ final class Mirrors {
         }
         if (slot.building != null) {
             slot.building.tick();
-        } else if (slot.demand.wantsMirror(now) && hasPlaceFor(slot)) {
+        } else if (slot.demand.mayBeginAttempt(now) && hasPlaceFor(slot)) {
             build(encodedSubject, slot, slot.demand.beginAttempt(now));
         }
         return true;
@@ -288,7 +289,7 @@ final class Mirrors {
                             } else {
                                 // The one before answers the reads that it has, and is then never asked again.
                                 slot.serving = mirror.get();
-                                slot.demand.endAttempt(Threads.nowMillis(), false);
+                                slot.demand.completeAttempt(Threads.nowMillis());
                             }
                         },
                         loop);
@@ -301,7 +302,11 @@ final class Mirrors {
         } else {
             LOG.info("A mirror of table {} has ended: {}", encodedSubject.subject.tableId(), failure.getMessage());
         }
-        slot.demand.endAttempt(Threads.nowMillis(), failure.code() == ErrorCode.TOO_LARGE);
+        if (failure.code().isTransient()) {
+            slot.demand.setBack(Threads.nowMillis());
+        } else {
+            slot.demand.endAttempt(Threads.nowMillis(), failure.code() == ErrorCode.TOO_LARGE);
+        }
     }
 
     static TidewaterException tooLarge() {

@@ -22,7 +22,7 @@ final class PullBuffer {
     static final long UNKNOWN = -1;
 
     /** One answer of a replica: for each shard, the entries from a time on between two sets of positions. */
-    record Chunk(Span span, long[] through, long since, List<byte[]> byShard) {}
+    record Chunk(Span span, long[] through, long since, boolean hasMore, List<byte[]> byShard) {}
 
     /** What all of a hub's buffers may take together. The oldest chunks go first. */
     static final class Budget {
@@ -106,7 +106,7 @@ final class PullBuffer {
 
     /** Keeps an answer, unless another replica's has come first. */
     void append(Span span, long since, Answer answer, long nowNanos) {
-        if (!ends.advance(span, answer.through(), answer.proved())) {
+        if (!ends.advance(span, answer.through(), answer.proved(), answer.hasMore())) {
             return;
         }
         int[] partitions = span.partitions().clone();
@@ -125,7 +125,7 @@ final class PullBuffer {
         }
         if (moved > 0) {
             Span ofMoved = new Span(Arrays.copyOf(partitions, moved), Arrays.copyOf(after, moved));
-            chunks.add(new Chunk(ofMoved, Arrays.copyOf(through, moved), since, answer.entries()));
+            chunks.add(new Chunk(ofMoved, Arrays.copyOf(through, moved), since, answer.hasMore(), answer.entries()));
             long items = (long) moved + answer.entries().size();
             budget.add(new Budget.Kept(this, CHUNK_BYTES + ITEM_BYTES * items + answer.sizeBytes(), nowNanos));
         }

@@ -22,9 +22,10 @@ final class PullCursor {
      * Moves over some entries, unless that would double or skip a row in any partition.
      *
      * @param proved indexes into the span
+     * @param isTorn whether the entries may end within a batch
      * @return whether the entries are to be added
      */
-    boolean advance(Span span, long[] through, BitSet proved) {
+    boolean advance(Span span, long[] through, BitSet proved, boolean isTorn) {
         int[] partitions = span.partitions();
         for (int index = 0; index < partitions.length; index++) {
             if (through[index] > span.after()[index] && positions[partitions[index]] != span.after()[index]) {
@@ -36,10 +37,12 @@ final class PullCursor {
             if (positions[partition] != span.after()[index]) {
                 continue;
             }
-            // Entries can end within a batch. Only a proof from there on closes the partition.
+            // Within a batch, only a proof from there on closes the partition. Whole batches leave it as fresh as it
+            // was, or
+            // a round whose leaders are slow would open partitions as quickly as it closes them.
             if (through[index] > positions[partition]) {
                 positions[partition] = through[index];
-                open.set(partition);
+                open.set(partition, isTorn || open.get(partition));
                 moved = true;
             }
             if (proved.get(index)) {

@@ -2,6 +2,7 @@ package io.tidewater.reads.mirror;
 
 import io.netty.buffer.ByteBuf;
 import io.tidewater.core.Problem;
+import io.tidewater.core.Since;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Empty;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What mirrors ask of hubs, and hubs of replicas. */
 final class PullProtocol {
+    /** Below this feature level a hub may not know of rounds, or say that entries from its buffer were cut short. */
+    static final int LEVEL = 7;
+
     /** Partitions in order, and the positions after which their rows are wanted. */
     record Span(int[] partitions, long[] after) {
         static Span of(BitSet wanted, long[] byPartition) {
@@ -39,9 +43,14 @@ final class PullProtocol {
      *
      * @param through for each of the span's partitions, how far the entries go
      * @param proved the indexes of those positions that have all that was replicated when the call came
-     * @param hasMore whether it was cut short for its size
+     * @param hasMore whether it was cut short for its size, and so may end within a batch
      */
     record Answer(long[] through, BitSet proved, boolean hasMore, List<byte[]> entries) {
+
+        Answer torn() {
+            return new Answer(through, proved, true, entries);
+        }
+
         long sizeBytes() {
             long bytes = 0;
             for (byte[] some : entries) {
@@ -56,8 +65,14 @@ final class PullProtocol {
      *
      * @param needsProof false if no read waits for it. Positions that the hub has lately pulled then pass for proved
      * @param isShared whether other mirrors ask this hub too, so that it is to pull all shards and keep them
+     * @param round the same random number for all questions of one round, if the hub knows of those
      */
-    record Question(Pull pull, Span span, boolean needsProof, boolean isShared) {}
+    record Question(
+            Pull pull,
+            Span span,
+            boolean needsProof,
+            boolean isShared,
+            @Since(LEVEL) @Nullable Long round) {}
 
     /** @param shardCount the answer has an array of entries for each of so many shards */
     record Part(Pull pull, Span span, int shardCount) {}
@@ -107,8 +122,16 @@ final class PullProtocol {
                 MirrorProtocol.PULL.encode(question.pull(), out);
                 SPAN.encode(question.span(), out);
                 out.writeBoolean(question.needsProof()).writeBoolean(question.isShared());
+                if (question.round() != null) {
+                    out.writeLong(question.round());
+                }
             },
-            in -> new Question(MirrorProtocol.PULL.decode(in), SPAN.decode(in), in.readBoolean(), in.readBoolean()));
+            in -> new Question(
+                    MirrorProtocol.PULL.decode(in),
+                    SPAN.decode(in),
+                    in.readBoolean(),
+                    in.readBoolean(),
+                    in.isReadable() ? in.readLong() : null));
 
     private static final Codec<List<Part>> PART_LIST = Codecs.listOf(Codecs.of(
             (part, out) -> {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * before the round began. It does no I/O and reads no clock, and one thread owns it.
  */
 final class PullRounds {
-    /** A hub that is alive but has no answer by now may be unable to reach a leader that another can. */
+    /** A hub that fails after this long has only waited for its leaders. */
     private static final long STUCK_NANOS = 3 * HeldQuestion.PARTIAL_NANOS / 2;
 
     /** If so many hubs have a partition's question, this node pulls it itself. */
@@ -57,6 +57,9 @@ final class PullRounds {
 
     /** Those that are to be asked for again although the round has their proof. */
     private final BitSet stale = new BitSet();
+
+    /** Those whose rows are being read from files, and which no hub is asked for meanwhile. */
+    private final BitSet suspended = new BitSet();
 
     private int answers;
     private boolean isSelfResting;
@@ -108,6 +111,7 @@ final class PullRounds {
         BitSet wanted = (BitSet) cursor.open.clone();
         wanted.or(stale);
         stale.clear();
+        wanted.andNot(suspended);
         for (Ask ask : pending) {
             if (!ask.isOverdue) {
                 wanted.andNot(ask.partitions);
@@ -152,8 +156,8 @@ final class PullRounds {
     boolean take(Ask ask, @Nullable Answer answer, long nowNanos) {
         boolean isOfThisRound = pending.remove(ask);
         if (answer == null) {
-            // One that has held the question for long has only waited for its leaders.
-            if (nowNanos - ask.atNanos < STUCK_NANOS || hubs.mayAvoid(ask.hub, ask.atNanos, nowNanos)) {
+            // Another hub would wait for the same leaders, and have them give their rows twice.
+            if (nowNanos - ask.atNanos < STUCK_NANOS || hubs.isGone(ask.hub, ask.atNanos, nowNanos)) {
                 hubs.avoid(ask.hub, nowNanos);
             }
             isSelfResting |= ask.hub.equals(hubs.self);
@@ -164,7 +168,27 @@ final class PullRounds {
             return false;
         }
         answers++;
-        return cursor.advance(ask.span, answer.through(), answer.proved());
+        return cursor.advance(ask.span, answer.through(), answer.proved(), answer.hasMore());
+    }
+
+    /** For a question whose rows have left the hot tier. It returns false if some of them are being read from files already. */
+    boolean suspend(Ask ask) {
+        pending.remove(ask);
+        boolean isNew = !suspended.intersects(ask.partitions);
+        if (isNew) {
+            suspended.or(ask.partitions);
+        }
+        return isNew;
+    }
+
+    boolean isSuspended() {
+        return !suspended.isEmpty();
+    }
+
+    /** Takes what the files had for a suspended question, and returns whether its entries are to be added. */
+    boolean resume(Ask ask, Answer answer) {
+        suspended.andNot(ask.partitions);
+        return cursor.advance(ask.span, answer.through(), answer.proved(), answer.hasMore());
     }
 
     /** Gives a hub those of the partitions that it has not been asked for, and leaves the others. */
@@ -195,8 +219,6 @@ final class PullRounds {
                 hubs.avoid(ask.hub, nowNanos);
                 ask.isOverdue = true;
             }
-            ask.isOverdue =
-                    ask.isOverdue || (nowNanos - ask.atNanos >= STUCK_NANOS + 4 * lateNanos && hubs.mayHedge(nowNanos));
         }
     }
 

@@ -5,6 +5,7 @@ import io.tidewater.core.wire.Empty;
 import io.tidewater.reads.mirror.HubChoice.Team;
 import io.tidewater.reads.mirror.PullProtocol.Answer;
 import io.tidewater.reads.mirror.PullProtocol.Question;
+import io.tidewater.reads.rows.Subject;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.node.HedgeDelay;
 import io.tidewater.spi.node.MemoryShare;
@@ -13,8 +14,11 @@ import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.node.SpareMemory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** Starts the rounds of all of a node's mirrors, and carries their questions to hubs. The mirrors' thread owns it. */
 final class Puller {
@@ -32,6 +36,9 @@ final class Puller {
     /** A hub finds a leader late at about the time that it would itself be, and its notice of that needs this long to come. */
     private static final long NOTICE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
+    /** The entries of a gap may take this share of the mirrors' memory, beside it. */
+    private static final int GAPS_IN_BUDGET = 8;
+
     private static final int MAX_TEAM = 8;
     private static final long ASK_MILLIS = HeldQuestion.MAX_HOLD_MILLIS + 1_000;
 
@@ -42,6 +49,8 @@ final class Puller {
     private final Peers peers;
     private final Hub own;
     private final TickBatcher starts;
+    private final Executor gapLoader;
+    private final LongAdder gaps;
     private final LongAdder rounds;
     private final LongAdder questions;
     private final HedgeDelay hedgeDelay = new HedgeDelay();
@@ -54,7 +63,8 @@ final class Puller {
     /** For the pulled entries that all its mirrors keep for other nodes' copies. */
     final SpareMemory copyMemory;
 
-    Puller(MirrorDependencies sources, EventExecutor loop) {
+    Puller(MirrorDependencies sources, EventExecutor loop, Executor gapLoader) {
+        this.gapLoader = gapLoader;
         copyMemory = sources.node()
                 .memory()
                 .newSpare(
@@ -69,6 +79,7 @@ final class Puller {
         rounds = metrics.counter("mirror_rounds_total", "Times that a mirror has asked for new rows");
         questions =
                 metrics.counter("mirror_hub_asks_total", "Questions that this node's mirrors put to other nodes' hubs");
+        gaps = metrics.counter("mirror_gaps_total", "Times that a mirror has read from files what it had missed");
         LongAdder reroutes = metrics.counter(
                 "mirror_reroutes_total", "Times that a hub was passed by since it failed or was silent");
         hubs = new HubChoice(sources.node().nodeId(), reroutes::increment, System.nanoTime());
@@ -129,6 +140,13 @@ final class Puller {
         return isBusy ? neighbours : common;
     }
 
+    @Nullable
+    Long newRound() {
+        return sources.cluster().featureLevel() >= PullProtocol.LEVEL
+                ? ThreadLocalRandom.current().nextLong()
+                : null;
+    }
+
     CompletableFuture<Answer> ask(String hub, Question question) {
         if (hub.equals(hubs.self)) {
             return own.ask(question, hub);
@@ -136,7 +154,13 @@ final class Puller {
         questions.increment();
         CompletableFuture<Answer> answer = peers.call(hub, PullProtocol.ASK, question, ASK_MILLIS);
         answer.thenRun(() -> heardNanos = System.nanoTime());
-        return answer;
+        return sources.cluster().featureLevel() >= PullProtocol.LEVEL ? answer : answer.thenApply(Answer::torn);
+    }
+
+    CompletableFuture<Answer> loadGap(Subject subject, long since, PullProtocol.Span span) {
+        gaps.increment();
+        GapLoader loader = new GapLoader(sources, sources.node().bytesFor(MemoryShare.MIRRORS) / GAPS_IN_BUDGET);
+        return CompletableFuture.supplyAsync(() -> loader.load(subject, since, span), gapLoader);
     }
 
     private int nodeCount() {

@@ -8,7 +8,10 @@ import io.tidewater.spi.node.HedgeDelay;
 import io.tidewater.spi.node.Peers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -69,6 +72,14 @@ final class ReadForwarder {
         }
     }
 
+    /** The shards of one subject that have parked reads. They are probed in turn, so that many cost no more than one does. */
+    private static final class Parking {
+        final Queue<Shard> shards = new ArrayDeque<>();
+        /** Shards are loaded together and wait for the same leaders, so once one has answered, the others are likely to. */
+        boolean hasAnswered;
+    }
+
+    private final Map<EncodedSubject, Parking> parkings = new HashMap<>();
     private final String self;
     private final Peers peers;
     private final EventExecutor loop;
@@ -101,8 +112,15 @@ final class ReadForwarder {
         dispatch(shard, read, false);
     }
 
+    /** Whether one more read may leave a mirror that is late. */
+    boolean mayFallBack() {
+        return fallbackLimiter.tryPass(System.nanoTime());
+    }
+
     private void dispatch(Shard shard, WaitingReads.Read read, boolean isProbe) {
-        if (mayLeave(shard.prospect, read)) {
+        if (shard.prospect != Prospect.NONE && System.nanoTime() - read.untilNanos() >= 0) {
+            read.listener().accept(null);
+        } else if (mayLeave(shard.prospect, read)) {
             new ForwardedRead(shard, read, shard.prospect == Prospect.BUILDING).askNext();
         } else if (isProbe) {
             new ForwardedRead(shard, read, false).askNext();
@@ -122,12 +140,26 @@ final class ReadForwarder {
         if (shard.parked.size() >= MAX_PARKED) {
             read.listener().accept(null);
         } else if (shard.parked.add(read) && shard.parked.size() == 1) {
-            loop.schedule(() -> retry(shard), RETRY_NANOS, TimeUnit.NANOSECONDS);
+            parkings.computeIfAbsent(shard.encodedSubject.whole(), this::newParking)
+                    .shards
+                    .add(shard);
         }
     }
 
-    /** The oldest read is always sent, to find out whether the mirror is ready. */
-    private void retry(Shard shard) {
+    private Parking newParking(EncodedSubject whole) {
+        loop.schedule(() -> retry(whole), RETRY_NANOS, TimeUnit.NANOSECONDS);
+        return new Parking();
+    }
+
+    private void retry(EncodedSubject whole) {
+        Parking parking = Objects.requireNonNull(parkings.remove(whole));
+        Shard probed = parking.shards.remove();
+        parking.shards.forEach(shard -> retry(shard, parking.hasAnswered));
+        retry(probed, true);
+    }
+
+    /** @param probes whether its oldest read is sent in any case, to find out if the mirror is ready */
+    private void retry(Shard shard, boolean probes) {
         List<WaitingReads.Read> waiting = List.copyOf(shard.parked);
         shard.parked.clear();
         if (shard.isOutdated) {
@@ -135,7 +167,7 @@ final class ReadForwarder {
             return;
         }
         for (int index = 0; index < waiting.size(); index++) {
-            dispatch(shard, waiting.get(index), index == 0);
+            dispatch(shard, waiting.get(index), probes && index == 0);
         }
     }
 
@@ -232,6 +264,10 @@ final class ReadForwarder {
             }
             if (reply != null && reply.found() != null) {
                 hedgeDelay.record(System.nanoTime() - beganNanos);
+                Parking parking = shard.prospect == Prospect.NONE ? null : parkings.get(shard.encodedSubject.whole());
+                if (parking != null) {
+                    parking.hasAnswered = true;
+                }
                 shard.prospect = Prospect.NONE;
                 end(reply.found());
                 return;

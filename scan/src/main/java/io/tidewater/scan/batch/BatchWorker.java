@@ -165,7 +165,10 @@ public final class BatchWorker<S, P> implements AutoCloseable {
                     .removeIf(old -> !old.scans() && !cluster.state().tables().containsKey(old.tableId()));
         }
         return threads.computeIfAbsent(
-                pool, _ -> Threads.platform("batch-read", pool.scans() ? Math.ceilDiv(cores, 2) : Math.max(4, cores)));
+                pool,
+                _ -> pool.scans()
+                        ? Threads.platform("batch-scan", Math.ceilDiv(cores, 2))
+                        : Threads.platform("batch-read", Math.max(4, cores)));
     }
 
     /** It waits for the reads, since they use the log's memory. */

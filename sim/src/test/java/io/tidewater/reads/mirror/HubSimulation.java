@@ -48,6 +48,8 @@ final class HubSimulation {
     int vouchMillis;
 
     int slowLeaderMillis;
+    /** Every replica takes from half of this to twice as long, as when its machine is full. */
+    int busyMillis;
 
     /** What a replica's one thread takes for each row that it passes over, once for each part of a pull. */
     int microsPerRow;
@@ -80,6 +82,7 @@ final class HubSimulation {
     private final long bufferBytes;
     private long now;
     private long eventCount;
+    private long roundCount;
 
     HubSimulation(long seed, int mirrorCount, boolean hasFaults) {
         this.hasFaults = hasFaults;
@@ -181,6 +184,9 @@ final class HubSimulation {
     }
 
     private int delayMillis(HubFeed.Source source) {
+        if (busyMillis > 0) {
+            return random.nextInt(busyMillis / 2, 2 * busyMillis);
+        }
         if (source.isLeader()) {
             if (jitteryShare > 0 && random.nextDouble() < jitteryShare) {
                 return random.nextInt(25);
@@ -274,6 +280,7 @@ final class HubSimulation {
         boolean hadLostRows;
         boolean needsProof;
         long beganNanos;
+        long round;
         List<Assignment> known = table.assignments;
 
         SimulatedMirror(int index) {
@@ -298,8 +305,9 @@ final class HubSimulation {
                 hadLostRows = hasLostRows();
                 needsProof = random.nextInt(4) > 0;
                 beganNanos = now;
+                round = ++roundCount;
                 rounds.begin();
-            } else if (rounds.isOpen() && happens(40)) {
+            } else if (rounds.isOpen() && (happens(40) || (now - beganNanos) / MILLI % 400 == 399)) {
                 rounds.refresh();
             }
             rounds.poll();
@@ -309,7 +317,7 @@ final class HubSimulation {
         void ask() {
             for (PullRounds.Ask ask :
                     rounds.isOpen() ? rounds.due(known, team, now, 2 * LATE) : List.<PullRounds.Ask>of()) {
-                Question question = new Question(pull, ask.span(), needsProof, team.has(ask.hub()));
+                Question question = new Question(pull, ask.span(), needsProof, team.has(ask.hub()), round);
                 call(
                         name,
                         ask.hub(),

@@ -105,6 +105,23 @@ class PullRoundsTest {
     }
 
     @Test
+    void whileAllReplicasAreSlowRoundsEndAndEachLeaderReadsOnce() {
+        HubSimulation simulation = withBusyReplicas(1);
+        simulation.busyMillis = 400;
+        simulation.run(5_000).longestRoundMillis = 0;
+        int rounds = simulation.provedRounds;
+        int ownParts = simulation.ownParts;
+        int followerAsks = simulation.followerAsks;
+
+        simulation.run(5_000);
+
+        assertThat(simulation.provedRounds - rounds).as("rounds of 120 mirrors").isGreaterThan(300);
+        assertThat(simulation.longestRoundMillis).as("two calls in turn").isLessThan(2_000);
+        assertThat(simulation.ownParts).isEqualTo(ownParts);
+        assertThat(simulation.followerAsks).isEqualTo(followerAsks);
+    }
+
+    @Test
     void aLateLeaderWhoseFollowersCannotVouchReadsOnceForAllMirrors() {
         HubSimulation simulation = withBusyReplicas(5);
         simulation.canVouch = false;
@@ -158,7 +175,7 @@ class PullRoundsTest {
         rounds.take(next(rounds), answer(0b01, 5, 0), 0);
         PullRounds.Ask ofSecond = next(rounds);
         rounds.refresh();
-        rounds.take(next(rounds), answer(0, 7), 0);
+        rounds.take(next(rounds), answer(0, 7).torn(), 0);
         rounds.take(ofSecond, answer(0b1, 3), 0);
         assertThat(rounds.isOpen()).isTrue();
 
@@ -171,8 +188,8 @@ class PullRoundsTest {
     void aProofFromBeforeABatchDoesNotEndARoundWithinIt() {
         PullCursor cursor = new PullCursor(new long[1]);
         PullProtocol.Span span = new PullProtocol.Span(new int[1], new long[1]);
-        cursor.advance(span, new long[] {7}, new BitSet());
-        cursor.advance(span, new long[] {0}, BitSet.valueOf(new long[] {1}));
+        cursor.advance(span, new long[] {7}, new BitSet(), true);
+        cursor.advance(span, new long[] {0}, BitSet.valueOf(new long[] {1}), false);
 
         assertThat(cursor.open.isEmpty()).isFalse();
     }
@@ -208,7 +225,8 @@ class PullRoundsTest {
         PullProtocol.Span all =
                 new PullProtocol.Span(IntStream.range(0, partitionCount).toArray(), new long[partitionCount]);
         HubFeed feed = new HubFeed(HubFeed.Key.of(pull), partitionCount, new PullBuffer.Budget(1 << 20), 0);
-        feed.add(new HeldQuestion(new PullProtocol.Question(pull, all, true, true), "m", partitionCount, 0, _ -> {}));
+        feed.add(new HeldQuestion(
+                new PullProtocol.Question(pull, all, true, true, 1L), "m", partitionCount, 0, _ -> {}));
         feed.tick();
         return feed;
     }
