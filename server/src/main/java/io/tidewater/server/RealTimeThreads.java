@@ -56,6 +56,13 @@ public final class RealTimeThreads {
     private static final Pattern WAITED_FOR =
             Pattern.compile("(http-\\d[-\\d]*|ForkJoinPool-1-|write-queue|stages|ZWorker.*|ZDriver.*|VM Thread)\\s*");
 
+    /**
+     * Every read costs more while seals or steps are behind, so they must not be outnumbered by the threads of reads. Nor must the one
+     * thread that does all the aggregates of recent rows.
+     */
+    private static final Pattern KEEPING_UP =
+            Pattern.compile("(lake-(seal|hurried)|stage-(mark|step|chain|save)|batch-scan)[-\\d]*\\s*");
+
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int REVIEWS_PER_SEARCH = 20;
 
@@ -186,6 +193,8 @@ public final class RealTimeThreads {
             } else if (COMPILER.matcher(name).matches()
                     || WAITED_FOR.matcher(name).matches()) {
                 favourAlone(idOf(thread), COMPILER_NICENESS);
+            } else if (KEEPING_UP.matcher(name).matches()) {
+                favourAlone(idOf(thread), PROMPT_NICENESS);
             }
         } catch (IOException _) {
             // The thread has ended since it was listed.
