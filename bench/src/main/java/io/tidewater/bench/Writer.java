@@ -24,12 +24,16 @@ final class Writer {
 
     private static final int BULK_BATCH_ROWS = 500;
 
+    /** Waking costs more than a small batch, so it wakes at most this often. What that delays counts as the cluster's latency. */
+    private static final long WAKE_GAP_NANOS = 500_000;
+
     private final List<BatchSource> sources;
     private final Scoreboard board;
     private final Readers readers;
     private final boolean givesUp;
     private final SplittableRandom random;
     private final IdentityHashMap<TableLoad, Rows> scratch = new IdentityHashMap<>();
+    private long wokeNanos;
 
     /** One that gives up drops the batches that a producer cannot take or deliver, and goes on with new ones. */
     Writer(List<BatchSource> sources, Scoreboard board, Readers readers, boolean givesUp, SplittableRandom random) {
@@ -116,7 +120,10 @@ final class Writer {
 
         // Inventing rows and noting them is the generator's own work, done ahead. Encoding them is a client's,
         // and is timed.
-        Timeline.sleepUntil(dueNanos);
+        if (dueNanos > Timeline.now()) {
+            wokeNanos = Math.max(dueNanos, wokeNanos + WAKE_GAP_NANOS);
+            Timeline.sleepUntil(wokeNanos);
+        }
         long sentNanos = Timeline.now();
         return outlet.send(rows.toBatch()).whenComplete((ack, failure) -> {
             if (failure != null) {

@@ -39,6 +39,9 @@ final class Sender implements Router.Follower {
     /** The router names a dead leader's successor as soon as there is one, so this is only for a leader that comes back. */
     private static final int UNREACHABLE_MILLIS = 250;
 
+    /** Distant alarms fall on multiples of this power of two, so that thousands of producers wake their thread together. */
+    private static final long ALARM_GRID_NANOS = 1 << 23;
+
     private final Table table;
     private final ProducerOptions options;
     private final int partition;
@@ -171,12 +174,14 @@ final class Sender implements Router.Follower {
             alarm.cancel(false);
         }
         alarmNanos = wakeNanos;
+        boolean isDistant = wakeNanos - System.nanoTime() > 8 * ALARM_GRID_NANOS;
+        long ringNanos = isDistant ? (wakeNanos + ALARM_GRID_NANOS - 1) & -ALARM_GRID_NANOS : wakeNanos;
         alarm = loop.schedule(
                 () -> {
                     alarm = null;
                     advance();
                 },
-                wakeNanos - System.nanoTime(),
+                ringNanos - System.nanoTime(),
                 NANOSECONDS);
     }
 

@@ -183,9 +183,10 @@ public final class ColumnBuilder {
             int start = claim((long) (toRow - fromRow) * widthBytes);
             source.copyValues(fromRow, toRow - fromRow, values, start);
             rows = first + toRow - fromRow;
-            for (int row = fromRow; source.hasNulls() && row < toRow; row++) {
-                if (source.isNull(row)) {
-                    nulls.set(first + row - fromRow);
+            for (int row = fromRow; source.hasNulls() && row < toRow; row = (row | 63) + 1) {
+                long bits = source.nullsFrom(row) & (toRow - row < 64 ? (1L << (toRow - row)) - 1 : -1);
+                for (; bits != 0; bits &= bits - 1) {
+                    nulls.set(first + row - fromRow + Long.numberOfTrailingZeros(bits));
                 }
             }
             return;

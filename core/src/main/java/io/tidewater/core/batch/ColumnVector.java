@@ -104,12 +104,17 @@ public final class ColumnVector {
     public void fillNulls(int fromRow, int count, long value, long[] into, int at) {
         int toRow = fromRow + count;
         for (int row = fromRow; hasNulls && row < toRow; row = (row | 63) + 1) {
-            long nulls = ~bytes.get(ColumnBatch.LONG, bodyOffset + 8L * (row >>> 6)) >>> row;
+            long nulls = nullsFrom(row);
             nulls &= toRow - row < 64 ? (1L << (toRow - row)) - 1 : -1;
             for (; nulls != 0; nulls &= nulls - 1) {
                 into[at + row - fromRow + Long.numberOfTrailingZeros(nulls)] = value;
             }
         }
+    }
+
+    /** A bit for each null among the rows from this one to the next multiple of 64. Those beyond the last row mean nothing. */
+    long nullsFrom(int row) {
+        return ~bytes.get(ColumnBatch.LONG, bodyOffset + 8L * (row >>> 6)) >>> row;
     }
 
     long endOffset() {
@@ -152,7 +157,7 @@ public final class ColumnVector {
     /** The first null row at or after this one, or {@link #rowCount} if there is none. */
     public int nextNull(int fromRow) {
         for (int row = fromRow; hasNulls && row < rowCount; row = (row | 63) + 1) {
-            long nulls = ~bytes.get(ColumnBatch.LONG, bodyOffset + 8L * (row >>> 6)) >>> row;
+            long nulls = nullsFrom(row);
             if (nulls != 0) {
                 return Math.min(rowCount, row + Long.numberOfTrailingZeros(nulls));
             }

@@ -74,6 +74,7 @@ public final class Connection implements AutoCloseable {
 
     private final List<ByteBuf> beforeHello = new ArrayList<>(0);
     private final AnswerCodecs codecs = new AnswerCodecs();
+    private @Nullable DirectWrites direct;
     private boolean connected;
     private boolean welcomed;
     private boolean probing;
@@ -225,7 +226,13 @@ public final class Connection implements AutoCloseable {
             countBeforeHello(frame, 1);
         } else {
             int size = frame.readableBytes();
-            channel.writeAndFlush(frame).addListener(_ -> queuedBytes.addAndGet(-size));
+            // Several calls on one connection are better sent together.
+            if (calls.size() == 1 && direct != null && direct.send(frame)) {
+                frame.release();
+                queuedBytes.addAndGet(-size);
+            } else {
+                channel.writeAndFlush(frame).addListener(_ -> queuedBytes.addAndGet(-size));
+            }
         }
     }
 
@@ -394,6 +401,7 @@ public final class Connection implements AutoCloseable {
                 channel.close();
             } else if (!welcomed) {
                 welcomed = true;
+                direct = buffers == null ? DirectWrites.to(channel) : null;
                 takeBeforeHello().forEach(Connection.this::write);
             }
         }
