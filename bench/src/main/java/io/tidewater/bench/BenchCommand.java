@@ -105,7 +105,7 @@ public abstract class BenchCommand implements Callable<Integer> {
             names = "--threads",
             paramLabel = "N",
             description = "Threads that make rows, and as many that send them. Default: ${DEFAULT-VALUE}.")
-    private int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+    private int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
 
     /** Finds the cluster. */
     protected abstract Target target();
