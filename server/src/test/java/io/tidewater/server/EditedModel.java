@@ -37,7 +37,6 @@ final class EditedModel {
     private final Kind kind;
     private final Map<Object, Row> winners = new HashMap<>();
     private final Set<Row> deleted = new HashSet<>();
-    private final Set<Row> ofEdits = new HashSet<>();
     final List<Snapshot> snapshots = new ArrayList<>();
 
     EditedModel(Kind kind) {
@@ -48,25 +47,22 @@ final class EditedModel {
         return kind;
     }
 
-    /** At the same version a later row wins, unless the first was deleted, or only the first is an edit's. */
-    boolean wouldWin(Row row, boolean isOfEdit) {
+    /** At the same version a later row wins, unless the first was deleted. */
+    boolean wouldWin(Row row) {
         Row old = winners.get(keyOf(row));
         return old == null
                 || kind == Kind.LATEST
                 || row.version > old.version
-                || (row.version == old.version && !deleted.contains(old) && (isOfEdit || !ofEdits.contains(old)));
+                || (row.version == old.version && !deleted.contains(old));
     }
 
-    void write(Row row, boolean isOfEdit) {
-        if (wouldWin(row, isOfEdit)) {
+    void write(Row row) {
+        if (wouldWin(row)) {
             winners.put(keyOf(row), row);
         }
-        if (isOfEdit) {
-            ofEdits.add(row);
-        }
     }
 
-    Object keyOf(Row row) {
+    private Object keyOf(Row row) {
         return kind == Kind.PLAIN ? row.n : List.of(row.id, row.age);
     }
 

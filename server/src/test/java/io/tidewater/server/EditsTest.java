@@ -2,15 +2,12 @@ package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.client.Query;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Token;
 import io.tidewater.objects.s3.StoreClient;
 import io.tidewater.server.EditedModel.Kind;
-import io.tidewater.server.EditedModel.Row;
-import io.tidewater.server.EditedModel.Snapshot;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.task.Threads;
@@ -18,20 +15,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -45,9 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class EditsTest {
     private static final int ROUNDS = 12;
-    private static final int DELETES_PER_ROUND = 7;
-    private static final int IDS = 60;
-    private static final int OLD_DAYS = 100;
+    private static final int EDITS_PER_ROUND = 6;
 
     @TempDir
     private static Path directory;
@@ -60,18 +48,6 @@ class EditsTest {
     private Path scratch;
 
     private final Random random = new Random(Long.getLong("edits.seed", 1));
-    private final LocalDate today = LocalDate.now(ZoneOffset.UTC);
-    private final Map<String, EditedModel> models = new TreeMap<>(Map.of(
-            "keyed",
-            new EditedModel(Kind.VERSIONED),
-            "latest",
-            new EditedModel(Kind.LATEST),
-            "plain",
-            new EditedModel(Kind.PLAIN)));
-    private final Map<String, Long> sequences = new HashMap<>();
-    private final Map<String, Integer> generations = new HashMap<>();
-    private long written;
-    private int downNode = -1;
 
     @BeforeAll
     static void start() throws IOException {
@@ -104,199 +80,68 @@ class EditsTest {
 
     @Test
     void everyReaderAgreesWithTheModel() throws Exception {
-        models.keySet().forEach(EditsTest::create);
+        List<EditedTable> tables = Stream.of(Kind.values())
+                .map(kind ->
+                        new EditedTable(cluster, client, kind.name().toLowerCase(Locale.ROOT), kind, random.nextLong()))
+                .toList();
         for (int round = 0; round < ROUNDS; round++) {
-            for (String table : models.keySet()) {
-                write(table, false);
-                write(table, round > 0);
-                write(table, false);
-                for (int count = 0; count < DELETES_PER_ROUND; count++) {
-                    delete(table);
-                    models.get(table)
-                            .snapshots
-                            .add(new Snapshot(
-                                    client.query("SELECT count(*) FROM " + table)
-                                            .cut(),
-                                    models.get(table).live()));
+            boolean isFirst = round == 0;
+            forEach(tables, table -> {
+                table.write(45);
+                if (!isFirst) {
+                    table.insertAsEdit();
                 }
-            }
-            disturb(round);
-            models.keySet().forEach(this::compare);
+                for (int count = 0; count < EDITS_PER_ROUND; count++) {
+                    table.write(3);
+                    table.edit();
+                }
+            });
+            disturb(round, tables);
+            forEach(tables, EditedTable::compare);
         }
-        for (String table : models.keySet()) {
-            assertThat(models.get(table)
-                            .snapshots
-                            .getLast()
-                            .cut()
-                            .cuts()
-                            .getFirst()
-                            .edits())
+        for (EditedTable table : tables) {
+            assertThat(table.model.snapshots.getLast().cut().cuts().getFirst().edits())
                     .as("runs of runs have been folded")
                     .isGreaterThan(65);
-            assertThat(OutsideTable.load(cluster, EditsTest::bytesAt, 0, table).values("n", scratch))
-                    .isEqualTo(numbersOf(models.get(table).live(), _ -> true));
+            assertThat(OutsideTable.load(cluster, EditsTest::bytesAt, 0, table.name)
+                            .values("n", scratch))
+                    .isEqualTo(EditedTable.numbersOf(table.model.live(), _ -> true));
         }
     }
 
-    private static void create(String table) {
-        cluster.createTable(
-                0,
-                table + " (id INT, day DATE, kind INT, v INT, n BIGINT, note TEXT"
-                        + switch (table) {
-                            case "keyed" ->
-                                ", PRIMARY KEY (id, day)) WITH (partitions = 3, key = id, time = day, version = v)";
-                            case "latest" -> ", PRIMARY KEY (id, day)) WITH (partitions = 1, key = id, time = day)";
-                            default -> ") WITH (partitions = 3, key = id, time = day)";
-                        });
-        client.query(
-                "CREATE MATERIALIZED VIEW %1$s_kinds AS SELECT day, kind, sum(n)::BIGINT AS total FROM %1$s GROUP BY 1, 2"
-                        .formatted(table));
-        client.query("CREATE SEARCH INDEX %1$s_notes ON %1$s (note)".formatted(table));
+    private static <T> void forEach(List<T> all, Consumer<T> action) {
+        Threads.inParallel(all, one -> {
+            action.accept(one);
+            return one;
+        });
     }
 
-    private void disturb(int round) throws IOException {
+    private void disturb(int round, List<EditedTable> tables) throws IOException {
         switch (round) {
             case 1 ->
-                models.keySet().forEach(table -> client.query("ALTER TABLE %s ADD COLUMN extra INT".formatted(table)));
-            case 2 -> models.keySet().forEach(this::erase);
+                forEach(tables, table -> client.query("ALTER TABLE %s ADD COLUMN extra INT".formatted(table.name)));
+            case 2 -> forEach(tables, EditedTable::erase);
             case 3 -> cluster.setStoreFaults("{\"lose_reply\": 0.03, \"apply_late\": 0.01}");
             case 4 -> cluster.setStoreFaults("{}");
-            case 5 -> models.keySet().forEach(this::expire);
-            case 6, 7, 8 -> stopDuringDeletes(round % InProcessCluster.NODES);
-            case 9 -> loseAllDisks();
+            case 5 -> forEach(tables, EditedTable::expire);
+            case 6, 7, 8 -> stopDuringEdits(round % InProcessCluster.NODES, tables);
+            case 9 -> {
+                forEach(tables, EditedTable::insertAsEdit);
+                loseAllDisks();
+            }
             default -> {}
         }
     }
 
-    private void write(String table, boolean asEdit) {
-        List<Row> rows = Stream.generate(() -> new Row(
-                        random.nextInt(IDS),
-                        List.of(0, 2, OLD_DAYS).get(random.nextInt(3)),
-                        random.nextInt(4),
-                        (int) (written / 400) + random.nextInt(2),
-                        ++written))
-                .limit(30)
-                .toList();
-        String sql = rows.stream()
-                .map(row -> row.asValues(today))
-                .collect(Collectors.joining(
-                        ", ", "INSERT INTO %s (id, day, kind, v, n, note) VALUES ".formatted(table), ""));
-        if (asEdit) {
-            send(table, sql, 1 + random.nextInt(300));
-            assertThat(sendUntilAnswered(table, sql).get("rows").asInt()).isEqualTo(rows.size());
-            sequences.merge(table, 1L, Long::sum);
-        } else {
-            client.query(sql);
-        }
-        rows.forEach(row -> models.get(table).write(row, asEdit));
-    }
-
-    /** Some attempts get too little time, and are then sent again or settled by a status call. */
-    private void delete(String table) {
-        EditedModel model = models.get(table);
-        List<Row> live =
-                model.live().stream().sorted(Comparator.comparingLong(Row::n)).toList();
-        Row picked = live.get(random.nextInt(live.size()));
-        boolean isSingle = random.nextBoolean();
-        String sql = "DELETE FROM %s WHERE %s".formatted(table, isSingle ? "n = " + picked.n() : "id = " + picked.id());
-        long rows = model.delete(row -> isSingle ? row.equals(picked) : row.id() == picked.id());
-        int style = downNode < 0 ? random.nextInt(4) : 1 + random.nextInt(3);
-        if (style == 0) {
-            assertThat(cluster.sql(anyNode(), sql).get("rows").asLong()).isEqualTo(rows);
-            return;
-        }
-        if (style > 1) {
-            send(table, sql, 1 + random.nextInt(150));
-        }
-        if (style == 3) {
-            settle(table, sql);
-        }
-        JsonNode answer = sendUntilAnswered(table, sql);
-        assertThat(answer.get("rows").asLong()).as(sql).isEqualTo(rows);
-        sequences.merge(table, 1L, Long::sum);
-    }
-
-    /** Whichever its answer, the next read must agree with it. */
-    private void settle(String table, String sql) {
-        JsonNode status = untilAnswered(
-                () -> cluster.post(anyNode(), "/v1/tables/%s/status".formatted(table), sequenceOf(table)));
-        generations.put(table, status.get("generation").asInt());
-        assertThat(client.query(sql.replace("DELETE", "SELECT n")).toList().isEmpty())
-                .as("%s is %s", sql, status)
-                .isEqualTo(status.get("state").asText().equals("written"));
-    }
-
-    private Map<String, Object> sequenceOf(String table) {
-        return new HashMap<>(Map.of(
-                "producer",
-                "editor",
-                "sequence",
-                sequences.getOrDefault(table, 0L),
-                "generation",
-                generations.getOrDefault(table, 0)));
-    }
-
-    private InProcessCluster.Answer send(String table, String sql, int timeoutMillis) {
-        Map<String, Object> body = sequenceOf(table);
-        body.putAll(Map.of("sql", sql, "timeout_ms", timeoutMillis));
-        return cluster.post(anyNode(), "/v1/sql", body);
-    }
-
-    private JsonNode sendUntilAnswered(String table, String sql) {
-        return untilAnswered(() -> send(table, sql, 20_000));
-    }
-
-    private static JsonNode untilAnswered(Supplier<InProcessCluster.Answer> call) {
-        InProcessCluster.Answer answer = call.get();
-        for (int attempt = 0; attempt < 20 && (answer.status() == 503 || answer.status() == 504); attempt++) {
-            answer = call.get();
-        }
-        return answer.ok();
-    }
-
-    private int anyNode() {
-        int node = random.nextInt(InProcessCluster.NODES);
-        return node == downNode ? (node + 1) % InProcessCluster.NODES : node;
-    }
-
-    /** The node coordinates one DELETE of each table as it goes, and may be a table's committer or the producer's leader. */
-    private void stopDuringDeletes(int node) {
-        Map<String, String> statements = new TreeMap<>();
-        Map<String, Long> counts = new HashMap<>();
-        models.forEach((table, model) -> {
-            int id = random.nextInt(IDS);
-            statements.put(table, "DELETE FROM %s WHERE id = %s".formatted(table, id));
-            counts.put(table, model.delete(row -> row.id() == id));
-            Map<String, Object> body = sequenceOf(table);
-            body.put("sql", statements.get(table));
-            var _ = CompletableFuture.runAsync(() -> cluster.post(node, "/v1/sql", body));
-        });
+    /** The node coordinates one edit of each table as it goes, and may be a table's committer or the producer's leader. */
+    private void stopDuringEdits(int node, List<EditedTable> tables) {
+        List<Runnable> retries =
+                tables.stream().map(table -> table.beginEditOn(node)).toList();
         Threads.backOff(random.nextInt(60));
-        downNode = node;
         cluster.stop(node);
-        statements.forEach((table, sql) -> {
-            assertThat(sendUntilAnswered(table, sql).get("rows").asLong()).isEqualTo(counts.get(table));
-            sequences.merge(table, 1L, Long::sum);
-            delete(table);
-        });
+        forEach(retries, Runnable::run);
         cluster.start(node);
         cluster.awaitServing(node);
-        downNode = -1;
-    }
-
-    private void erase(String table) {
-        int id = random.nextInt(IDS);
-        client.query("ERASE FROM %s WHERE id = %s".formatted(table, id));
-        models.get(table).remove(row -> row.id() == id);
-    }
-
-    private void expire(String table) {
-        client.query("ALTER TABLE %s SET (retention = '30 days')".formatted(table));
-        InProcessCluster.eventually(() -> client.query("FROM %s WHERE day < $1".formatted(table), today.minusDays(30))
-                .toList()
-                .isEmpty());
-        client.query("ALTER TABLE %s RESET (retention)".formatted(table));
-        models.get(table).remove(row -> row.age() == OLD_DAYS);
     }
 
     /** The last statements were edits, so every row is durable. */
@@ -309,67 +154,11 @@ class EditsTest {
         IntStream.range(0, InProcessCluster.NODES).forEach(cluster::awaitServing);
     }
 
-    private void compare(String table) {
-        List<Snapshot> snapshots = models.get(table).snapshots;
-        compareAt(table, models.get(table).live(), UnaryOperator.identity());
-        int first = random.nextInt(snapshots.size());
-        Snapshot earlier = snapshots.get(first);
-        Snapshot later = snapshots.get(first + random.nextInt(snapshots.size() - first));
-        compareAt(
-                table,
-                earlier.live(),
-                query -> query.at(earlier.cut()).withoutErased().withoutExpired());
-
-        Query changes = Query.of("SELECT n * _sign FROM " + table)
-                .since(earlier.cut())
-                .at(later.cut())
-                .changes()
-                .withoutErased()
-                .withoutExpired();
-        assertThat(numbers(changes))
-                .as("changes of %s", table)
-                .isEqualTo(Stream.concat(
-                                later.live().stream()
-                                        .filter(row -> !earlier.live().contains(row))
-                                        .map(Row::n),
-                                earlier.live().stream()
-                                        .filter(row -> !later.live().contains(row))
-                                        .map(row -> -row.n()))
-                        .sorted()
-                        .toList());
-    }
-
-    private void compareAt(String table, Set<Row> live, UnaryOperator<Query> cut) {
-        int id = random.nextInt(IDS);
-        assertThat(numbers(cut.apply(Query.of("SELECT n FROM " + table))))
-                .as(table)
-                .isEqualTo(numbersOf(live, _ -> true));
-        assertThat(numbers(cut.apply(Query.of("SELECT n FROM %s WHERE id = $1".formatted(table), id))))
-                .isEqualTo(numbersOf(live, row -> row.id() == id));
-        assertThat(numbers(
-                        cut.apply(Query.of("SELECT n FROM %s WHERE day <= $1".formatted(table), today.minusDays(1)))))
-                .isEqualTo(numbersOf(live, row -> row.age() > 0));
-        assertThat(numbers(cut.apply(Query.of("SELECT n FROM %s WHERE matches(note, 'leak')".formatted(table)))))
-                .isEqualTo(numbersOf(live, Row::leaks));
-        assertThat(numbers(cut.apply(Query.of("SELECT total FROM %s_kinds".formatted(table)))))
-                .isEqualTo(live.stream()
-                        .collect(Collectors.groupingBy(
-                                row -> List.of(row.age(), row.kind()), Collectors.summingLong(Row::n)))
-                        .values()
-                        .stream()
-                        .sorted()
-                        .toList());
-    }
-
     private static List<Long> numbers(Query query) {
         return client.query(query).toList().stream()
                 .map(row -> (Long) row.get(0))
                 .sorted()
                 .toList();
-    }
-
-    private static List<Long> numbersOf(Set<Row> rows, Predicate<Row> wanted) {
-        return rows.stream().filter(wanted).map(Row::n).sorted().toList();
     }
 
     private static byte[] bytesAt(String location) {
@@ -441,7 +230,8 @@ class EditsTest {
 
     @Test
     void mirrorsAnswerForTimesThatNoEditReachesAndAnOutageHidesNoEdit() {
-        create("mirrored");
+        cluster.createTable(0, "mirrored (id INT, day DATE, n BIGINT) WITH (partitions = 3, key = id, time = day)");
+        LocalDate today = LocalDate.now(ZoneOffset.UTC);
         cluster.sql(
                 0,
                 "INSERT INTO mirrored (id, day, n) SELECT 1, DATE '%s' - range::INT, range FROM range(4)"

@@ -80,6 +80,7 @@ public final class StatementRunner {
                     .formatted(
                             switch (answer.path("command").asText()) {
                                 case "DELETE" -> "Deleted";
+                                case "UPDATE" -> "Updated";
                                 case "ERASE" -> "Erased";
                                 default -> "Wrote";
                             },

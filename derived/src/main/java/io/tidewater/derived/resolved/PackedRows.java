@@ -8,10 +8,11 @@ import java.util.Arrays;
  * Rows side by side in one array, each known by where it starts. One thread at a time changes it.
  *
  * <pre>
- * head | position | version | time, and the other words of the key | the words of its other values
+ * head | position | version | time, and the other words of the key | the words of its other values | basis
  * </pre>
  *
- * The head has the row's length, its key's length, its partition, and whether a DELETE hides it. {@link RowPacker} makes the rest.
+ * The head has the row's length, its key's length, the log in which it ranks, whether an edit has added it, and whether a DELETE hides it.
+ * Only an added row has a basis, just after which it ranks. {@link RowPacker} makes the rest.
  */
 final class PackedRows {
     static final int POSITION = 1;
@@ -23,13 +24,16 @@ final class PackedRows {
 
     private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
 
+    private static final long ADDED = 1L << 62;
+
     long[] words = new long[0];
     int end;
 
-    static long head(int length, int keyLength, int partition, boolean isHidden) {
+    static long head(int length, int keyLength, int log, boolean isAdded, boolean isHidden) {
         return length
                 | (long) keyLength << LENGTH_BITS
-                | (long) partition << (2 * LENGTH_BITS)
+                | (long) log << (2 * LENGTH_BITS)
+                | (isAdded ? ADDED : 0)
                 | (isHidden ? Long.MIN_VALUE : 0);
     }
 
@@ -38,7 +42,19 @@ final class PackedRows {
     }
 
     int partition(int row) {
-        return (int) ((words[row] & Long.MAX_VALUE) >>> (2 * LENGTH_BITS));
+        return log(row) + (isAdded(row) ? 1 : 0);
+    }
+
+    private int log(int row) {
+        return (int) ((words[row] & (ADDED - 1)) >>> (2 * LENGTH_BITS));
+    }
+
+    private boolean isAdded(int row) {
+        return (words[row] & ADDED) != 0;
+    }
+
+    private long placeInLog(int row) {
+        return isAdded(row) ? words[row + length(row) - 1] : position(row);
     }
 
     boolean isHidden(int row) {
@@ -72,6 +88,8 @@ final class PackedRows {
     /** Above 0 if this row outranks the other, and 0 only if it is the same row. */
     int compareRank(int row, PackedRows others, int other) {
         int order = Long.compare(words[row + VERSION], others.words[other + VERSION]);
+        order = order != 0 ? order : Integer.compare(log(row), others.log(other));
+        order = order != 0 ? order : Long.compare(placeInLog(row), others.placeInLog(other));
         order = order != 0 ? order : Integer.compare(partition(row), others.partition(other));
         return order != 0 ? order : Long.compare(position(row), others.position(other));
     }

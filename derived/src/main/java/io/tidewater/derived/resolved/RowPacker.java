@@ -24,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key without the time column
  * @param others what the table's views read, beside the key and the version
+ * @param logs the table's count of partitions, which is the number of that with the added rows
  */
-record RowPacker(@Nullable Column time, @Nullable Column version, List<Column> key, List<Column> others) {
+record RowPacker(@Nullable Column time, @Nullable Column version, List<Column> key, List<Column> others, int logs) {
     static RowPacker of(TableDefinition table, Set<Integer> viewFieldIds) {
         PrimaryKey key = Objects.requireNonNull(table.primaryKey());
         return new RowPacker(
@@ -36,7 +37,8 @@ record RowPacker(@Nullable Column time, @Nullable Column version, List<Column> k
                         .toList(),
                 table.schema().columns().stream()
                         .filter(column -> viewFieldIds.contains(column.fieldId()) && !key.uses(column.fieldId()))
-                        .toList());
+                        .toList(),
+                table.partitionCount());
     }
 
     List<Column> columns() {
@@ -68,14 +70,19 @@ record RowPacker(@Nullable Column time, @Nullable Column version, List<Column> k
         int otherCount = others.size();
         int nullWords = nullWords();
         PackedRows rows = new PackedRows();
-        rows.reserve(Math.toIntExact((long) batch.rowCount() * (PackedRows.TIME + 1 + keyCount + nullWords + otherCount)
+        rows.reserve(Math.toIntExact((long) batch.rowCount()
+                        * (PackedRows.TIME
+                                + 1
+                                + keyCount
+                                + nullWords
+                                + otherCount
+                                + (ranks.parts().isEmpty() ? 0 : 1))
                 + Arrays.stream(values).mapToLong(RowPacker::longWords).sum()));
         long[] words = rows.words;
         for (int row = 0; row < zeros.length; row++) {
             int start = rows.end;
             words[start + PackedRows.POSITION] = positions[row];
-            words[start + PackedRows.VERSION] =
-                    version == null ? ranks.rankOf(partitions[row], positions[row]) : versions[row];
+            words[start + PackedRows.VERSION] = versions[row];
             words[start + PackedRows.TIME] = times[row];
             int at = start + PackedRows.TIME + 1;
             for (int index = 0; index < keyCount; index++) {
@@ -87,8 +94,16 @@ record RowPacker(@Nullable Column time, @Nullable Column version, List<Column> k
                 words[keyEnd + (index >>> 6)] |= values[keyCount + index].nulls[row] ? 1L << index : 0;
                 at = write(values[keyCount + index], row, words, at);
             }
+            boolean isAdded = partitions[row] == logs;
+            if (isAdded) {
+                words[at++] = ranks.basisOf(positions[row]);
+            }
             words[start] = PackedRows.head(
-                    at - start, keyEnd - start - PackedRows.TIME, (int) partitions[row], signs[row] < 0);
+                    at - start,
+                    keyEnd - start - PackedRows.TIME,
+                    isAdded ? logs - 1 : (int) partitions[row],
+                    isAdded,
+                    signs[row] < 0);
             rows.end = at;
         }
         return rows;

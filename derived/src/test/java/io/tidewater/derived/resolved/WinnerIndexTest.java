@@ -27,7 +27,7 @@ class WinnerIndexTest {
 
     private static PackedRows rowAt(long time) {
         PackedRows row = new PackedRows();
-        row.words = new long[] {PackedRows.head(4, 1, 0, false), time, 0, time};
+        row.words = new long[] {PackedRows.head(4, 1, 0, false, false), time, 0, time};
         row.end = row.words.length;
         return row;
     }

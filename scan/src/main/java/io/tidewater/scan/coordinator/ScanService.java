@@ -47,7 +47,17 @@ public final class ScanService implements Scans, AutoCloseable {
 
     @Override
     public Scans withExpiredRows() {
-        return (request, deadline) -> scan(request, false, deadline);
+        return new Scans() {
+            @Override
+            public Result scan(ScanRequest request, Deadline deadline) {
+                return ScanService.this.scan(request, false, deadline);
+            }
+
+            @Override
+            public Result scanHere(ScanRequest request, List<FileRange> parts, Deadline deadline) {
+                return ScanService.this.scanHere(request, parts, deadline);
+            }
+        };
     }
 
     @Override

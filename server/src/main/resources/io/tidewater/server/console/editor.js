@@ -24,7 +24,7 @@ function showWritten({ level, token }, text) {
 
 function show(answer, millis) {
   if (answer.token) {
-    const verb = answer.command === "ERASE" ? "erased" : answer.command === "DELETE" ? "deleted" : "written";
+    const verb = { ERASE: "erased", DELETE: "deleted", UPDATE: "updated" }[answer.command] ?? "written";
     showWritten(answer, `${answer.rows} ${verb} in ${duration(millis)}`);
     return;
   }

@@ -15,7 +15,8 @@ public interface SqlResult extends AutoCloseable {
 
     /** Whether it is the one row of a DELETE, an ERASE or another edit: a count, and the token that is also its cut. */
     default boolean isOfEdit() {
-        return Set.of("DELETE", "ERASE", "INSERT", "CREATE TABLE AS", "COPY").contains(command())
+        return Set.of("DELETE", "ERASE", "INSERT", "UPDATE", "CREATE TABLE AS", "COPY")
+                        .contains(command())
                 && !head().columns().isEmpty();
     }
 

@@ -31,9 +31,9 @@ public interface SqlService {
     record Insertion(TableDefinition table, ColumnBatch rows, Token cut) {}
 
     /** The DELETEs of one transaction, which commit as one edit. One thread uses it, and closes it. */
-    interface HeldDeletes extends AutoCloseable {
-        /** Finds a DELETE's rows, at the request's {@code at} cut if it has one, and counts those that no earlier one has found. */
-        long add(QueryRequest delete, Access access, CompletableFuture<?> cancel);
+    interface HeldEdits extends AutoCloseable {
+        /** Finds a statement's rows, at the request's {@code at} cut if it has one, and gives its count. */
+        long add(QueryRequest statement, Access access, CompletableFuture<?> cancel);
 
         /** Null until one has found a row. */
         @Nullable
@@ -44,7 +44,7 @@ public interface SqlService {
 
         void keepFirst(int count);
 
-        /** Empty, and without effect, if another statement has meanwhile taken one of the rows, or the table's name. */
+        /** Empty, and without effect, if another statement has meanwhile changed one of the rows, or the table's name. */
         Optional<Token> commit(Access access, Deadline deadline, CompletableFuture<?> cancel);
 
         @Override
@@ -52,7 +52,7 @@ public interface SqlService {
     }
 
     /** It needs feature level 7. */
-    HeldDeletes holdDeletes();
+    HeldEdits holdEdits();
 
     default SqlResult execute(QueryRequest request, Access access) {
         return execute(request, access, new CompletableFuture<>());

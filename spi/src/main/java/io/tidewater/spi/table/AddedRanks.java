@@ -8,9 +8,9 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * How added rows rank in a table with a primary key and no version column, where the later row wins. An edit's rows come just after the
- * last row that it could read in the table's one log. Only their positions tell which edit that was, so these are kept as <em>steps</em>:
- * the last position of each stretch of added rows with one basis, and that basis. They never change, and later edits only add steps.
+ * How added rows rank among those of their key and version. An edit's rows count as an INSERT's would: they come just after the last row that
+ * it could read in the table's last log. Only their positions tell which edit that was, so these are kept as <em>steps</em>: the last
+ * position of each stretch of added rows with one basis, and that basis. They never change, and later edits only add steps.
  *
  * @param parts each has steps of two big-endian numbers, in order. Nobody moves their positions
  */
@@ -23,24 +23,19 @@ public record AddedRanks(List<ByteBuffer> parts) {
         void visit(long through, long basis);
     }
 
-    public static boolean areNeededBy(TableDefinition table) {
-        PrimaryKey key = table.primaryKey();
-        return key != null && key.versionFieldId() == TableDefinition.NO_FIELD;
-    }
-
     /** Those of a log's runs and recent edits. It needs no page. */
     public static AddedRanks of(EditLog log, Function<DeletedPositions, ByteBuffer> reader) {
         ByteBuffer recent = ByteBuffer.allocate(STEP_BYTES * log.recent().size());
         log.recent()
                 .forEach(edit -> recent.putLong(edit.added().through())
-                        .putLong(edit.basis().getFirst()));
+                        .putLong(edit.basis().getLast()));
         return new AddedRanks(Stream.concat(log.ranks().map(reader), Stream.of(recent.flip()))
                 .map(ByteBuffer::slice)
                 .filter(ByteBuffer::hasRemaining)
                 .toList());
     }
 
-    /** The log's position just after which an added row ranks. */
+    /** The last log's position just after which an added row ranks. */
     public long basisOf(long position) {
         for (ByteBuffer part : parts) {
             int low = 0;
@@ -58,11 +53,6 @@ public record AddedRanks(List<ByteBuffer> parts) {
             }
         }
         throw new IllegalArgumentException("No edit has added a row at " + Position.describe(position));
-    }
-
-    /** What stands in for any row's version. */
-    public long rankOf(long partition, long position) {
-        return partition == 0 ? position : basisOf(position);
     }
 
     /** Gives the fewest steps that say the same, in order. */

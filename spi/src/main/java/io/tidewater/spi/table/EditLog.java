@@ -32,7 +32,7 @@ public record EditLog(List<Run> runs, List<Edit> recent) {
      * The edits after the run before it, up to and including {@code last}.
      *
      * @param hasImports whether one of them has {@linkplain Edit#imported imported} files
-     * @param ranks those of their added rows, if the table {@linkplain AddedRanks#areNeededBy needs them}. They are kept as positions are
+     * @param ranks the {@link AddedRanks} of their rows, if the table has a primary key. They are kept as positions are
      */
     public record Run(
             int last,

@@ -94,8 +94,14 @@ public final class DeletePlan {
 
     /** Gives the partition, the position and any time of each row that meets the condition as it was written. */
     public ParsedSelect positions() {
+        return positionsWith(List.of());
+    }
+
+    /** The same, followed by these columns. */
+    public ParsedSelect positionsWith(List<Column> others) {
         return select(
-                Stream.concat(Stream.of(Column.PARTITION, Column.POSITION), timeColumn().stream())
+                Stream.of(Stream.of(Column.PARTITION, Column.POSITION), timeColumn().stream(), others.stream())
+                        .flatMap(columns -> columns)
                         .map(this::nameOf),
                 written);
     }

@@ -72,10 +72,20 @@ public final class ParsedSelect {
     }
 
     ParsedSelect(Query written, SqlDialect dialect, boolean remembered) {
-        this(written, dialect, remembered, (_, _) -> Optional.empty());
+        this(written, dialect, remembered, (_, _) -> Optional.empty(), 0);
     }
 
-    private ParsedSelect(Query written, SqlDialect dialect, boolean remembered, Views views) {
+    /** One part of a statement that has so many parameters. It takes all their values. */
+    public static ParsedSelect ofPart(Query written, SqlDialect dialect, int parameterCount) {
+        return new ParsedSelect(written, dialect, false, (_, _) -> Optional.empty(), parameterCount);
+    }
+
+    /** The highest parameter's number. */
+    public static int parameterCountOf(Query query) {
+        return parameters(query.allNodes()).max(Integer::compare).orElse(0);
+    }
+
+    private ParsedSelect(Query written, SqlDialect dialect, boolean remembered, Views views, int leastParameterCount) {
         this.written = written;
         this.dialect = dialect;
         this.views = views;
@@ -88,7 +98,7 @@ public final class ParsedSelect {
         if (references.size() > MAX_TABLE_REFERENCES) {
             throw SqlErrors.invalid("A statement can name tables at most %s times", MAX_TABLE_REFERENCES);
         }
-        parameterCount = parameters(query.allNodes()).max(Integer::compare).orElse(0);
+        parameterCount = Math.max(leastParameterCount, parameterCountOf(query));
         joins = query.blocks()
                 .anyMatch(block -> block.body() instanceof Select select && select.from() instanceof Relation.Join);
         makesDates = query.allNodes().anyMatch(TextParameters::makesDate);
@@ -119,7 +129,7 @@ public final class ParsedSelect {
     public ParsedSelect expand(Views plainViews) {
         return references.values().stream()
                         .anyMatch(path -> plainViews.find(path, false).isPresent())
-                ? new ParsedSelect(written, dialect, false, plainViews)
+                ? new ParsedSelect(written, dialect, false, plainViews, parameterCount)
                 : this;
     }
 

@@ -37,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  * Which of a table's stored rows are dead at a cut, as far as one read can tell. It is a function of the cut alone:
  *
  * <ul>
- *   <li>A row is dead if another of its primary key outranks it, even a deleted one. Without a version column, the rows that
- *       edits have added go by their {@link AddedRanks}.
+ *   <li>A row is dead if another of its primary key outranks it, even a deleted one. The rows that edits have
+ *       added go by their {@link AddedRanks}.
  *   <li>A {@link Deletion} that counts at the cut marks the rows that were winners at its boundary and meet its condition. A
  *       marked row is dead, and so is any other of its key and version. An edit marks the winners that it found.
  * </ul>
@@ -65,7 +65,7 @@ public final class DeadRows {
     /** The input that has the steps of the {@link AddedRanks}. */
     private static final String STEPS = "added_steps";
 
-    /** What stands in for a version where the ranks of added rows count. */
+    /** A row's position, or for an added row that of the last log after which it ranks. */
     private static final String RANK = "row_rank";
 
     /** No condition moves past a limit, so none can fail on a dead row. This one is more than any table has. */
@@ -160,10 +160,10 @@ public final class DeadRows {
     }
 
     static boolean needsRanks(TableDefinition table, Cut cut) {
-        return AddedRanks.areNeededBy(table) && cut.position(table.partitionCount()) != Position.NONE;
+        return table.primaryKey() != null && cut.position(table.partitionCount()) != Position.NONE;
     }
 
-    /** Null unless they come before {@link #rank}. It may block. */
+    /** Null if the cut has no added rows that need them. It may block. */
     @Nullable
     AddedRanks addedRanks() {
         return needsRanks(table, cut) ? edited.ranksThrough(cut.position(table.partitionCount())) : null;
@@ -218,7 +218,7 @@ public final class DeadRows {
         return key;
     }
 
-    /** Of one key's rows, the one that is highest in these wins. */
+    /** Of one key's rows, the one that is highest in these wins, but for {@link #addedRanks}. */
     List<Column> rank() {
         return Stream.concat(version.stream(), Stream.of(Column.PARTITION, Column.POSITION))
                 .toList();
@@ -311,8 +311,8 @@ public final class DeadRows {
                     "(SELECT * REPLACE (passed + CASE WHEN ends[passed + %1$s] < %2$s THEN %1$s ELSE 0 END AS passed) FROM %3$s)"
                             .formatted(stride, position, rows);
         }
-        return "(SELECT * EXCLUDE (ends, bases, passed), CASE WHEN %s = 0 THEN %s ELSE bases[passed + 1] END AS %s FROM %s)"
-                .formatted(nameOf(Column.PARTITION), position, RANK, rows);
+        return "(SELECT * EXCLUDE (ends, bases, passed), CASE WHEN %s < %s THEN %s ELSE bases[passed + 1] END AS %s FROM %s)"
+                .formatted(nameOf(Column.PARTITION), table.partitionCount(), position, RANK, rows);
     }
 
     /** Each becomes a list. In a join by partition DuckDB may hash the stored rows, whose few values make that a hundred times slower. */
@@ -375,11 +375,18 @@ public final class DeadRows {
         return "PARTITION BY %s ORDER BY %s"
                 .formatted(
                         Stream.concat(Stream.of(namesOf(key)), alike.stream()).collect(Collectors.joining(", ")),
-                        Stream.concat(
-                                        Stream.of(RANK).filter(_ -> needsRanks(table, cut)),
-                                        rank().stream().map(DeadRows::nameOf))
-                                .map(name -> name + " DESC")
-                                .collect(Collectors.joining(", ")));
+                        rankValues().stream().map(value -> value + " DESC").collect(Collectors.joining(", ")));
+    }
+
+    private List<String> rankValues() {
+        List<String> values =
+                new ArrayList<>(rank().stream().map(DeadRows::nameOf).toList());
+        if (needsRanks(table, cut)) {
+            values.addAll(
+                    version.size(),
+                    List.of("least(%s, %s)".formatted(nameOf(Column.PARTITION), table.partitionCount() - 1), RANK));
+        }
+        return values;
     }
 
     private static String with(String value, String name, String rows) {

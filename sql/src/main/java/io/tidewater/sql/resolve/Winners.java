@@ -100,10 +100,15 @@ public final class Winners {
         AddedRanks added = rowCount < 2 ? null : dead.addedRanks();
         long[] partitions = valuesOf(Column.PARTITION).words;
         long[] positions = valuesOf(Column.POSITION).words;
-        return added == null
-                ? orderBy(dead.rank())
-                : Comparator.<Integer>comparingLong(row -> added.rankOf(partitions[row], positions[row]))
-                        .thenComparing(orderBy(dead.rank()));
+        if (added == null) {
+            return orderBy(dead.rank());
+        }
+        int logs = dead.table().partitionCount();
+        long[] versions = dead.rank().size() > 2 ? valuesOf(dead.rank().getFirst()).words : new long[rowCount];
+        return Comparator.<Integer>comparingLong(row -> versions[row])
+                .thenComparingLong(row -> Math.min(partitions[row], logs - 1))
+                .thenComparingLong(row -> partitions[row] < logs ? positions[row] : added.basisOf(positions[row]))
+                .thenComparing(orderBy(dead.rank()));
     }
 
     private IntPredicate newRows() {

@@ -77,6 +77,8 @@ public final class Coordinator implements SqlService, AutoCloseable {
     private final Selects selects;
     private final Inserts inserts;
     private final Ddl ddl;
+    private final Rewrites rewrites;
+    private final TransactionEdits.Services holding;
     private final CreateTableAs.Services creating;
     private final Copies copies;
     private final ShowCreate showCreate;
@@ -111,6 +113,9 @@ public final class Coordinator implements SqlService, AutoCloseable {
         showCreate = new ShowCreate(names, parser, views);
         ddl = new Ddl(cluster, readers, names, parser, views, selects, log, engine, node.settings());
         copies = new Copies(bulk, () -> Objects.requireNonNull(readers.splits()).nodes(), ddl.edits(), selects);
+        rewrites = new Rewrites(parser, names, selects, inserts, ddl, readers, engine, node.memory());
+        holding = new TransactionEdits.Services(
+                this::asQuery, this::parse, names, inserts, rewrites, ddl.edits(), ddl.deletes(), readers, engine);
         creating = new CreateTableAs.Services(
                 node.runId(), cluster, readers.catalog(), ddl, selects, node.memory(), readers.cuts());
     }
@@ -215,8 +220,8 @@ public final class Coordinator implements SqlService, AutoCloseable {
     }
 
     @Override
-    public HeldDeletes holdDeletes() {
-        return ddl.holdDeletes(this::asQuery, this::parse);
+    public HeldEdits holdEdits() {
+        return new TransactionEdits(holding);
     }
 
     @Override
@@ -279,6 +284,8 @@ public final class Coordinator implements SqlService, AutoCloseable {
                 case ParsedCommand.Delete delete ->
                     new Description(
                             describe(request, delete.start(), access, deadline).parameters(), List.of());
+                case ParsedCommand.Rewrite rewrite ->
+                    new Description(rewrites.describeParameters(rewrite, request, access, deadline), List.of());
                 case ParsedCommand.ShowCreate _, ParsedCommand.ShowCreateAll _ ->
                     new Description(List.of(), STATEMENT_COLUMNS);
                 case ParsedCommand.CopyFrom _ -> new Description(List.of(), List.of());
@@ -307,8 +314,14 @@ public final class Coordinator implements SqlService, AutoCloseable {
         String sql = request.sql();
         Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
         try {
-            return sourceOf(sql, access, deadline)
-                    .flatMap(source -> selects.findTypes(source, request, untyped, access, deadline));
+            List<Optional<List<MetType>>> found = sourcesOf(sql, access, deadline).stream()
+                    .map(source -> selects.findTypes(source, request, untyped, access, deadline))
+                    .toList();
+            return found.isEmpty() || found.contains(Optional.empty())
+                    ? Optional.empty()
+                    : Optional.of(found.stream()
+                            .flatMap(types -> types.orElseThrow().stream())
+                            .toList());
         } catch (RuntimeException | StackOverflowError e) {
             TidewaterException failure = toError(e, sql);
             // A plan is larger than its statement, which may still run.
@@ -320,27 +333,32 @@ public final class Coordinator implements SqlService, AutoCloseable {
     }
 
     /** Empty if the statement has no SELECT, or does not parse. */
-    private Optional<Selects.Typed> sourceOf(String sql, Access access, Deadline deadline) {
+    private List<Selects.Typed> sourcesOf(String sql, Access access, Deadline deadline) {
         IntFunction<Selects.Typed> shown = start -> new Selects.Typed(selects.parse(sql, start, deadline), List.of());
         try {
-            return Optional.ofNullable(
-                    switch (parse(sql)) {
-                        case ParsedCommand.Select(int start) -> shown.apply(start);
-                        case ParsedCommand.DescribeSelect(int start) -> shown.apply(start);
-                        case ParsedCommand.Explain explain -> shown.apply(explain.start());
-                        case ParsedCommand.Delete delete -> shown.apply(delete.start());
-                        case ParsedCommand.CreateTableAs create -> shown.apply(create.start());
-                        case ParsedCommand.CopyTo copy ->
-                            new Selects.Typed(selects.parse(copy.select(), copy.start(), deadline), List.of());
-                        case ParsedCommand.CreateView view -> shown.apply(view.start());
-                        case ParsedCommand.Insert insert -> inserts.sourceOf(insert, sql, access, deadline);
-                        default -> null;
-                    });
+            ParsedCommand command = parse(sql);
+            if (command instanceof ParsedCommand.Rewrite rewrite) {
+                return rewrites.sourcesOf(rewrite, sql, access, deadline);
+            }
+            return Stream.ofNullable(
+                            switch (command) {
+                                case ParsedCommand.Select(int start) -> shown.apply(start);
+                                case ParsedCommand.DescribeSelect(int start) -> shown.apply(start);
+                                case ParsedCommand.Explain explain -> shown.apply(explain.start());
+                                case ParsedCommand.Delete delete -> shown.apply(delete.start());
+                                case ParsedCommand.CreateTableAs create -> shown.apply(create.start());
+                                case ParsedCommand.CopyTo copy ->
+                                    new Selects.Typed(selects.parse(copy.select(), copy.start(), deadline), List.of());
+                                case ParsedCommand.CreateView view -> shown.apply(view.start());
+                                case ParsedCommand.Insert insert -> inserts.sourceOf(insert, sql, access, deadline);
+                                default -> null;
+                            })
+                    .toList();
         } catch (TidewaterException e) {
             if (e.code() != ErrorCode.INVALID_SQL) {
                 throw e;
             }
-            return Optional.empty();
+            return List.of();
         }
     }
 
@@ -429,6 +447,11 @@ public final class Coordinator implements SqlService, AutoCloseable {
                 inserts.runAsEdit(insert, ddl.edits(), query)
                         .map(edit -> edited("INSERT", edit, query))
                         .orElseGet(() -> done("INSERT", inserts.run(insert, query), query));
+            case ParsedCommand.Rewrite rewrite ->
+                edited(
+                        rewrite instanceof ParsedCommand.Update ? "UPDATE" : "INSERT",
+                        rewrites.run(rewrite, query),
+                        query);
             case ParsedCommand.Delete delete -> {
                 Deletes.Done deleted = ddl.delete(delete, query);
                 query.addRows(deleted.rows());

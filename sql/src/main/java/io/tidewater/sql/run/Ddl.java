@@ -18,7 +18,6 @@ import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.AuditLog;
 import io.tidewater.spi.sql.SqlDialect;
-import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.Erasures;
@@ -46,7 +45,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -74,7 +72,6 @@ final class Ddl {
     private final Deletes deletes;
     private final Erases erases;
     private final Edits edits;
-    private final ResolveTools tools;
     private final long undropMillis;
 
     Ddl(
@@ -89,8 +86,7 @@ final class Ddl {
             Settings settings) {
         this.deletes = new Deletes(selects, log, readers, cluster);
         this.erases = new Erases(deletes, selects, readers);
-        this.tools = new ResolveTools(engine, readers.catalog());
-        this.edits = new Edits(cluster, readers.cuts(), names, deletes, tools);
+        this.edits = new Edits(cluster, readers.cuts(), names, deletes, new ResolveTools(engine, readers.catalog()));
         this.proposals = new Proposals(cluster, names);
         this.selects = selects;
         this.undropMillis = settings.get(UNDROP_TIME);
@@ -157,16 +153,16 @@ final class Ddl {
         return new PlainViewHomes(names.all(Access.ALL));
     }
 
-    SqlService.HeldDeletes holdDeletes(
-            TransactionDeletes.Statements statements, Function<String, ParsedCommand> parse) {
-        return new TransactionDeletes(statements, parse, edits, deletes, tools);
-    }
-
     /** Whether the command can take a producer and a sequence. */
     boolean isEdit(ParsedCommand command) {
         return edits.areOn()
                 && (command instanceof ParsedCommand.Insert
+                        || command instanceof ParsedCommand.Rewrite
                         || (command instanceof ParsedCommand.Delete delete && !delete.erases()));
+    }
+
+    Deletes deletes() {
+        return deletes;
     }
 
     Edits edits() {

@@ -165,10 +165,11 @@ final class Deletes {
         return found;
     }
 
-    /** Gives all the statement's rows, in batches of the {@linkplain FoundRows#columnsOf usual columns}. */
-    void forEachFound(Begun begun, RunningQuery query, Consumer<BatchStream> reader) {
+    /** Gives all the statement's rows, in batches of the {@linkplain FoundRows#columnsOf usual columns} and then these. */
+    void forEachFound(Begun begun, List<Column> others, RunningQuery query, Consumer<BatchStream> reader) {
         asPartOf(query, List.of(begun.at), part -> {
-            try (BatchStream rows = selects.plan(begun.plan.positions(), part).start()) {
+            try (BatchStream rows =
+                    selects.plan(begun.plan.positionsWith(others), part).start()) {
                 reader.accept(rows);
             }
             return begun;
@@ -217,14 +218,17 @@ final class Deletes {
     }
 
     Begun begin(ParsedCommand.Delete delete, TableDefinition table, RunningQuery query) {
-        QueryRequest request = query.request();
+        requireLatest(delete.tag(), query.request());
+        ParsedSelect doomed = selects.parse(query.sql(), delete.start(), query.deadline());
+        return begin(delete, table, doomed, List.of(), query);
+    }
+
+    static void requireLatest(String tag, QueryRequest request) {
         if (!request.at().isEmpty() || !request.since().isEmpty() || request.follow() != null) {
             throw new TidewaterException(
                     ErrorCode.INVALID_REQUEST,
-                    delete.tag() + " works on the latest rows, and takes no 'at', 'since' or 'follow'");
+                    tag + " works on the latest rows, and takes no 'at', 'since' or 'follow'");
         }
-        ParsedSelect doomed = selects.parse(query.sql(), delete.start(), query.deadline());
-        return begin(delete, table, doomed, List.of(), query);
     }
 
     /** For a DELETE that waits for its transaction's end. It reads at that transaction's cut, if the request has one. */
@@ -237,17 +241,15 @@ final class Deletes {
                 query);
     }
 
-    private Begun begin(
+    /** @param given the cut to read at, or none for a fresh one */
+    Begun begin(
             ParsedCommand.Delete delete,
             TableDefinition table,
             ParsedSelect doomed,
             List<Token> given,
             RunningQuery query) {
         Selects.Planned fresh = asPartOf(query, given, part -> selects.plan(doomed, part));
-        Token at = fresh.snapshot().token();
-        if (!at.hasAllLastRows()) {
-            throw QueryErrors.of(ErrorCode.UNAVAILABLE, "Some partitions cannot name their last row now");
-        }
+        Token at = withAllLastRows(fresh.snapshot().token());
         return new Begun(
                 delete,
                 table,
@@ -308,10 +310,22 @@ final class Deletes {
 
     /** The statement's cut without start records. A restore can lose one of those, but no durable row. */
     static Cut rowsOf(Begun begun) {
-        return Token.of(List.of(begun.cut))
-                .withoutStarts(begun.at.lastRows())
+        return rowsOf(begun.cut, begun.at);
+    }
+
+    /** @param read a token that has the cut */
+    static Cut rowsOf(Cut cut, Token read) {
+        return Token.of(List.of(cut))
+                .withoutStarts(withAllLastRows(read).lastRows())
                 .cuts()
                 .getFirst();
+    }
+
+    private static Token withAllLastRows(Token read) {
+        if (!read.hasAllLastRows()) {
+            throw QueryErrors.of(ErrorCode.UNAVAILABLE, "Some partitions cannot name their last row now");
+        }
+        return read;
     }
 
     Cut awaitDurable(Cut cut, RunningQuery query) {

@@ -14,7 +14,6 @@ import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.EditStore;
 import io.tidewater.spi.lake.TableEdits;
 import io.tidewater.spi.stage.EditCommits;
-import io.tidewater.spi.table.AddedRanks;
 import io.tidewater.spi.table.AddedRows;
 import io.tidewater.spi.table.DeletedPositions;
 import io.tidewater.spi.table.Deletion;
@@ -179,6 +178,10 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
         imported = storePositions(files);
     }
 
+    Deletion store(FoundRows rows) {
+        return rows.asEdited(storePositions(rows.requirePositions().toBytes()));
+    }
+
     DeletedPositions storePositions(byte[] positions) {
         DeletedPositions stored = store.storePositions(tableId, version, positions, deadline);
         Optional.ofNullable(stored.object()).ifPresent(object -> uploads.add(object.key()));
@@ -262,7 +265,7 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
 
     @Override
     public @Nullable DeletedPositions ranksOf(EditLog page) {
-        return AddedRanks.areNeededBy(table)
+        return table.primaryKey() != null
                 ? storePositions(tools.ranksOf(page, deadline).toBytes())
                 : null;
     }

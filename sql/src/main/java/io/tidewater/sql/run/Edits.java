@@ -43,16 +43,39 @@ final class Edits {
      * What one attempt at a statement has found.
      *
      * @param basis the cut that it read, without start records
-     * @param removed stores the rows that go
+     * @param rows the count that it reports
+     * @param removesRows whether any go
+     * @param removed stores those
      * @param files with the rows that come
      * @param ifNoRows its answer if there are none
      */
     record Found(
             Cut basis,
             long rows,
+            boolean removesRows,
             Supplier<List<Deletion>> removed,
             List<TableEdits.AddedFile> files,
-            Supplier<Deletes.Done> ifNoRows) {}
+            Supplier<Deletes.Done> ifNoRows) {
+        static Found adding(Cut basis, List<TableEdits.AddedFile> files, Token seen) {
+            return new Found(basis, rowsIn(files), false, List::of, files, () -> new Deletes.Done(0, seen));
+        }
+
+        Found removing(long count, Supplier<List<Deletion>> others) {
+            return new Found(basis, rows, count > 0, count > 0 ? others : List::of, files, ifNoRows);
+        }
+
+        Found reporting(long count) {
+            return new Found(basis, count, removesRows, removed, files, ifNoRows);
+        }
+
+        private String describe(TableDefinition table) {
+            return "%s %s rows of %s"
+                    .formatted(
+                            files.isEmpty() ? "delete" : removesRows ? "delete rows and insert" : "insert",
+                            rows,
+                            table.name());
+        }
+    }
 
     /** Reads a table for an edit. */
     interface Attempt {
@@ -92,19 +115,25 @@ final class Edits {
                 return Optional.empty();
             }
             Deletes.Examined examined = deletes.examine(begun, query);
-            FoundRows found = examined.found();
             Cut basis = Deletes.rowsOf(begun);
             return Optional.of(new Found(
                     basis,
                     examined.rows(),
-                    () -> List.of(
-                            found == null
-                                    ? examined.deletion().apply(basis)
-                                    : found.asEdited(turn.storePositions(
-                                            found.requirePositions().toBytes()))),
+                    examined.rows() > 0,
+                    () -> List.of(removalOf(examined, basis, turn)),
                     List.of(),
                     () -> deletes.doneWithoutRows(begun, query)));
         });
+    }
+
+    static Deletion removalOf(Deletes.Examined examined, Cut basis, EditTurn turn) {
+        FoundRows found = examined.found();
+        return found == null ? examined.deletion().apply(basis) : turn.store(found);
+    }
+
+    Cut freshCut(long tableId, RunningQuery query) {
+        return query.await(cuts.get().choose(tableId, List.of(), List.of(), false, query.deadline()))
+                .cut();
     }
 
     /** Adds rows, which replace those of their keys as a batch's do. */
@@ -117,22 +146,23 @@ final class Edits {
                 query.endReading();
                 return Optional.empty();
             }
-            Cut cut = query.await(cuts.get().choose(table.id(), List.of(), List.of(), false, query.deadline()))
-                    .cut();
+            Cut cut = freshCut(table.id(), query);
             Token seen = deletes.tokenOf(cut, query);
-            if (!cluster.state()
-                            .liveTable(table.id())
-                            .definition()
-                            .schema()
-                            .columns()
-                            .equals(written.table().schema().columns())
-                    || !seen.hasAllLastRows()) {
+            if (!hasColumnsOf(written.table())) {
                 throw overtaken();
             }
-            Cut basis =
-                    Token.of(List.of(cut)).withoutStarts(seen.lastRows()).cuts().getFirst();
-            return Optional.of(new Found(basis, rowsIn(files), List::of, files, () -> new Deletes.Done(0, seen)));
+            return Optional.of(Found.adding(Deletes.rowsOf(cut, seen), files, seen));
         });
+    }
+
+    /** Whether the table still has them. */
+    boolean hasColumnsOf(TableDefinition then) {
+        return cluster.state()
+                .liveTable(then.id())
+                .definition()
+                .schema()
+                .columns()
+                .equals(then.schema().columns());
     }
 
     /** Call it before the statement reads. An ERASE that comes later cannot reach the rows that it has copied, so that fails it. */
@@ -173,8 +203,7 @@ final class Edits {
                     new long[staging.partitionCount()],
                     staging.schema().version(),
                     Floors.NONE);
-            Found found = new Found(
-                    basis, rowsIn(files), List::of, files, () -> new Deletes.Done(0, Token.of(List.of(basis))));
+            Found found = Found.adding(basis, files, Token.of(List.of(basis)));
             if (files.isEmpty()) {
                 return 0;
             }
@@ -222,7 +251,7 @@ final class Edits {
         };
     }
 
-    private static long rowsIn(List<TableEdits.AddedFile> files) {
+    static long rowsIn(List<TableEdits.AddedFile> files) {
         return files.stream().mapToLong(added -> added.file().rowCount()).sum();
     }
 
@@ -356,7 +385,7 @@ final class Edits {
         }
         // Even if no row matches, since one that could still be lost may be what replaced one that does.
         deletes.awaitDurable(found.basis, query);
-        if (found.rows == 0) {
+        if (found.files.isEmpty() && !found.removesRows) {
             return origin == null || takesSequence(tableId, origin, query)
                     ? Optional.of(found.ifNoRows.get())
                     : Optional.empty();
@@ -371,12 +400,7 @@ final class Edits {
         List<Edit> made = new ArrayList<>();
         AuditLog.run(
                 query.access(),
-                "%s %s rows of %s as its edit %s"
-                        .formatted(
-                                found.files.isEmpty() ? "delete" : "insert",
-                                found.rows,
-                                table.name(),
-                                turn.log().count() + 1),
+                "%s as its edit %s".formatted(found.describe(table), turn.log().count() + 1),
                 () -> turn.commit(table, basis, found, origin).ifPresent(made::add));
         return made.stream()
                 .findFirst()
@@ -403,13 +427,7 @@ final class Edits {
             case EditCommits.Earlier.Nothing _ -> Optional.empty();
             case EditCommits.Earlier.Committed(Edit edit) -> Optional.of(doneBy(table.id(), edit, query));
             case EditCommits.Earlier.NoRows _ ->
-                Optional.of(new Deletes.Done(
-                        0,
-                        deletes.tokenOf(
-                                query.await(cuts.get()
-                                                .choose(table.id(), List.of(), List.of(), false, query.deadline()))
-                                        .cut(),
-                                query)));
+                Optional.of(new Deletes.Done(0, deletes.tokenOf(freshCut(table.id(), query), query)));
         };
     }
 

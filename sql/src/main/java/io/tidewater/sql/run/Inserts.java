@@ -15,7 +15,6 @@ import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.node.RequestMemory;
 import io.tidewater.spi.sql.Access;
@@ -73,6 +72,13 @@ final class Inserts {
         Supplier<@Nullable ColumnBatch> batches() {
             Queue<ColumnBatch> first = new ArrayDeque<>(batch.rowCount() == 0 ? List.of() : List.of(batch));
             return () -> !first.isEmpty() || rest == null ? first.poll() : rest.next();
+        }
+    }
+
+    /** A query that is planned to give values for some of a table's columns. */
+    record Source(Selects.Planned planned, List<Column> columns, boolean isValues) {
+        ConvertedRows start() {
+            return new ConvertedRows(planned.startWithin(sql -> isValues ? sql : converting(sql, columns)), columns);
         }
     }
 
@@ -178,9 +184,17 @@ final class Inserts {
 
     List<ResultColumn> describeParameters(
             ParsedCommand.Insert insert, QueryRequest request, Access access, Deadline deadline) {
+        return describeParameters(
+                parser.parse(request.sql(), insert.start(), deadline),
+                columns(insert, target(insert, access, deadline)),
+                request,
+                access,
+                deadline);
+    }
+
+    List<ResultColumn> describeParameters(
+            Query source, List<Column> columns, QueryRequest request, Access access, Deadline deadline) {
         String sql = request.sql();
-        List<Column> columns = columns(insert, target(insert, access, deadline));
-        Query source = parser.parse(sql, insert.start(), deadline);
         Query typed = mapValues(
                         source,
                         columns,
@@ -197,12 +211,17 @@ final class Inserts {
                 parser.parse(sql, insert.start(), deadline),
                 SqlDialect.of(sql),
                 columns(insert, target(insert, access, deadline)),
-                List.of());
+                List.of(),
+                0);
     }
 
     /** A bare VALUES converts its values itself, and so has no types. */
-    private static Selects.Typed sourceOf(
-            Query source, SqlDialect dialect, List<Column> columns, List<@Nullable Object> parameters) {
+    static Selects.Typed sourceOf(
+            Query source,
+            SqlDialect dialect,
+            List<Column> columns,
+            List<@Nullable Object> parameters,
+            int parameterCount) {
         // PostgreSQL's dialect has its own rules for floats.
         Optional<Query> values = mapValues(
                 source,
@@ -213,7 +232,7 @@ final class Inserts {
                         columns,
                         dialect == SqlDialect.POSTGRES ? InsertCasts::plain : InsertCasts::byDigits));
         return new Selects.Typed(
-                new ParsedSelect(values.orElse(source), dialect),
+                ParsedSelect.ofPart(values.orElse(source), dialect, parameterCount),
                 values.isPresent()
                         ? List.of()
                         : columns.stream()
@@ -229,20 +248,28 @@ final class Inserts {
             RequestMemory memory) {
         memory.shrinkTo(0);
         Query written = parser.parse(query.sql(), insert.start(), query.deadline());
+        Source source = plan(written, 0, table, columns, query);
+        Selects.Planned planned = source.planned;
+        if (!source.isValues) {
+            requireSameLayout(insert, written, table, planned.snapshot().token(), query.deadline());
+        }
+        ConvertedRows rows = source.start();
+        ColumnBatch first = rows.firstBatch(memory);
+        return new Rows(
+                table, first, planned.snapshot().token(), planned.snapshot().behind(), rows.hasMore() ? rows : null);
+    }
+
+    /** @param parameterCount the statement's, if the query is only a part of it */
+    Source plan(Query written, int parameterCount, TableDefinition table, List<Column> columns, RunningQuery query) {
         Selects.Typed source = sourceOf(
-                written, SqlDialect.of(query.sql()), columns, query.request().params());
+                written, SqlDialect.of(query.sql()), columns, query.request().params(), parameterCount);
         boolean isValues = source.types().isEmpty();
         Selects.Planned planned =
                 selects.planSource(source.statement(), new Selects.Target(table, source.types()), query);
         if (!isValues) {
             requireWidth(planned.plan().columns().size(), columns);
-            requireSameLayout(insert, written, table, planned.snapshot().token(), query.deadline());
         }
-        BatchStream pairs = planned.startWithin(sql -> isValues ? sql : converting(sql, columns));
-        ConvertedRows rows = new ConvertedRows(pairs, columns);
-        ColumnBatch first = rows.firstBatch(memory);
-        return new Rows(
-                table, first, planned.snapshot().token(), planned.snapshot().behind(), rows.hasMore() ? rows : null);
+        return new Source(planned, columns, isValues);
     }
 
     /** A star over the target has the columns of the cut that was read, and without a list of names they fill today's in order. */
@@ -294,7 +321,7 @@ final class Inserts {
                 .table();
     }
 
-    private static List<Column> columns(ParsedCommand.Insert insert, TableDefinition table) {
+    static List<Column> columns(ParsedCommand.Insert insert, TableDefinition table) {
         List<Column> columns = insert.columns().stream()
                 .map(name -> TableDefinitions.column(table.schema(), name))
                 .toList();

@@ -127,16 +127,16 @@ public final class CommandParser {
                 }
                 yield ended(new ParsedCommand.CancelQuery(tokens.take().text()));
             }
-            case "UPDATE", "MERGE", "TRUNCATE" ->
+            case "UPDATE" -> new RewriteSyntax(sql, tokens).update(first, tableName(path()));
+            case "MERGE", "TRUNCATE" ->
                 throw tokens.errorAt(
                         first,
                         keyword
-                                + " is not supported: rows are only ever appended or deleted. In a table with a primary key,"
-                                + " insert a row with a higher version to replace one");
+                                + " is not supported; use UPDATE, DELETE or REPLACE WHERE. In a table with a primary key, an INSERT replaces rows too");
             default ->
                 throw tokens.errorAt(
                         first,
-                        "A statement starts with SELECT, INSERT, DELETE, ERASE, COPY, CREATE, ALTER, DROP, UNDROP, PURGE, EXPLAIN, SHOW, DESCRIBE or CANCEL");
+                        "A statement starts with SELECT, INSERT, UPDATE, DELETE, ERASE, COPY, CREATE, ALTER, DROP, UNDROP, PURGE, EXPLAIN, SHOW, DESCRIBE or CANCEL");
         };
     }
 
@@ -148,13 +148,17 @@ public final class CommandParser {
     }
 
     private ParsedCommand insert() {
+        Token into = tokens.peek();
         tokens.expect("INTO");
         String table = tableName(path());
+        int afterTable = tokens.peek().start();
         boolean listsColumns = tokens.isAt("(")
                 && !tokens.isAt("( (")
                 && QUERY_WORDS.stream().noneMatch(word -> tokens.isAt("( " + word));
         List<String> columns = listsColumns ? list(() -> tokens.name("a column's name")) : List.of();
-        return new ParsedCommand.Insert(table, columns, queryStart());
+        String oldRows = tokens.isAt("REPLACE") ? new RewriteSyntax(sql, tokens).replacedRows(into, afterTable) : null;
+        ParsedCommand.Insert insert = new ParsedCommand.Insert(table, columns, queryStart());
+        return oldRows == null ? insert : new ParsedCommand.Replace(insert, oldRows);
     }
 
     private ParsedCommand create() {

@@ -45,6 +45,33 @@ public sealed interface ParsedCommand {
     /** Its query is the text of {@code select} from {@code start} on. */
     record CopyTo(String select, int start, StoreAddress address) implements ParsedCommand {}
 
+    /** An edit that adds rows in place of others. */
+    sealed interface Rewrite extends Editing {
+        /** What it is called in messages. */
+        String words();
+    }
+
+    /** @param select its values, FROM and WHERE as a SELECT that lacks the table, each at its place in the statement */
+    record Update(String table, String alias, List<String> columns, String select) implements Rewrite {
+        @Override
+        public String words() {
+            return "UPDATE";
+        }
+    }
+
+    /** @param oldRows FROM with the table and WHERE with the condition, each at its place in the statement */
+    record Replace(Insert insert, String oldRows) implements Rewrite {
+        @Override
+        public String table() {
+            return insert.table();
+        }
+
+        @Override
+        public String words() {
+            return "REPLACE WHERE";
+        }
+    }
+
     record ShowTables() implements ParsedCommand {}
 
     record ShowCreate(ObjectKind kind, String name) implements ParsedCommand {}

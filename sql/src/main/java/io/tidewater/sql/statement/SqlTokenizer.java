@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A cursor over a statement's tokens. It reads no further than it is asked to. */
 public final class SqlTokenizer {
@@ -52,6 +53,15 @@ public final class SqlTokenizer {
             }
         }
         return -1;
+    }
+
+    /** How many parameters the text has that are written as {@code ?}. */
+    public static int countQuestionMarks(String sql) {
+        int count = 0;
+        for (SqlTokenizer tokens = new SqlTokenizer(sql); tokens.next.kind != Kind.END; tokens.take()) {
+            count += tokens.isAt("?") ? 1 : 0;
+        }
+        return count;
     }
 
     /** Each {@code *} and {@code t.*} that is a whole item of a SELECT. */
@@ -198,6 +208,10 @@ public final class SqlTokenizer {
         if (first == '\'' || first == '"') {
             return quoted(start, first);
         }
+        Token special = first == '$' ? dollarQuoted(start) : "eE".indexOf(first) >= 0 ? escaped(start) : null;
+        if (special != null) {
+            return special;
+        }
         if (first >= '0' && first <= '9' && number.region(start, sql.length()).lookingAt()) {
             return new Token(Kind.NUMBER, number.group(), start, number.end());
         }
@@ -220,6 +234,35 @@ public final class SqlTokenizer {
         }
         String text = sql.substring(start + 1, close).replace("" + quote + quote, String.valueOf(quote));
         return new Token(quote == '"' ? Kind.QUOTED_NAME : Kind.STRING, text, start, close + 1);
+    }
+
+    /** Null unless a whole string such as {@code $tag$text$tag$} starts here. */
+    private @Nullable Token dollarQuoted(int start) {
+        int end = start + 1;
+        while (end < sql.length() && isWordPart(sql.charAt(end))) {
+            end++;
+        }
+        if (!sql.startsWith("$", end)
+                || Character.isDigit(sql.charAt(start + 1))
+                || (start > 0 && isWordPart(sql.charAt(start - 1)))) {
+            return null;
+        }
+        String tag = sql.substring(start, end + 1);
+        int close = sql.indexOf(tag, end + 1);
+        return close < 0 ? null : new Token(Kind.STRING, sql.substring(end + 1, close), start, close + tag.length());
+    }
+
+    /** Null unless a whole string such as {@code E'it\'s'} starts here. Its text keeps the backslashes. */
+    private @Nullable Token escaped(int start) {
+        int index = start + 2;
+        while (sql.startsWith("'", start + 1) && index < sql.length()) {
+            if (sql.charAt(index) == '\\' || sql.startsWith("''", index)) {
+                index += 2;
+            } else if (sql.charAt(index++) == '\'') {
+                return new Token(Kind.STRING, sql.substring(start + 2, index - 1), start, index);
+            }
+        }
+        return null;
     }
 
     private int skipBlanks(int from) {

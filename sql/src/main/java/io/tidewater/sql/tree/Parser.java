@@ -45,12 +45,20 @@ public final class Parser {
 
     /** Parses a SELECT that is stored or generated. Rules that have come since it was accepted do not refuse it. */
     public Query parse(String sql, Deadline deadline) {
-        return inTurn(sql.length(), deadline, () -> read(sql, 0, false, deadline));
+        return inTurn(sql.length(), deadline, () -> read(sql, SqlDialect.unmarked(sql), 0, false, deadline));
     }
 
     /** Parses the SELECT that starts at this index of a longer statement. */
     public Query parse(String sql, int start, Deadline deadline) {
-        return inTurn(sql.length() - start, deadline, () -> read(sql, start, true, deadline));
+        return inTurn(
+                sql.length() - start,
+                deadline,
+                () -> read(sql, SqlDialect.unmarked(sql).substring(start), start, true, deadline));
+    }
+
+    /** Parses a SELECT that was made of a statement by respelling it, with all that was kept in its place. */
+    public Query parseRespelled(String sql, String select, Deadline deadline) {
+        return inTurn(select.length(), deadline, () -> read(sql, select, 0, true, deadline));
     }
 
     /** The plan that DuckDB's binder makes of SQL that names no table, before any optimizing. Empty if it does not bind. */
@@ -80,8 +88,7 @@ public final class Parser {
         }
     }
 
-    private Query read(String sql, int start, boolean isNew, Deadline deadline) {
-        String select = SqlDialect.unmarked(sql).substring(start);
+    private Query read(String sql, String select, int start, boolean isNew, Deadline deadline) {
         String parsed = SqlDialect.of(sql) == SqlDialect.POSTGRES ? PostgresSyntax.forParser(select) : select;
         JsonNode answer = serialize("json_serialize_sql(CAST($1 AS TEXT), skip_null := true)", parsed, TREES, deadline);
         if (answer.path("error").asBoolean()) {

@@ -110,8 +110,8 @@ class SqlRefusalsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '#', commentCharacter = '@', quoteCharacter = '`', textBlock = """
-            UPDATE readings SET wh = 0                                             # only ever appended
-            TRUNCATE readings                                                      # only ever appended
+            UPDATE readings SET wh = 0                                             # REPLACE WHERE
+            TRUNCATE readings                                                      # is not supported
             SELECT 1; SELECT 2                                                     # exactly one statement
             SELECT $1                                                              # 0 values were given
             SELECT lenght(note) FROM readings                                      # Did you mean "length"?

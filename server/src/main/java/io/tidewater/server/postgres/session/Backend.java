@@ -204,9 +204,11 @@ final class Backend {
         FOLLOWED
     }
 
-    /** Whether a transaction can hold this statement as a DELETE. */
+    /** Whether a transaction can hold this statement as a part of an edit. */
     boolean canHold(Statement.Change change) {
-        return change.keyword().equals("delete") && services.cluster().featureLevel() >= Edit.LEVEL;
+        return change.deletes()
+                && !change.keyword().equals("erase")
+                && services.cluster().featureLevel() >= Edit.LEVEL;
     }
 
     String change(
@@ -227,7 +229,7 @@ final class Backend {
         }
         TransactionBlock block = session.block();
         if (canHold(change) && (timing == Timing.FOLLOWED || block != null || session.holdsRows())) {
-            return deleteInTransaction(change, flat, parameters, deadline, cancel);
+            return editInTransaction(change, flat, parameters, deadline, cancel);
         }
         boolean deletes = change.deletes();
         boolean copies = change.keyword().equals("copy");
@@ -259,7 +261,7 @@ final class Backend {
                 if (!inserts && !deletes) {
                     session.noteDefinition("CREATE TABLE");
                 }
-                return (deletes ? result.command() : inserts ? "INSERT 0" : "SELECT") + " " + result.readChangedRows();
+                return (deletes ? tagOf(change) : inserts ? "INSERT 0" : "SELECT") + " " + result.readChangedRows();
             }
             WriteAck ack = result.head().write();
             if (ack != null) {
@@ -442,7 +444,7 @@ final class Backend {
         return "INSERT 0 " + insertion.rows().rowCount();
     }
 
-    private String deleteInTransaction(
+    private String editInTransaction(
             Statement.Change change,
             UnrolledStatement statement,
             List<@Nullable Object> parameters,
@@ -454,11 +456,12 @@ final class Backend {
                 || !variables.since().isEmpty()) {
             throw new TidewaterException(
                     ErrorCode.INVALID_REQUEST,
-                    "DELETE works on the latest rows, and takes no 'at', 'since' or 'follow'");
+                    change.keyword().toUpperCase(Locale.ROOT)
+                            + " works on the latest rows, and takes no 'at', 'since' or 'follow'");
         }
-        return "DELETE "
-                + session.holdDelete(
-                        services.sql()::holdDeletes,
+        return tagOf(change) + " "
+                + session.holdEdit(
+                        services.sql()::holdEdits,
                         held -> atCut(change.sql(), statement.sql(), deadline, (at, access) -> {
                             UnrolledStatement typed = new Typing(at, deadline, cancel).convert(statement, parameters);
                             QueryRequest request = request(typed.sql(), typed.values(), at, deadline);
@@ -466,15 +469,19 @@ final class Backend {
                         }));
     }
 
-    void commit(SqlService.HeldDeletes deletes, CompletableFuture<Void> cancel) {
+    private static String tagOf(Statement.Change edit) {
+        return edit.keyword().equals("replace") ? "INSERT 0" : edit.keyword().toUpperCase(Locale.ROOT);
+    }
+
+    void commit(SqlService.HeldEdits edits, CompletableFuture<Void> cancel) {
         Access access = session.access();
         Deadline deadline = deadline();
         try {
             noteWrite(
                     services.workers()
-                            .await(() -> deletes.commit(access, deadline, cancel))
+                            .await(() -> edits.commit(access, deadline, cancel))
                             .orElseThrow(() -> SqlState.SERIALIZATION_FAILURE.error(
-                                    "Another statement has changed rows that this transaction deletes; start again")),
+                                    "Another statement has changed rows that this transaction changes; start again")),
                     Level.DURABLE);
         } catch (TidewaterException e) {
             throw noteFailure(e);

@@ -27,7 +27,8 @@ import java.util.regex.Pattern;
 final class Dialect implements CatalogRewriter.Context {
     private static final Pattern MAY_CHANGE = Pattern.compile("(?i)::|[$?#]|\\bat\\b|\\\\|float|tablesample|\\[]|'\\{"
             + "|:\\d\\d?(?:\\.\\d++)?(?:[-+][\\d:]++)?\\s*+[a-y]|\\.\\d{7}|[-/:.]\\d++\\s++[a-z]");
-    private static final Pattern NEEDS_DIALECT = Pattern.compile("(?i)insert|delete|erase|copy|view|char|\\bas\\b");
+    private static final Pattern NEEDS_DIALECT =
+            Pattern.compile("(?i)insert|update|delete|erase|copy|view|char|\\bas\\b");
     private static final Pattern DEFINITION = Pattern.compile("(?i)create|alter");
     private static final Pattern NUMERIC_OR_ARRAY = Pattern.compile("(?i)numeric|decimal|\\[]");
     private static final Pattern DATE_OF_PARAMETER = Pattern.compile("(?i)date\\s*+\\(\\s*+\\$");

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What a transaction has written. It takes effect as one batch or one edit when that commits, which is why it must all be of one table. */
-sealed interface HeldWrite extends AutoCloseable permits HeldRows, HeldWrite.Deletes {
+sealed interface HeldWrite extends AutoCloseable permits HeldRows, HeldWrite.Edits {
     /** Ends each refusal of what cannot be one write. */
     String ADVICE = "commit first, or under autocommit send this statement apart from the batch or pipeline";
 
@@ -49,13 +49,14 @@ sealed interface HeldWrite extends AutoCloseable permits HeldRows, HeldWrite.Del
     /** Fails unless it is of this kind. */
     default <T extends HeldWrite> T as(Class<T> kind) {
         if (!kind.isInstance(this)) {
-            throw SqlState.NOT_SUPPORTED.error("A transaction can insert rows or delete them, but not both; " + ADVICE);
+            throw SqlState.NOT_SUPPORTED.error(
+                    "A transaction can insert rows, or else update and delete them, but not both; " + ADVICE);
         }
         return kind.cast(this);
     }
 
-    /** DELETEs, of which at least one has found a row. */
-    record Deletes(SqlService.HeldDeletes statements) implements HeldWrite {
+    /** DELETEs and UPDATEs or a REPLACE WHERE, of which at least one has found a row. */
+    record Edits(SqlService.HeldEdits statements) implements HeldWrite {
         @Override
         public TableDefinition table() {
             return Objects.requireNonNull(statements.table());

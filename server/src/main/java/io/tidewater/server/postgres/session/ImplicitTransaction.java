@@ -60,8 +60,8 @@ final class ImplicitTransaction {
     }
 
     /** It must hold nothing else. */
-    void hold(HeldWrite.Deletes deletes) {
-        held = deletes;
+    void hold(HeldWrite.Edits edits) {
+        held = edits;
     }
 
     /** Refuses a statement that has read at this cut, if it has missed the held rows. */

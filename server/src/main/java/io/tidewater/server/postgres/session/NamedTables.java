@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Finds the tables that a statement may read, by the words of its text. */
 record NamedTables(Services services, PostgresSession session) {
@@ -26,7 +27,7 @@ record NamedTables(Services services, PostgresSession session) {
         return in(sql).stream().map(TableDefinition::id).collect(Collectors.toSet());
     }
 
-    /** In lower case, at least the names that the statement reads: all that stand after its first FROM, and those behind plain views. */
+    /** In lower case, at least the names that the statement reads: all that stand after its first FROM, all of an UPDATE or REPLACE WHERE, and those behind plain views. */
     private Set<String> namesIn(String sql) {
         return withSources(namesWrittenIn(sql));
     }
@@ -50,9 +51,17 @@ record NamedTables(Services services, PostgresSession session) {
     }
 
     private static Set<String> namesWrittenIn(String sql) {
-        return Lexer.all(sql).stream()
-                .dropWhile(lexeme ->
-                        !lexeme.is("from") && !lexeme.is("table") && !lexeme.is("pivot") && !lexeme.is("unpivot"))
+        List<Lexeme> lexemes = Lexer.all(sql);
+        boolean readsTarget = IntStream.range(1, lexemes.size())
+                .anyMatch(index -> lexemes.getFirst().is("update")
+                        || (lexemes.get(index - 1).is("replace")
+                                && lexemes.get(index).is("where")));
+        return lexemes.stream()
+                .dropWhile(lexeme -> !readsTarget
+                        && !lexeme.is("from")
+                        && !lexeme.is("table")
+                        && !lexeme.is("pivot")
+                        && !lexeme.is("unpivot"))
                 .filter(lexeme -> lexeme.isName() || lexeme.kind() == Lexeme.Kind.STRING)
                 .map(lexeme -> lexeme.value().toLowerCase(Locale.ROOT))
                 .collect(Collectors.toSet());

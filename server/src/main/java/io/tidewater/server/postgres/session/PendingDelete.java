@@ -9,8 +9,8 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A driver's DELETE or ERASE, between its Execute and the Sync. A driver counts it as failed if anything else
- * before that Sync fails. So it runs at the Sync. If another statement comes first, a DELETE is held to commit with those that follow,
+ * A driver's DELETE, UPDATE, REPLACE WHERE or ERASE, between its Execute and the Sync. A driver counts it as failed if anything else
+ * before that Sync fails. So it runs at the Sync. If another statement comes first, an edit is held to commit with those that follow,
  * and what cannot be held is refused.
  */
 public final class PendingDelete {

@@ -179,12 +179,12 @@ public final class PostgresSession implements AutoCloseable {
                 leave(block, false);
             }
         }
-        boolean heldDeletes =
-                implicit.held().filter(HeldWrite.Deletes.class::isInstance).isPresent();
+        boolean heldEdits =
+                implicit.held().filter(HeldWrite.Edits.class::isInstance).isPresent();
         if (rollBackImplicit()) {
             error = error.withDetail(
-                    heldDeletes
-                            ? "The DELETEs since the last Sync are rolled back."
+                    heldEdits
+                            ? "The DELETEs and UPDATEs since the last Sync are rolled back."
                             : "The rows that were inserted since the last Sync are rolled back.");
         }
         return changedInRequest ? error.notToBeRepeated().withDetail(earlierChanges()) : error;
@@ -322,26 +322,26 @@ public final class PostgresSession implements AutoCloseable {
     }
 
     /**
-     * Adds a DELETE to the block, or else to the statements before the next Sync.
+     * Adds an edit to the block, or else to the statements before the next Sync.
      *
      * @param find gives the count of its rows
      */
-    long holdDelete(Supplier<SqlService.HeldDeletes> first, ToLongFunction<SqlService.HeldDeletes> find) {
-        HeldWrite.Deletes earlier = (block == null ? implicit.held() : block.held())
-                .map(held -> held.as(HeldWrite.Deletes.class))
+    long holdEdit(Supplier<SqlService.HeldEdits> first, ToLongFunction<SqlService.HeldEdits> find) {
+        HeldWrite.Edits earlier = (block == null ? implicit.held() : block.held())
+                .map(held -> held.as(HeldWrite.Edits.class))
                 .orElse(null);
-        HeldWrite.Deletes deletes = earlier == null ? new HeldWrite.Deletes(first.get()) : earlier;
+        HeldWrite.Edits edits = earlier == null ? new HeldWrite.Edits(first.get()) : earlier;
         try {
             return block == null
-                    ? find.applyAsLong(deletes.statements())
-                    : block.whileDeleting(variables, () -> find.applyAsLong(deletes.statements()));
+                    ? find.applyAsLong(edits.statements())
+                    : block.whileEditing(variables, () -> find.applyAsLong(edits.statements()));
         } finally {
-            if (deletes.count() == 0) {
-                deletes.close();
+            if (edits.count() == 0) {
+                edits.close();
             } else if (block == null) {
-                implicit.hold(deletes);
+                implicit.hold(edits);
             } else {
-                block.hold(deletes);
+                block.hold(edits);
             }
         }
     }

@@ -68,8 +68,8 @@ final class TransactionBlock {
     private boolean hasQueried;
     private @Nullable HeldWrite held;
 
-    /** Whether a DELETE is looking for its rows. It knows which ones the block has deleted already. */
-    private boolean isDeleting;
+    /** Whether an edit is looking for its rows. It knows which ones the block has changed already. */
+    private boolean isEditing;
 
     /** What the same request has set and inserted before BEGIN becomes the block's. */
     TransactionBlock(ImplicitTransaction.Settings settings, @Nullable HeldWrite held) {
@@ -190,20 +190,20 @@ final class TransactionBlock {
         held.as(HeldRows.class).add(table, batch);
     }
 
-    /** Runs the read of a DELETE. */
-    long whileDeleting(SessionVariables modes, LongSupplier read) {
+    /** Runs the read of an edit. */
+    long whileEditing(SessionVariables modes, LongSupplier read) {
         requireSerial(modes, true);
-        isDeleting = true;
+        isEditing = true;
         try {
             return read.getAsLong();
         } finally {
-            isDeleting = false;
+            isEditing = false;
         }
     }
 
     /** It must hold nothing else. */
-    void hold(HeldWrite.Deletes deletes) {
-        held = deletes;
+    void hold(HeldWrite.Edits edits) {
+        held = edits;
     }
 
     /** The rows may be laid out as the block has read the table. Columns that were only added move no other. */
@@ -236,7 +236,7 @@ final class TransactionBlock {
     /** Is told of every read, and refuses one that would miss the block's own rows. */
     void requireReadable(List<TableDefinition> tables, SessionVariables modes) {
         hasQueried = true;
-        if (held != null && !isDeleting) {
+        if (held != null && !isEditing) {
             requireApart(held, tables, modes);
         }
         hasRead |= !tables.isEmpty();

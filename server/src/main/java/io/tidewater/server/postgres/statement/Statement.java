@@ -2,6 +2,7 @@ package io.tidewater.server.postgres.statement;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** One statement of a client's text. */
 public sealed interface Statement {
@@ -21,10 +22,15 @@ public sealed interface Statement {
     /** SQL that returns rows and changes nothing. */
     record Read(Sql sql) implements Statement {}
 
-    /** INSERT, DDL or CANCEL QUERY. */
+    /**
+     * A write, DDL or CANCEL QUERY.
+     *
+     * @param keyword its first word, or "replace" for an INSERT with REPLACE WHERE
+     */
     record Change(Sql sql, String keyword) implements Statement {
+        /** Whether it takes away or replaces rows that it finds. */
         public boolean deletes() {
-            return keyword.equals("delete") || keyword.equals("erase");
+            return Set.of("delete", "erase", "update", "replace").contains(keyword);
         }
     }
 

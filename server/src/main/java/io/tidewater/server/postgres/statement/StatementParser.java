@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Splits a client's text at its semicolons, and reads the statements that the connection itself carries out. */
 public final class StatementParser {
@@ -18,7 +19,7 @@ public final class StatementParser {
     public static final int MAX_CHARS = 1 << 20;
 
     private static final Set<String> CHANGES =
-            Set.of("insert", "delete", "erase", "create", "alter", "drop", "undrop", "purge", "cancel");
+            Set.of("insert", "update", "delete", "erase", "create", "alter", "drop", "undrop", "purge", "cancel");
     private static final Set<String> SCHEMAS = Set.of("public", "main", "default");
     private static final Map<String, String> SPELLED_OUT = Map.of(
             "time zone", "timezone",
@@ -66,6 +67,10 @@ public final class StatementParser {
 
     private Statement statement() {
         String keyword = words.peek().kind() == Kind.WORD ? words.peek().value() : "";
+        if (keyword.equals("insert")) {
+            Statement.Sql sql = words.rest();
+            return new Statement.Change(sql, replaces(sql.text()) ? "replace" : keyword);
+        }
         if (CHANGES.contains(keyword)) {
             return new Statement.Change(keyword.equals("create") ? words.restWithDialect() : words.rest(), keyword);
         }
@@ -331,6 +336,20 @@ public final class StatementParser {
             }
         }
         return options;
+    }
+
+    /** Whether REPLACE WHERE comes before an INSERT's rows. */
+    private static boolean replaces(String insert) {
+        Lexer lexer = new Lexer(insert);
+        Lexeme last = lexer.next();
+        int depth = 0;
+        for (Lexeme next = lexer.next(); next.kind() != Kind.END; last = next, next = lexer.next()) {
+            depth += next.is("(") ? 1 : next.is(")") ? -1 : 0;
+            if (depth == 0 && Stream.of("where", "values", "select", "from").anyMatch(next::is)) {
+                return last.is("replace") && next.is("where");
+            }
+        }
+        return false;
     }
 
     /** Keeps a write from hiding inside a statement that counts as a read. */
