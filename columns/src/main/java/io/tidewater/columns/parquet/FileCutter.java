@@ -19,6 +19,7 @@ final class FileCutter {
     private final Column column;
     private final List<byte[]> cuts;
     private final long fileRows;
+    private final boolean isLast;
     private int nextCut;
     private int file;
     private long rowsInFile;
@@ -26,12 +27,18 @@ final class FileCutter {
     FileCutter(Column column, Sorting how, long rowCount, long sizeBytes, long targetBytes) {
         this.column = column;
         this.cuts = how.cuts();
+        this.isLast = how.cuts().isEmpty() && how.leastFiles() == 1;
         this.fileRows = Math.ceilDiv(rowCount, Math.max(how.leastFiles(), Math.ceilDiv(sizeBytes, targetBytes)));
     }
 
     /** The one whose values {@link #cut} takes. */
     Column column() {
         return column;
+    }
+
+    /** Whether the files are meant to stay, and are not just input for further merges. */
+    boolean isLast() {
+        return isLast;
     }
 
     List<Part> cut(ColumnValues values, int[] order, int rows) {
@@ -79,7 +86,7 @@ final class FileCutter {
                         : word >= Sorting.numberOf(cut));
     }
 
-    private static boolean differ(ColumnValues values, int row, int other) {
+    static boolean differ(ColumnValues values, int row, int other) {
         return values.nulls[row] != values.nulls[other]
                 || (ColumnValues.isBinary(values.type)
                         ? values.compareSpans(values.words[row], values.words[other]) != 0

@@ -11,6 +11,9 @@ import java.util.stream.IntStream;
 
 /** What a file's footer and page indexes tell of its rows. Nothing here fetches a page. */
 public final class FileStatistics {
+    /** A row that Java picks costs about this many that DuckDB decodes and drops. */
+    public static final int PICKING_COST = 6;
+
     /** The bounds of one page of a column of whole numbers. */
     public record PageBounds(long lower, long upper, int rows) {}
 

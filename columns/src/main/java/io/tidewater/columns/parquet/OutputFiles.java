@@ -59,6 +59,10 @@ final class OutputFiles implements AutoCloseable {
     }
 
     void add(RowGroupLayout.Group group, List<Chunk> chunks) throws IOException {
+        add(group, chunks, true);
+    }
+
+    void add(RowGroupLayout.Group group, List<Chunk> chunks, boolean mayEndFile) throws IOException {
         OutputFile file = fileFor(group);
         long bytes = chunks.stream().mapToLong(Chunk::length).sum();
         if (pacer != null) {
@@ -66,7 +70,7 @@ final class OutputFiles implements AutoCloseable {
         }
         boolean passesStep = (file.sizeBytes() + bytes) / SYNC_STEP_BYTES > file.sizeBytes() / SYNC_STEP_BYTES;
         file.addRowGroup(group.rowCount(), chunks, pacer != null && passesStep);
-        if (targetBytes != ONE_FILE && (file.sizeBytes() >= targetBytes || !file.hasRoom())) {
+        if (mayEndFile && targetBytes != ONE_FILE && (file.sizeBytes() >= targetBytes || !file.hasRoom())) {
             finish(group.day());
         }
     }

@@ -1,6 +1,7 @@
 package io.tidewater.columns.parquet;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -13,11 +14,18 @@ import org.jspecify.annotations.Nullable;
  * @param rowBytes a row's average, without its long values
  * @param longBytes gives those of the row at a place in the sorted order. Null if no row has any
  */
-record RowGroupLayout(long rowBytes, @Nullable IntUnaryOperator longBytes) {
+record RowGroupLayout(
+        long rowBytes,
+        @Nullable IntUnaryOperator longBytes,
+        @Nullable TimeTiles tiles) {
     private static final int GROUP_ROWS = 1 << 18;
     private static final long GROUP_BYTES = 32 << 20;
     private static final long PAGE_BYTES = 1 << 20;
     private static final int MIN_PAGE_ROWS = 64;
+
+    RowGroupLayout(long rowBytes, @Nullable IntUnaryOperator longBytes) {
+        this(rowBytes, longBytes, null);
+    }
 
     /** A row group for the file of a day. It has a page between each two breaks, which are places in the sorted order. */
     record Group(long day, int[] breaks) {
@@ -41,9 +49,22 @@ record RowGroupLayout(long rowBytes, @Nullable IntUnaryOperator longBytes) {
         int[] starts = breaks(from, to, groupRows, GROUP_BYTES);
         List<Group> groups = new ArrayList<>();
         for (int group = 0; group + 1 < starts.length; group++) {
-            groups.add(new Group(day, breaks(starts[group], starts[group + 1], pageRows, PAGE_BYTES)));
+            groups.add(new Group(day, pages(starts[group], starts[group + 1], pageRows)));
         }
         return groups;
+    }
+
+    private int[] pages(int from, int to, int maxRows) {
+        if (tiles == null) {
+            return breaks(from, to, maxRows, PAGE_BYTES);
+        }
+        IntStream.Builder all = IntStream.builder().add(from);
+        for (int start = from, end; start < to; start = end) {
+            end = tiles.endOf(start, to);
+            int evenRows = Math.ceilDiv(end - start, Math.ceilDiv(end - start, maxRows));
+            Arrays.stream(breaks(start, end, evenRows, PAGE_BYTES)).skip(1).forEach(all);
+        }
+        return all.build().toArray();
     }
 
     private int[] breaks(int from, int to, int maxRows, long maxLongBytes) {

@@ -7,6 +7,7 @@ import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.Sorting;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.TableDefinition;
@@ -79,6 +80,8 @@ final class SortingWriter implements AutoCloseable {
     private final Workspace space;
     private final ChunkEncoder encoder = new ChunkEncoder();
     private long roomBytes;
+    /** Null unless the rows have been put in tiles. */
+    private @Nullable TimeTiles tiles;
 
     /** @param memory holds what {@link #heapBytes} says */
     SortingWriter(Plan plan, Slice slice, MemoryPool.Reservation memory, Workspace space) {
@@ -116,7 +119,7 @@ final class SortingWriter implements AutoCloseable {
                 if (keys != null) {
                     outputs.keysOf(group).add(keys, space.order, group.from(), group.to());
                 }
-                outputs.add(group, chunks);
+                outputs.add(group, chunks, tiles == null || tiles.mayEndFileAt(group.to()));
             }
             if (encoded.isEmpty()) {
                 Group large = left.removeFirst();
@@ -198,7 +201,8 @@ final class SortingWriter implements AutoCloseable {
         int[] measured = longBytes;
         return new RowGroupLayout(
                 Math.max(1, (slice.encodedBytes() - totalBytes) / slice.rowCount()),
-                measured == null ? null : index -> measured[space.order[index]]);
+                measured == null ? null : index -> measured[space.order[index]],
+                tiles);
     }
 
     @Override
@@ -233,9 +237,34 @@ final class SortingWriter implements AutoCloseable {
         if (cutter == null) {
             return rows == 0 ? List.of() : List.of(new Day(Days.NONE, 0, rows));
         }
-        return cutter.cut(load(cutter.column()), space.order, rows).stream()
+        List<Day> files = cutter.cut(load(cutter.column()), space.order, rows).stream()
                 .map(part -> new Day(part.file(), part.from(), part.to()))
                 .toList();
+        return cutter.isLast() ? tile(files, rows) : files;
+    }
+
+    /** Returns the same rows, divided into the row groups that they would make if their values were all of one length. */
+    private List<Day> tile(List<Day> files, int rows) throws IOException {
+        TableDefinition table = plan.columns().table();
+        Column time = table.timeColumn().orElse(null);
+        if (time == null || time.type().kind() == ColumnType.Kind.DATE) {
+            return files;
+        }
+        TimeTiles made = new TimeTiles();
+        for (Column column : Sorting.order(table)) {
+            if (column.fieldId() != table.keyFieldId()) {
+                made.partBy(load(column), space.order, rows);
+            }
+        }
+        RowGroupLayout even = new RowGroupLayout(Math.max(1, slice.encodedBytes() / slice.rowCount()), null);
+        List<Day> groups = files.stream()
+                .flatMap(file -> even.groups(file.day(), file.from(), file.to()).stream())
+                .map(group -> new Day(group.day(), group.from(), group.to()))
+                .toList();
+        ColumnValues times = load(time);
+        groups.forEach(group -> made.arrange(times, space.order, group.from(), group.to()));
+        tiles = made;
+        return groups;
     }
 
     private List<Day> sortByKey() throws IOException {

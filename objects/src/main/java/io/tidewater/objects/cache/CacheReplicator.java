@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 final class CacheReplicator implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CacheReplicator.class);
     /** A copy travels in small steps, since queries share its connection. */
-    private static final int STEP_BLOCKS = 4;
+    private static final int STEP_BLOCKS = (512 << 10) / CachedObject.BLOCK_BYTES;
 
     private static final long READ_MILLIS = 1_000;
     private static final long COPY_MILLIS = 30_000;

@@ -14,8 +14,8 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -27,11 +27,22 @@ import org.jspecify.annotations.Nullable;
  * handed out. Nothing here relies on a sync: trust ends with the process, when the file changes behind this class's back, and
  * with age, and is regained by reading the block against its checksum.
  *
- * <p>The file of checksums has 8 bytes for each block, big-endian: 1 if it is stored, then its CRC-32C.
+ * <p>The file of checksums has 8 bytes for each block, big-endian: 2 if it is stored, then its CRC-32C.
  */
 final class CachedObject {
     static final int BLOCK_BYTES = BlockChecksums.BLOCK_BYTES;
     static final int MAX_RUN_BYTES = 4 << 20;
+    /** One request fetches a gap of this size sooner than a second one could skip it. */
+    private static final int MAX_GAP_BLOCKS = (96 << 10) / BLOCK_BYTES;
+
+    /** Blocks that all lie within so many, as a lookup's do, take a few requests at most. */
+    private static final int NARROW_BLOCKS = (8 << 20) / BLOCK_BYTES;
+
+    private static final int MAX_NARROW_RUNS = 5;
+    private static final int VERIFIED_AT_ONCE = (128 << 10) / BLOCK_BYTES;
+    /** Releases up to 0.5.0 had larger blocks, and marked them with 1. */
+    private static final int STORED = 2;
+
     static final String DATA_SUFFIX = ".data";
     static final String SUMS_SUFFIX = ".sums";
 
@@ -50,7 +61,8 @@ final class CachedObject {
     private final Path data;
     private final Path sums;
     private final long sizeBytes;
-    private final int[] checksums;
+    private final int blockCount;
+    private final SparseInts checksums;
     private final BitSet stored = new BitSet();
     private final BitSet trusted = new BitSet();
     private final List<Run> running = new ArrayList<>();
@@ -63,7 +75,8 @@ final class CachedObject {
         this.data = Path.of(stem + DATA_SUFFIX);
         this.sums = Path.of(stem + SUMS_SUFFIX);
         this.sizeBytes = sizeBytes;
-        this.checksums = new int[Math.toIntExact(Math.ceilDiv(sizeBytes, BLOCK_BYTES))];
+        this.blockCount = Math.toIntExact(Math.ceilDiv(sizeBytes, BLOCK_BYTES));
+        this.checksums = new SparseInts(blockCount);
     }
 
     List<Path> files() {
@@ -86,16 +99,22 @@ final class CachedObject {
     synchronized long load() throws IOException {
         ByteBuffer saved = ByteBuffer.wrap(Files.readAllBytes(sums));
         long storedBytes = 0;
-        for (int block = 0; block < checksums.length && saved.remaining() >= Long.BYTES; block++) {
-            stored.set(block, saved.getInt() == 1);
-            checksums[block] = saved.getInt();
-            storedBytes += stored.get(block) ? lengthOf(block, block + 1) : 0;
+        for (int block = 0; block < blockCount && saved.remaining() >= Long.BYTES; block++) {
+            int mark = saved.getInt();
+            int checksum = saved.getInt();
+            if (mark == STORED) {
+                stored.set(block);
+                checksums.set(block, checksum);
+                storedBytes += lengthOf(block, block + 1);
+            } else if (mark == 1) {
+                throw new IOException("The copy has blocks of another size");
+            }
         }
         return storedBytes;
     }
 
     synchronized boolean isWhole() {
-        return trusted.nextClearBit(0) >= checksums.length;
+        return trusted.nextClearBit(0) >= blockCount;
     }
 
     /** The caller must {@link #finish} each of its own runs. */
@@ -116,6 +135,7 @@ final class CachedObject {
                 .filter(run -> !missing.get(run.first(), run.end()).isEmpty())
                 .toList();
         others.forEach(run -> missing.clear(run.first(), run.end()));
+        bridgeGaps(missing);
         List<Run> own = new ArrayList<>();
         int first = missing.nextSetBit(0);
         while (first >= 0) {
@@ -132,6 +152,33 @@ final class CachedObject {
         return new Work(own, others);
     }
 
+    /** Adds the short gaps between blocks that must be fetched, unless any of a gap is here or on its way. */
+    private void bridgeGaps(BitSet missing) {
+        record Gap(int first, int end) {
+            int length() {
+                return end - first;
+            }
+        }
+        BitSet taken = (BitSet) stored.clone();
+        running.forEach(run -> taken.set(run.first(), run.end()));
+        List<Gap> gaps = new ArrayList<>();
+        for (int first = missing.nextSetBit(0), next; first >= 0; first = next) {
+            int gap = missing.nextClearBit(first);
+            next = missing.nextSetBit(gap);
+            if (next >= 0 && taken.get(gap - 1, next + 1).isEmpty()) {
+                gaps.add(new Gap(gap, next));
+            }
+        }
+        gaps.sort(Comparator.comparingInt(Gap::length));
+        boolean isNarrow = missing.length() - missing.nextSetBit(0) <= NARROW_BLOCKS;
+        for (int at = 0; at < gaps.size(); at++) {
+            Gap gap = gaps.get(at);
+            if (gap.length() <= MAX_GAP_BLOCKS || (isNarrow && gaps.size() - at >= MAX_NARROW_RUNS)) {
+                missing.set(gap.first(), gap.end());
+            }
+        }
+    }
+
     synchronized void finish(Run run) {
         running.remove(run);
     }
@@ -144,7 +191,7 @@ final class CachedObject {
         }
         lastWritten = Files.getLastModifiedTime(data);
         for (int block = run.first(); block < run.end(); block++) {
-            checksums[block] = checksum(bytes, lengthOf(run.first(), block), lengthOf(block, block + 1));
+            checksums.set(block, checksum(bytes, lengthOf(run.first(), block), lengthOf(block, block + 1)));
         }
         admit(run.first(), run.end());
     }
@@ -159,14 +206,19 @@ final class CachedObject {
     /** Trusts the blocks that match their checksums, forgets the others, and returns the bytes forgotten. */
     long verify(Run run) {
         long lostBytes = 0;
-        byte[] buffer = new byte[BLOCK_BYTES];
-        for (int block = run.first(); block < run.end(); block++) {
-            boolean intact = isIntact(block, buffer);
+        for (int first = run.first(); first < run.end(); first += VERIFIED_AT_ONCE) {
+            int end = Math.min(run.end(), first + VERIFIED_AT_ONCE);
+            byte[] bytes = read(first, end);
             synchronized (this) {
-                stored.set(block, intact);
-                trusted.set(block, intact && generation == run.generation());
+                for (int block = first; block < end; block++) {
+                    boolean intact = bytes.length > 0
+                            && checksum(bytes, lengthOf(first, block), lengthOf(block, block + 1))
+                                    == checksums.get(block);
+                    stored.set(block, intact);
+                    trusted.set(block, intact && generation == run.generation());
+                    lostBytes += intact ? 0 : lengthOf(block, block + 1);
+                }
             }
-            lostBytes += intact ? 0 : lengthOf(block, block + 1);
         }
         return lostBytes;
     }
@@ -180,18 +232,13 @@ final class CachedObject {
             if (stored.nextClearBit(first) < end) {
                 return new byte[0];
             }
-            expected = Arrays.copyOfRange(checksums, first, end);
+            expected = IntStream.range(first, end).map(checksums::get).toArray();
         }
-        byte[] bytes = new byte[lengthOf(first, end)];
-        try (RandomAccessFile file = new RandomAccessFile(data.toFile(), "r")) {
-            file.seek(offsetOf(first));
-            file.readFully(bytes);
-        } catch (IOException _) {
-            return new byte[0];
-        }
-        boolean intact = IntStream.range(first, end)
-                .allMatch(block ->
-                        checksum(bytes, lengthOf(first, block), lengthOf(block, block + 1)) == expected[block - first]);
+        byte[] bytes = read(first, end);
+        boolean intact = bytes.length > 0
+                && IntStream.range(first, end)
+                        .allMatch(block -> checksum(bytes, lengthOf(first, block), lengthOf(block, block + 1))
+                                == expected[block - first]);
         return intact ? bytes : new byte[0];
     }
 
@@ -200,11 +247,13 @@ final class CachedObject {
         if (!stored.isEmpty() || !running.isEmpty()) {
             return false;
         }
-        System.arraycopy(whole.checksums(), 0, checksums, 0, checksums.length);
+        for (int block = 0; block < blockCount; block++) {
+            checksums.set(block, whole.checksums()[block]);
+        }
         Files.move(whole.path(), data, StandardCopyOption.REPLACE_EXISTING);
         lastWritten = Files.getLastModifiedTime(data);
         trustedSinceNanos = nowNanos;
-        admit(0, checksums.length);
+        admit(0, blockCount);
         return true;
     }
 
@@ -216,7 +265,7 @@ final class CachedObject {
     private void admit(int first, int end) throws IOException {
         ByteBuffer entries = ByteBuffer.allocate((end - first) * Long.BYTES);
         for (int block = first; block < end; block++) {
-            entries.putInt(1).putInt(checksums[block]);
+            entries.putInt(STORED).putInt(checksums.get(block));
         }
         try (RandomAccessFile file = new RandomAccessFile(sums.toFile(), "rw")) {
             file.seek((long) first * Long.BYTES);
@@ -250,14 +299,15 @@ final class CachedObject {
         generation++;
     }
 
-    private boolean isIntact(int block, byte[] buffer) {
+    /** No bytes if they cannot be read. */
+    private byte[] read(int first, int end) {
+        byte[] bytes = new byte[lengthOf(first, end)];
         try (RandomAccessFile file = new RandomAccessFile(data.toFile(), "r")) {
-            int length = lengthOf(block, block + 1);
-            file.seek(offsetOf(block));
-            file.readFully(buffer, 0, length);
-            return checksum(buffer, 0, length) == checksums[block];
+            file.seek(offsetOf(first));
+            file.readFully(bytes);
+            return bytes;
         } catch (IOException _) {
-            return false;
+            return new byte[0];
         }
     }
 

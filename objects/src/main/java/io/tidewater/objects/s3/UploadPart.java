@@ -23,6 +23,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
  */
 record UploadPart(CheckedFile file, long offset, long length) {
     private static final int BLOCK_BYTES = BlockChecksums.BLOCK_BYTES;
+    private static final int BUFFER_BYTES = 128 << 10;
 
     static UploadPart whole(CheckedFile file) {
         return new UploadPart(file, 0, file.sizeBytes());
@@ -41,7 +42,7 @@ record UploadPart(CheckedFile file, long offset, long length) {
         AtomicReference<IOException> damage = new AtomicReference<>();
         try (FileChannel channel = FileChannel.open(file.path())) {
             return request.apply(RequestBody.fromContentProvider(
-                    () -> new BufferedInputStream(new Body(this, channel, sentBytes, damage), BLOCK_BYTES),
+                    () -> new BufferedInputStream(new Body(this, channel, sentBytes, damage), BUFFER_BYTES),
                     length,
                     "application/octet-stream"));
         } catch (IOException e) {
@@ -87,17 +88,21 @@ record UploadPart(CheckedFile file, long offset, long length) {
 
         private int readChecked(byte[] into, int offset, int length) throws IOException {
             long position = part.offset + done;
-            int leftInBlock = (int) Math.min(BLOCK_BYTES - position % BLOCK_BYTES, part.length - done);
-            int read = channel.read(ByteBuffer.wrap(into, offset, Math.min(length, leftInBlock)), position);
+            int read =
+                    channel.read(ByteBuffer.wrap(into, offset, (int) Math.min(length, part.length - done)), position);
             if (read < 0) {
                 throw new EOFException("It has shrunk");
             }
-            crc.update(into, offset, read);
-            if (read == leftInBlock) {
-                if ((int) crc.getValue() != part.file.checksums()[(int) (position / BLOCK_BYTES)]) {
-                    throw new IOException("Its bytes are not as written");
+            for (int at = 0, step; at < read; at += step) {
+                int leftInBlock = (int) Math.min(BLOCK_BYTES - (position + at) % BLOCK_BYTES, part.length - done - at);
+                step = Math.min(read - at, leftInBlock);
+                crc.update(into, offset + at, step);
+                if (step == leftInBlock) {
+                    if ((int) crc.getValue() != part.file.checksums()[(int) ((position + at) / BLOCK_BYTES)]) {
+                        throw new IOException("Its bytes are not as written");
+                    }
+                    crc.reset();
                 }
-                crc.reset();
             }
             done += read;
             sentBytes.addAndGet(read);

@@ -41,6 +41,7 @@ class DiskCacheTest {
     Path directory;
 
     private final AtomicLong servedBytes = new AtomicLong();
+    private final AtomicLong requests = new AtomicLong();
     private final AtomicLong freeDiskBytes = new AtomicLong(1L << 40);
     private final Metrics metrics = new Metrics();
     private final MemoryObjectStore store = new MemoryObjectStore() {
@@ -48,6 +49,7 @@ class DiskCacheTest {
         public byte[] getRange(String key, long offset, int length, Deadline deadline) {
             byte[] bytes = super.getRange(key, offset, length, deadline);
             servedBytes.addAndGet(bytes.length);
+            requests.incrementAndGet();
             return bytes;
         }
     };
@@ -72,6 +74,42 @@ class DiskCacheTest {
         assertThat(servedBytes).hasValue(content.length);
         assertThat(read("a", content)).isZero();
         assertThat(read("empty", object("empty", 0))).isZero();
+    }
+
+    @Test
+    void aShortGapIsFetchedWithItsNeighboursAndALongOneIsNot() {
+        start("64MiB");
+        object("a", MIB);
+        List<Piece> pieces = List.of(new Piece(0, 1), new Piece(3L * BLOCK_BYTES, 1), new Piece(MIB - 1, 1));
+        try (Lease lease = cache.open("a", MIB, pieces, soon())) {
+            assertThat(lease.fetchedBytes()).isEqualTo(5L * BLOCK_BYTES);
+        }
+        cache.open("a", MIB, List.of(new Piece(6L * BLOCK_BYTES, 1)), soon()).close();
+        try (Lease lease = cache.open("a", MIB, List.of(new Piece(0, 1), new Piece(6L * BLOCK_BYTES, 1)), soon())) {
+            assertThat(lease.fetchedBytes()).isZero();
+        }
+    }
+
+    @Test
+    void scatteredPiecesOfANarrowStretchTakeFewRequests() {
+        start("64MiB");
+        object("a", 4 * MIB);
+        List<Piece> pieces = IntStream.range(0, 16)
+                .mapToObj(number -> new Piece(number * MIB / 4, 1))
+                .toList();
+        cache.open("a", 4 * MIB, pieces, soon()).close();
+        assertThat(requests).hasValue(5);
+    }
+
+    @Test
+    void aCopyWithTheBlocksOfAnEarlierReleaseIsDeleted() throws IOException {
+        start("64MiB");
+        Path path = pathOf("a", object("a", 100));
+        cache.close();
+        Path sums = path.resolveSibling(path.getFileName().toString().replace(".data", ".sums"));
+        Files.write(sums, new byte[] {0, 0, 0, 1, 0, 0, 0, 0});
+        start("64MiB");
+        assertThat(path).doesNotExist();
     }
 
     @Test

@@ -46,8 +46,6 @@ import org.jspecify.annotations.Nullable;
  * Java picks the rows into a spool.
  */
 final class LocalFiles implements AutoCloseable {
-    /** A row that Java picks costs about this many that DuckDB decodes and drops. */
-    private static final int PICKING_COST = 6;
 
     private static final long PICKING_BYTES = 8 << 20;
 
@@ -183,7 +181,7 @@ final class LocalFiles implements AutoCloseable {
         if (!footer.fitsIn(read.columns())
                 || (read.mask() != null && !read.mask().effectOn(footer).keepsAll())
                 || (removal != null && footer.anyGroup(removal::mayApply))
-                || rowsInPages * PICKING_COST
+                || rowsInPages * FileStatistics.PICKING_COST
                         < runs.stream().mapToLong(Footer::rowCount).sum()) {
             return new Picked(filter);
         }

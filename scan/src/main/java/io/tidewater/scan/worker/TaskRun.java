@@ -437,7 +437,7 @@ final class TaskRun {
             }
         }
         try (OpenFiles files = new OpenFiles(dependencies.files(), unread, origin)) {
-            OptionalLong scanned = picksRows ? OptionalLong.empty() : scanInEngine(files, only);
+            OptionalLong scanned = picksRows || wantsFewPages(files) ? OptionalLong.empty() : scanInEngine(files, only);
             long rows = scanned.orElseGet(() -> pickFrom(files, unread, only, origin));
             long begun = stored.stream().filter(file -> file.fromByte() == 0).count();
             long bytes = stored.stream().mapToLong(StoredFile::wantedBytes).sum();
@@ -445,6 +445,20 @@ final class TaskRun {
         } finally {
             memory.close();
         }
+    }
+
+    /** DuckDB would be given whole columns, of which a sorted day has a short time in a few pages. */
+    private boolean wantsFewPages(OpenFiles files) {
+        if (job.filters().isEmpty()) {
+            return false;
+        }
+        return files
+                        .prepare((file, footer) -> footer.rowCount()
+                                - FileStatistics.PICKING_COST * FileStatistics.rowsInPages(file, footer, filter))
+                        .stream()
+                        .mapToLong(Long::longValue)
+                        .sum()
+                > 0;
     }
 
     /**

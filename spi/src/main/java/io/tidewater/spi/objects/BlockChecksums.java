@@ -9,7 +9,7 @@ import java.util.zip.Checksum;
 /** Takes a CRC32C of each block of a file while it is written. The upload and the cache then need no pass of their own. */
 public final class BlockChecksums implements Checksum {
     /** The cache's files of checksums are in blocks of this size too. */
-    public static final int BLOCK_BYTES = 128 << 10;
+    public static final int BLOCK_BYTES = 16 << 10;
 
     private final List<Integer> ofFullBlocks = new ArrayList<>();
     private final CRC32C last = new CRC32C();
