@@ -8,6 +8,7 @@ import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.lake.catalog.KeyDirectories;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PinnedVersion;
@@ -20,6 +21,7 @@ import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.EditStore;
 import io.tidewater.spi.lake.ErasureCondition;
+import io.tidewater.spi.lake.KeyPlaces;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.table.DeletedPositions;
@@ -49,6 +51,7 @@ final class LakeCatalog implements Catalog {
     private final Cluster cluster;
     private final Threads threads;
     private final LakeEdits edits;
+    private final KeyDirectories directories;
     private final Supplier<OptionalLong> clock;
 
     LakeCatalog(
@@ -62,6 +65,7 @@ final class LakeCatalog implements Catalog {
         this.edits = new LakeEdits(peers, cluster, this, versions, roles, threads, writing);
         this.cluster = cluster;
         this.clock = clock;
+        this.directories = new KeyDirectories(versions.store().objects());
         this.versions = versions;
         this.roles = roles;
         this.threads = threads;
@@ -70,6 +74,16 @@ final class LakeCatalog implements Catalog {
     @Override
     public EditStore edits() {
         return edits;
+    }
+
+    @Override
+    public boolean mayKnowPlaces(TableDefinition table, List<DataFile> files) {
+        return !KeyDirectories.byDay(table, files).isEmpty();
+    }
+
+    @Override
+    public KeyPlaces placesOf(TableDefinition table, List<DataFile> files, long[] keys, Deadline deadline) {
+        return directories.placesOf(table, files, keys, deadline);
     }
 
     @Override

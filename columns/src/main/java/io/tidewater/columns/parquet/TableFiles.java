@@ -153,6 +153,16 @@ public final class TableFiles implements ParquetFiles {
     }
 
     @Override
+    public void readKeys(TableDefinition table, DataFile file, FileCache cache, Deadline deadline, KeyVisitor visitor) {
+        try (FileSource source = new FileSource(cache, file.key(), file.sizeBytes(), deadline)) {
+            GroupKeys.read(source, table.keyColumn().orElseThrow(), visitor);
+        } catch (IOException e) {
+            cache.forget(file.key(), file.sizeBytes());
+            throw new UncheckedIOException("Cannot read the keys of " + file.key(), e);
+        }
+    }
+
+    @Override
     public List<Written> merge(TableDefinition table, List<Path> inputs, Merge how) {
         try (Merging merging = new Merging(table, how.targetFileBytes(), how.erased())) {
             Sorting sorting = how.sorting();

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The names of a table's objects. Apart from the pointer and the reader leases, each name is used once and starts with a version number, by
+ * The names of a table's objects. Apart from the pointer, the reader leases and the directories of keys, each name is used once and starts with a version number, by
  * which garbage collection judges it:
  *
  * <ul>
@@ -50,6 +50,11 @@ public final class ObjectKeys {
 
     public static String loans(long tableId) {
         return table(tableId) + "loans";
+    }
+
+    /** The folder with the {@link KeyDirectory} of each day, which is named by the day's number. */
+    public static String keyDirectories(long tableId) {
+        return table(tableId) + "keys/";
     }
 
     /** The folder with the conditions of a table's ERASEs. */

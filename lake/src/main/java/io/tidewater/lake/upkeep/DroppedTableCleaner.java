@@ -167,8 +167,10 @@ public final class DroppedTableCleaner implements AutoCloseable {
         AtomicReference<FailedDeletes> undeleted = new AtomicReference<>(FailedDeletes.NONE);
         store.forEachPage(ObjectKeys.table(tableId), CommitterTerm.STORE_TIMEOUT_MILLIS, keys -> {
             List<String> objects = keys.stream()
-                    .filter(key ->
-                            ObjectKeys.isVersioned(key) || ObjectKeys.isOfDefinition(key) || PublishedKeys.matches(key))
+                    .filter(key -> ObjectKeys.isVersioned(key)
+                            || ObjectKeys.isOfDefinition(key)
+                            || PublishedKeys.matches(key)
+                            || key.startsWith(ObjectKeys.keyDirectories(tableId)))
                     .toList();
             if (!objects.isEmpty()) {
                 found.set(true);

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class StoreScrub implements Supplier<String> {
     private final CommitterTerm duty;
     private final Garbage garbage;
+    private final KeyDirectoryKeeper directories;
     private final LongSupplier oldestRunningBasis;
 
     /** All that was written before it began has a lower basis. It is 0 at first. */
@@ -34,7 +35,8 @@ final class StoreScrub implements Supplier<String> {
 
     private long listedVersion;
 
-    StoreScrub(CommitterTerm duty, Garbage garbage, LongSupplier oldestRunningBasis) {
+    StoreScrub(CommitterTerm duty, Garbage garbage, KeyDirectoryKeeper directories, LongSupplier oldestRunningBasis) {
+        this.directories = directories;
         this.duty = duty;
         this.garbage = garbage;
         this.oldestRunningBasis = oldestRunningBasis;
@@ -76,8 +78,9 @@ final class StoreScrub implements Supplier<String> {
             garbage.add(stored.stream().map(RetiredObject::of).toList(), listedVersion);
             left = stored;
         }
+        boolean areKeysGone = directories.isCleanSince(firstCleanVersion);
         return left.isEmpty()
-                ? ""
+                ? areKeysGone ? "" : "the days' directories of keys to be replaced"
                 : String.format(
                         Locale.ROOT,
                         "%,d replaced objects to be deleted, after gc.grace and once no query, node that is down, backup or outside reader may need them",

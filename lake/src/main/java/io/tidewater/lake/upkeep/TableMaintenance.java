@@ -17,6 +17,7 @@ public final class TableMaintenance implements AutoCloseable {
     private final Checkpointer checkpointer;
     private final GarbageCollector collector;
     private final OrphanFileSweeper sweeper;
+    private final KeyDirectoryKeeper directories;
 
     /** The committer adds what its commits retire to {@code garbage}. */
     public TableMaintenance(CommitterTerm duty, Garbage garbage) {
@@ -24,6 +25,7 @@ public final class TableMaintenance implements AutoCloseable {
         this.garbage = garbage;
         this.compactor = new Compactor(duty);
         this.floors = new FloorKeeper(duty);
+        this.directories = new KeyDirectoryKeeper(duty);
         this.checkpointer = new Checkpointer(duty);
         this.collector = new GarbageCollector(duty, garbage);
         this.sweeper = new OrphanFileSweeper(duty, garbage, this::oldestRunningBasis);
@@ -49,6 +51,7 @@ public final class TableMaintenance implements AutoCloseable {
         compactor.onVersion();
         floors.onVersion();
         checkpointer.onVersion();
+        directories.onVersion();
     }
 
     public ReadSamples readSamples() {
@@ -71,7 +74,7 @@ public final class TableMaintenance implements AutoCloseable {
 
     /** See {@link StoreScrub}. */
     public Supplier<String> newScrub() {
-        return new StoreScrub(duty, garbage, this::oldestRunningBasis);
+        return new StoreScrub(duty, garbage, directories, this::oldestRunningBasis);
     }
 
     public int garbageObjects() {
@@ -85,5 +88,6 @@ public final class TableMaintenance implements AutoCloseable {
         checkpointer.close();
         collector.close();
         sweeper.close();
+        directories.close();
     }
 }

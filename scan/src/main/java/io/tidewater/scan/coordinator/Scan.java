@@ -19,6 +19,7 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.KeyPlaces;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.node.LateNodes;
 import io.tidewater.spi.node.NodeContext;
@@ -47,6 +48,9 @@ import org.jspecify.annotations.Nullable;
 final class Scan {
     /** Files are planned this many at a time, so a huge table never sits in memory. */
     private static final int TASK_GROUP_FILES = 4096;
+
+    /** Or so many, if most will be ruled out before any task starts. */
+    private static final int PLACED_FILES = 16_384;
 
     private static final int MAX_FILE_ATTEMPTS = 6;
     /** The first choice of node, another, and the first again. */
@@ -98,7 +102,11 @@ final class Scan {
         this.deadline = result.deadline();
         this.result = result;
         // Given ranges are usually recent. And with no catalog at hand, the hot tier may still hold everything.
-        boolean hotFirst = request.only() != null || dependencies.catalog().knownBoundary(table.id()) == null;
+        // Background work that wants a part of some durable rows finds that in a few pages of their files.
+        long[] durable = dependencies.catalog().knownBoundary(table.id());
+        PositionRanges only = request.only();
+        boolean hotFirst = durable == null
+                || (only != null && !(request.isLong() && !request.filters().isEmpty() && only.liesWithin(durable)));
         this.progress = new ScanProgress(
                 ReadPlanner.wanted(request.cut(), request.only()),
                 hotFirst,
@@ -232,10 +240,11 @@ final class Scan {
                 version.files(request.filters(), split.skippedThrough(version.boundary()), deadline)) {
             Iterator<DataFile> files = planned.filter(file -> split.fileFilter() == null || file.mayHold(split.cold()))
                     .iterator();
+            int groupFiles = wantsPlaces() ? PLACED_FILES : TASK_GROUP_FILES;
             long taskGroupNanos = startNanos;
             do {
                 List<DataFile> taskGroup = new ArrayList<>();
-                while (taskGroup.size() < TASK_GROUP_FILES && files.hasNext()) {
+                while (taskGroup.size() < groupFiles && files.hasNext()) {
                     taskGroup.add(files.next());
                 }
                 result.countPlanning(taskGroupNanos);
@@ -269,7 +278,7 @@ final class Scan {
     /** Returns only if every file has been read. Hot ranges that could not be read stay unread. */
     private void runTaskGroup(
             Map<String, PositionRanges> hot, List<DataFile> files, @Nullable PositionRanges fileFilter) {
-        List<FilePart> unread = files.stream().map(FilePart::whole).toList();
+        List<FilePart> unread = partsOf(files);
         Set<String> failedNodes = ConcurrentHashMap.newKeySet();
         AtomicReference<@Nullable TidewaterException> fileFailure = new AtomicReference<>();
         for (int attempt = 0; attempt == 0 || !unread.isEmpty(); attempt++) {
@@ -298,6 +307,19 @@ final class Scan {
             result.check();
             unread = queue.unread();
         }
+    }
+
+    private boolean wantsPlaces() {
+        return job.key() != null && KeyPlaces.areWanted(table, request.filters());
+    }
+
+    private List<FilePart> partsOf(List<DataFile> files) {
+        KeyPlaces places = !wantsPlaces()
+                ? KeyPlaces.UNKNOWN
+                : dependencies
+                        .catalog()
+                        .placesOf(table, files, job.filter(_ -> {}).hashesOf(table.keyFieldId()), deadline);
+        return files.stream().flatMap(file -> FilePart.of(file, places)).toList();
     }
 
     private FileQueue queueOf(List<FilePart> parts, Set<String> avoided, boolean first) {

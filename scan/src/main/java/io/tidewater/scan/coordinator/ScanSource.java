@@ -26,6 +26,7 @@ import io.tidewater.scan.worker.ScanWorker;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.KeyPlaces;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.node.Codecs;
 import io.tidewater.spi.node.GroupMethod;
@@ -175,6 +176,11 @@ public final class ScanSource implements ReadSource<ScanSpec, DataFile> {
         public @Nullable List<DataFile> splitsFor(ReadParameters parameters) {
             List<DataFile> files = version.filesAtHand(parameters.filters(), MAX_FILES);
             if (files != null && isLookup) {
+                TableDefinition table = cluster.state().table(tableId).definition();
+                // A scan first asks where the keys lie, for which a batch cannot wait.
+                if (KeyPlaces.areWanted(table, parameters.filters()) && catalog.mayKnowPlaces(table, files)) {
+                    return null;
+                }
                 hotFiles.noteLookup(files, Deadline.nowMillis());
                 catalog.noteLookup(tableId, files);
             }

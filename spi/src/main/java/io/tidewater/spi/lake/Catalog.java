@@ -126,6 +126,20 @@ public interface Catalog {
     /** Tells of the files that a lookup reads, so that those which cost many lookups are merged sooner. It does not block. */
     default void noteLookup(long tableId, List<DataFile> files) {}
 
+    /** Whether {@link #placesOf} could tell anything about these files. It never blocks. */
+    default boolean mayKnowPlaces(TableDefinition table, List<DataFile> files) {
+        return false;
+    }
+
+    /**
+     * What is known of where some keys lie in these files. It blocks, and tells less if the store does not answer soon.
+     *
+     * @param keys as for a {@link ParquetFiles.KeyVisitor}
+     */
+    default KeyPlaces placesOf(TableDefinition table, List<DataFile> files, long[] keys, Deadline deadline) {
+        return KeyPlaces.UNKNOWN;
+    }
+
     /** Whether this node has found that the store has gone back behind its logs, so that no further row can become durable. */
     default boolean lacksDurableRows(long tableId) {
         return false;

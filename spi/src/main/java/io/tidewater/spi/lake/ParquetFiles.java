@@ -115,6 +115,18 @@ public interface ParquetFiles {
         return true;
     }
 
+    /** Takes the distinct keys of one row group: whole numbers as they are, and the hashes of others. */
+    interface KeyVisitor {
+        /** @return whether to go on */
+        boolean visit(long groupOffset, long[] keys);
+    }
+
+    /** Reads the file's key column. */
+    default void readKeys(
+            TableDefinition table, DataFile file, FileCache cache, Deadline deadline, KeyVisitor visitor) {
+        throw new UnsupportedOperationException();
+    }
+
     /**
      * Rewrites files under the table's newest schema, keeping each row's partition and position. It fails with TOO_LARGE if the
      * footers of more than two inputs are too much to hold at once.
