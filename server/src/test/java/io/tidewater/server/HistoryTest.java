@@ -30,10 +30,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Tables are compared with a model, at old and new cuts, while their days are sorted, rows come late and nodes stop. A day is several
- * merges large. For a longer run, set {@code -Dtidewater.seed} and {@code -Dtidewater.queries}.
+ * Tables, views and searches are compared with a model, at old and new cuts, while days are sorted, layers are made and folded, rows come late,
+ * ERASEs run and nodes stop without handing anything over. A day is several merges large.
+ * For a longer run, set {@code -Dtidewater.seed} and {@code -Dtidewater.queries}.
  */
-class SortedDaysTest {
+class HistoryTest {
     private static final long SEED = Long.getLong("tidewater.seed", 1);
     private static final int ROUNDS = Integer.getInteger("tidewater.queries", 6);
     private static final int METERS = 3_000;
@@ -47,6 +48,10 @@ class SortedDaysTest {
         int feeder() {
             return meter * 7 % FEEDERS;
         }
+
+        String note() {
+            return id % 97 == 0 ? "oil leak" : id % 11 == 0 ? "blown fuse" : "";
+        }
     }
 
     private record Saved(String cut, List<Reading> rows, long lastId) {}
@@ -59,10 +64,18 @@ class SortedDaysTest {
     @Test
     void everyCutKeepsItsRows(@TempDir Path directory) throws IOException, SQLException {
         Map<String, String> settings = Map.of(
-                "compaction.target_bytes", "24KiB",
-                "seal.interval", "300ms",
-                "gc.grace", "1s",
-                "hot.max_bytes", "64MiB");
+                "compaction.target_bytes",
+                "24KiB",
+                "seal.interval",
+                "300ms",
+                "gc.grace",
+                "1s",
+                "view.save_interval",
+                "300ms",
+                "view.fold_interval",
+                "1s",
+                "hot.max_bytes",
+                "64MiB");
         try (InProcessCluster started = new InProcessCluster(directory.resolve("cluster"), settings)) {
             cluster = started;
             List<Table> tables = List.of(
@@ -74,6 +87,7 @@ class SortedDaysTest {
                 table.save();
             }
             eventually(() -> count("system.files WHERE sorted") > 0);
+            tables.forEach(Table::derive);
             for (int round = 0; round < ROUNDS; round++) {
                 int stopped = round % 3 == 0 ? random.nextInt(3) : -1;
                 if (stopped >= 0) {
@@ -84,6 +98,9 @@ class SortedDaysTest {
                     table.write(round == 3 ? 3 * BATCH_ROWS : 1 + random.nextInt(200));
                     if (round == 2) {
                         table.deleteFeeder();
+                    }
+                    if (round % 3 == 2) {
+                        table.erase(1 + random.nextInt(METERS - 1));
                     }
                     table.save();
                     table.check();
@@ -113,6 +130,7 @@ class SortedDaysTest {
         private final List<Saved> saved = new ArrayList<>();
         private long lastId;
         private int batches;
+        private final List<String> erasures = new ArrayList<>();
 
         Table(String name, String keyType, String options) {
             this.name = name;
@@ -120,7 +138,7 @@ class SortedDaysTest {
             this.hasPrimaryKey = keyType.equals("TEXT");
             cluster.createTable(
                     0,
-                    name + " (id BIGINT, ts TIMESTAMP, feeder INTEGER, meter "
+                    name + " (id BIGINT, ts TIMESTAMP, feeder INTEGER, note TEXT, meter "
                             + (hasPrimaryKey
                                     ? "TEXT, PRIMARY KEY (meter, ts)) WITH (version = 'id', "
                                     : keyType + ") WITH (")
@@ -137,11 +155,12 @@ class SortedDaysTest {
                     .limit(count)
                     .toList();
             String lines = rows.stream()
-                    .map(row -> "{\"id\":%s,\"ts\":\"%s:00\",\"feeder\":%s,\"meter\":%s}"
+                    .map(row -> "{\"id\":%s,\"ts\":\"%s:00\",\"feeder\":%s,\"note\":\"%s\",\"meter\":%s}"
                             .formatted(
                                     row.id(),
                                     START.plusMinutes(row.minute()),
                                     row.feeder(),
+                                    row.note(),
                                     meter(row.meter()).replace('\'', '"')))
                     .collect(Collectors.joining("\n"));
             String query = "level=durable&sequence=0&producer=p" + batches++;
@@ -154,6 +173,30 @@ class SortedDaysTest {
                         hasPrimaryKey ? (long) row.meter() << 32 | row.minute() : row.id(),
                         new Reading(row.id(), row.meter(), row.minute(), ++position));
             }
+        }
+
+        /** The first view can subtract rows and is divided by day. The second is neither. */
+        void derive() {
+            Stream.of(
+                            "MATERIALIZED VIEW @_hourly AS SELECT date_trunc('hour', ts) AS hour, feeder, count(*) AS n, sum(id) AS ids FROM @ GROUP BY 1, 2",
+                            "MATERIALIZED VIEW @_latest AS SELECT feeder, max(id) AS id FROM @ GROUP BY 1",
+                            "SEARCH INDEX @_notes ON @ (note)")
+                    .forEach(what -> sql(Map.of(
+                            "sql",
+                            "CREATE "
+                                    + what.replaceFirst("@", "IF NOT EXISTS @").replace("@", name))));
+        }
+
+        /** It does not wait, so the next faults and reads meet its steps. */
+        void erase(int meter) {
+            erasures.add(sql(Map.of("sql", "ERASE FROM " + name + " WHERE meter = " + meter(meter)))
+                    .get("token")
+                    .asText());
+            live.values().removeIf(row -> row.meter() == meter);
+            saved.replaceAll(at -> new Saved(
+                    at.cut(),
+                    at.rows().stream().filter(row -> row.meter() != meter).toList(),
+                    at.lastId()));
         }
 
         void deleteFeeder() {
@@ -183,10 +226,13 @@ class SortedDaysTest {
                         "feeder = " + feeder,
                         row -> row.feeder() == feeder,
                         "ts < '2025-01-01 00:10'",
-                        row -> row.minute() < 10);
+                        row -> row.minute() < 10,
+                        "matches(note, 'oil')",
+                        row -> row.note().contains("oil"));
                 conditions.forEach((condition, holds) -> assertThat(totals("1", condition, "at", at.cut(), false))
                         .as("%s where %s, with seed %s", name, condition, SEED)
                         .isEqualTo(totals(at.rows().stream().filter(holds))));
+                checkViews(at, feeder);
             }
             List<Long> before = totals(old.rows().stream());
             List<Long> now = totals(live.values().stream());
@@ -196,7 +242,39 @@ class SortedDaysTest {
                             .toList());
         }
 
+        private void checkViews(Saved at, int feeder) {
+            Map<String, Long> expected = Map.of(
+                    "sum(ids) FROM @_hourly",
+                    at.rows().stream().mapToLong(Reading::id).sum(),
+                    "sum(n * hour(hour)) FROM @_hourly WHERE hour >= '2025-01-02' AND feeder = " + feeder,
+                    at.rows().stream()
+                            .filter(row -> row.minute() >= 1_440 && row.feeder() == feeder)
+                            .mapToLong(row -> row.minute() / 60 % 24)
+                            .sum(),
+                    "sum(id) FROM @_latest",
+                    at.rows().stream()
+                            .collect(Collectors.toMap(Reading::feeder, Reading::id, Math::max))
+                            .values()
+                            .stream()
+                            .mapToLong(Long::longValue)
+                            .sum());
+            expected.forEach((select, value) -> assertThat(sql(Map.of(
+                                    "sql",
+                                    "SELECT " + select.replace("@", name),
+                                    "at",
+                                    List.of(at.cut()),
+                                    "without_erased",
+                                    true))
+                            .at("/rows/0/0")
+                            .asLong())
+                    .as("%s of %s, with seed %s", select, name, SEED)
+                    .isEqualTo(value));
+        }
+
         void awaitSorted() {
+            erasures.forEach(token -> await(token, "erased"));
+            Stream.of("view:@_hourly", "view:@_latest", "index:@_notes")
+                    .forEach(stage -> await(saved.getLast().cut(), stage.replace("@", name)));
             eventually(() ->
                     count("system.files WHERE NOT sorted AND row_count > 500 AND table_name = '" + name + "'") == 0
                             && total("lake_compaction_debt_bytes") == 0);
@@ -237,18 +315,13 @@ class SortedDaysTest {
                     .orElseThrow();
             String files = "SELECT path FROM system.files WHERE sorted AND table_name = '" + name + "'";
             List<String> before = column(sql(Map.of("sql", files)));
-            await(
-                    sql(Map.of("sql", "ERASE FROM " + name + " WHERE meter = " + meter(meter)))
-                            .get("token")
-                            .asText(),
-                    "erased");
-            live.values().removeIf(row -> row.meter() == meter);
+            erase(meter);
+            await(erasures.getLast(), "erased");
             List<String> after = column(sql(Map.of("sql", files)));
             assertThat(before).hasSizeGreaterThan(20 * DAYS);
             assertThat(before.stream().filter(path -> !after.contains(path))).hasSizeBetween(1, 4 * DAYS);
             save();
-            assertThat(totals("1", "true", "at", saved.getLast().cut(), false))
-                    .isEqualTo(totals(live.values().stream()));
+            check();
         }
 
         private String meter(int number) {
@@ -262,7 +335,14 @@ class SortedDaysTest {
         private List<Long> totals(String sign, String condition, String option, String cut, boolean changes) {
             String select = "SELECT sum(?), sum(? * id), sum(? * (id + _position) % 1009 ) FROM ".replace("?", sign);
             JsonNode row = sql(Map.of(
-                            "sql", select + name + " WHERE " + condition, option, List.of(cut), "changes", changes))
+                            "sql",
+                            select + name + " WHERE " + condition,
+                            option,
+                            List.of(cut),
+                            "changes",
+                            changes,
+                            "without_erased",
+                            true))
                     .at("/rows/0");
             return IntStream.range(0, 3).mapToObj(at -> row.get(at).asLong()).toList();
         }
