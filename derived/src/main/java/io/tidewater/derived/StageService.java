@@ -63,7 +63,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
 
     private final StageDependencies parts;
     private final Function<TableDefinition, List<PieceKind.Binding>> bindings;
-    private final Function<TableDefinition, StageId> otherFolder;
+    private final Function<TableDefinition, List<StageId>> otherFolders;
     private final StageThreads workers;
     private final PieceMaintenance.Shared shared;
     private final PieceReader reader;
@@ -85,13 +85,13 @@ public final class StageService implements DerivedStages, AutoCloseable {
 
     /**
      * @param bindings names a table's views and indexes. It must not block
-     * @param otherFolder names a folder of the table that lies among theirs, and must not be swept
+     * @param otherFolders names folders of the table that lie among theirs, and must not be swept. The first is replaced along with their own
      */
     public StageService(
             StageDependencies parts,
             Function<TableDefinition, List<PieceKind.Binding>> bindings,
-            Function<TableDefinition, StageId> otherFolder) {
-        this.otherFolder = otherFolder;
+            Function<TableDefinition, List<StageId>> otherFolders) {
+        this.otherFolders = otherFolders;
         this.parts = parts;
         this.bindings = bindings;
         this.workers = new StageThreads(parts.node());
@@ -194,7 +194,8 @@ public final class StageService implements DerivedStages, AutoCloseable {
         boolean dropped = false;
         for (Table old : before.values()) {
             TableDefinition former = old.placement.definition();
-            if (!former.isAppendOnly() && !isDefined(state, otherFolder.apply(former))) {
+            if (!former.isAppendOnly()
+                    && !isDefined(state, otherFolders.apply(former).getFirst())) {
                 sweeper.expectLateUploads();
                 dropped = true;
             }
@@ -379,7 +380,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
     private boolean isDefined(ClusterState state, StageId id) {
         TablePlacement table = state.tables().get(id.tableId());
         return table != null
-                && (otherFolder.apply(table.definition()).equals(id)
+                && (otherFolders.apply(table.definition()).contains(id)
                         || table.definition().erasures().pending().stream()
                                 .anyMatch(erasure -> StageId.ofPatches(id.tableId(), erasure.schemaVersion())
                                         .equals(id))

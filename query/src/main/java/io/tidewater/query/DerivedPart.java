@@ -51,7 +51,7 @@ final class DerivedPart implements AutoCloseable {
                                         .map(view -> ViewKind.bind(table, view, parts.engine(), layouts, memory)),
                                 table.indexes().stream().map(index -> IndexKind.bind(index, parts.engine(), memory)))
                         .toList(),
-                ResolverService::idOf);
+                ResolverService::foldersOf);
         this.resolvers = new ResolverService(parts, cuts, stages);
         this.views = new ViewReads(stages.reader(), stages.route(), raw);
         this.deadLists = new ListedReads(parts, views);

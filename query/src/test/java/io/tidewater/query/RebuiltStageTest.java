@@ -77,8 +77,8 @@ class RebuiltStageTest {
                 engine,
                 table.scans(engine));
         ViewCompiler compiler = new ViewCompiler(engine);
-        StageService stages =
-                new StageService(parts, definition -> bindings(definition, parts, compiler), ResolverService::idOf);
+        StageService stages = new StageService(
+                parts, definition -> bindings(definition, parts, compiler), ResolverService::foldersOf);
         LoopbackNode.introduce(List.of(node));
         stages.start();
         table.setMember("n1", Member.State.UP);

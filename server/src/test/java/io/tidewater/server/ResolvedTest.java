@@ -165,6 +165,29 @@ class ResolvedTest {
     }
 
     @Test
+    void anEraseKeepsTheListsAndPatchesTheirPartials() throws SQLException {
+        create(true);
+        write(3, 400, 50);
+        client.whenReached("durable", List.of(tokenOf(freshCut()))).join();
+        client.whenReached("resolved", List.of(tokenOf(freshCut()))).join();
+        awaitListsAlone();
+        InProcessCluster.eventually(() -> metric("resolver_unsaved_pieces") == 0);
+        for (int meter : List.of(3, 4)) {
+            long inherited = metric("resolver_inherited_pieces_total");
+            String token = (String) client.query("ERASE FROM r WHERE meter = " + meter)
+                    .toList()
+                    .getFirst()
+                    .get("token");
+            duck.execute("DELETE FROM written WHERE meter = " + meter);
+            client.whenReached("erased", List.of(Token.parse(token))).join();
+            compareAt(freshCut());
+            assertThat(metric("resolver_inherited_pieces_total")).isGreaterThan(inherited);
+        }
+        write(2, 100, 50);
+        compareAt(freshCut());
+    }
+
+    @Test
     void mirrorsAnswerLookupsOfTimesThatNoDeleteReaches() throws SQLException {
         create(true);
         write(2, 300, 50);

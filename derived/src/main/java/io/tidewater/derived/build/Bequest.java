@@ -1,6 +1,5 @@
 package io.tidewater.derived.build;
 
-import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
@@ -13,7 +12,6 @@ import io.tidewater.derived.store.Slice;
 import io.tidewater.derived.store.StageId;
 import io.tidewater.spi.lake.Days;
 import io.tidewater.spi.table.Erasure;
-import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.IdentityHashMap;
 import java.util.Objects;
@@ -65,12 +63,7 @@ final class Bequest {
                 ? Slice.unplanned(slice.days())
                 : Objects.requireNonNull(patched.get(slice)).join());
         // So may a rewrite that another committer has begun.
-        Deadline deadline = PieceMaker.workDeadline();
-        Erasures now = deadline.await(parts.cluster().refresh(deadline))
-                .table(table.id())
-                .definition()
-                .erasures();
-        if (now.inRewrite().isEmpty() && now.removed() < erasure) {
+        if (ErasedRows.areStillStored(parts, table.id(), erasure)) {
             stage.manifests().bequeath(heir, erasure, successor);
         }
     }

@@ -10,7 +10,6 @@ import io.tidewater.core.Since;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.wire.Method;
@@ -26,29 +25,17 @@ import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.SavedPieces;
 import io.tidewater.derived.store.Slice;
 import io.tidewater.derived.store.StageId;
-import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.engine.BatchStream;
-import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
-import io.tidewater.scan.engine.StoredConditions;
-import io.tidewater.scan.task.DayRows;
-import io.tidewater.spi.lake.ColumnFilter;
-import io.tidewater.spi.lake.Days;
-import io.tidewater.spi.lake.ErasureCondition;
-import io.tidewater.spi.table.Deletion;
-import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.TableDefinition;
-import io.tidewater.sql.resolve.ConditionScans;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Does one job of a {@link Bequest} on this node: takes erased rows out of one slice's pieces, while the files still have them. Calls block. */
 public final class SlicePatcher {
-    private static final String INPUT = "stored_rows";
 
     /**
      * @param erasure the schema version of the last ERASE whose rows go, with those of all earlier ones that are pending
@@ -63,9 +50,6 @@ public final class SlicePatcher {
     public static final Method<Job, Patched> PATCH = Method.of(
                     607, "patch slice", Method.Lane.BULK, Job.class, Patched.class)
             .withDetours();
-
-    /** The erased rows of a slice. Their columns are those that the stage reads, and then their partitions and positions. */
-    private record Erased(List<Column> columns, List<ColumnBatch> batches, PositionSet positions) {}
 
     private final PieceKind kind;
     private final PieceMaker maker;
@@ -84,8 +68,13 @@ public final class SlicePatcher {
     public Patched patch(Job job) {
         try {
             TableDefinition table = tableWith(job.erasure);
-            Erased erased = findErased(job, table);
-            if (erased.positions.isEmpty()) {
+            ErasedRows erased = ErasedRows.find(
+                    parts,
+                    table,
+                    job.erasure,
+                    new ErasedRows.Among(job.ranges, job.slice.days(), job.floors, null),
+                    isDivisible(table) ? List.of() : kind.inputColumns(table));
+            if (erased.positions().isEmpty()) {
                 return new Patched(job.slice.pieces());
             }
             List<Manifest.Entry> patched = new ArrayList<>();
@@ -123,79 +112,9 @@ public final class SlicePatcher {
         return kind.pieceColumns(table).contains(Column.POSITION);
     }
 
-    private Erased findErased(Job job, TableDefinition table) {
-        List<Column> inputs = isDivisible(table) ? List.of() : kind.inputColumns(table);
-        List<Column> columns = SliceMaker.with(SliceMaker.with(inputs, Column.PARTITION), Column.POSITION);
-        PositionSet.Builder seen = new PositionSet.Builder();
-        BatchBuilder rows = new BatchBuilder(columns);
-        for (Erasure erasure : table.erasures().pending()) {
-            PositionRanges ranges = erasure.footprint().rows().intersect(job.ranges);
-            if (erasure.schemaVersion() > job.erasure || ranges.isEmpty()) {
-                continue;
-            }
-            try (BatchStream found = scan(erasure, ranges, columns, table, job)) {
-                for (ColumnBatch batch = found.next(); batch != null; batch = found.next()) {
-                    // Two conditions may hold for one row, which the pieces count once.
-                    addWhere(batch, columns, seen::add, rows);
-                    if (rows.sizeBytes()
-                            > PieceKind.unreservedBytes(parts.node().memory())) {
-                        throw new TidewaterException(ErrorCode.TOO_LARGE, "The erased rows are too many to hold");
-                    }
-                }
-            }
-        }
-        return new Erased(columns, rows.rowCount() == 0 ? List.of() : List.of(rows.build()), seen.build());
-    }
-
-    private BatchStream scan(
-            Erasure erasure, PositionRanges ranges, List<Column> wanted, TableDefinition table, Job job) {
-        Deadline deadline = PieceMaker.workDeadline();
-        List<ErasureCondition> condition = List.of(parts.catalog().conditionOf(erasure, deadline));
-        StoredConditions stored = StoredConditions.ofErasures(condition);
-        Days days = job.slice.days();
-        Column time = days.equals(Days.ALL) ? null : table.timeColumn().orElse(null);
-        List<Column> columns = time == null ? wanted : SliceMaker.with(wanted, time);
-        List<ColumnFilter> filters = new ArrayList<>(condition.getFirst().filters());
-        if (time != null && !days.contains(Days.NO_TIME)) {
-            filters.addAll(days.filtersOn(time));
-        }
-        String sql = "SELECT %s FROM %s WHERE %s"
-                .formatted(
-                        columns.stream()
-                                .map(column -> Deletion.nameOf(column.fieldId()))
-                                .collect(Collectors.joining(", ")),
-                        INPUT,
-                        stored.any());
-        ScanRequest request = new ScanRequest(
-                HistoricalRows.cutThrough(ranges, table, job.floors),
-                ranges,
-                ErasureCondition.columnsFor(columns, condition, table),
-                filters,
-                new ScanRequest.Fragment(INPUT, EngineStatement.of(sql), null, true),
-                true);
-        BatchStream rows =
-                new ConditionScans(parts.scans().withExpiredRows(), parts.engine(), stored).scan(request, deadline);
-        return time == null ? rows : new DayRows(rows, wanted, time, SliceMaker.indexOf(time, columns), days);
-    }
-
-    /** Adds the first columns of the rows whose positions pass the test. */
-    private static void addWhere(ColumnBatch batch, List<Column> columns, RowFilter.Positions test, BatchBuilder out) {
-        ColumnVector partitions = batch.column(SliceMaker.indexOf(Column.PARTITION, columns));
-        ColumnVector positions = batch.column(SliceMaker.indexOf(Column.POSITION, columns));
-        for (int from = 0, to; from < batch.rowCount(); from = to + 1) {
-            to = from;
-            while (to < batch.rowCount() && test.contains(partitions.intAt(to), positions.longAt(to))) {
-                to++;
-            }
-            for (int index = 0; to > from && index < out.columnCount(); index++) {
-                out.column(index).addRows(batch.column(index), from, to);
-            }
-        }
-    }
-
     /** @param isAlone whether the one piece has all the stage's rows of its own ranges and days, or names each of them */
     private List<Manifest.Entry> patch(
-            List<Manifest.Entry> entries, boolean isAlone, Erased erased, TableDefinition table, Job job)
+            List<Manifest.Entry> entries, boolean isAlone, ErasedRows erased, TableDefinition table, Job job)
             throws IOException {
         if (isDivisible(table) && !mayHaveAny(entries.getFirst().bounds(), erased, table, job)) {
             return entries;
@@ -208,7 +127,7 @@ public final class SlicePatcher {
                 throw new TidewaterException(ErrorCode.TOO_LARGE, "A piece may lack some of the erased rows");
             }
             BatchStream left = isDivisible(table)
-                    ? withoutPositions(pieces, erased.positions, table)
+                    ? withoutPositions(pieces, erased.positions(), table)
                     : withoutPartials(pieces, ranges, erased, table);
             return left == null ? entries : write(pieces, left, ranges, isAlone, table, job);
         } finally {
@@ -217,14 +136,14 @@ public final class SlicePatcher {
     }
 
     /** An index's piece has bounds for the table's own columns, so the conditions' filters spare most pieces a fetch. */
-    private boolean mayHaveAny(RowBounds bounds, Erased erased, TableDefinition table, Job job) {
+    private boolean mayHaveAny(RowBounds bounds, ErasedRows erased, TableDefinition table, Job job) {
         return table.erasures().pending().stream()
                 .filter(erasure -> erasure.schemaVersion() <= job.erasure)
                 .map(erasure -> parts.catalog()
                         .conditionOf(erasure, PieceMaker.workDeadline())
                         .filters())
                 .anyMatch(filters -> new RangeFilter(
-                                new PieceSelection(erased.columns, filters, List.of(), PieceExpiry.NONE, null))
+                                new PieceSelection(erased.columns(), filters, List.of(), PieceExpiry.NONE, null))
                         .mayMatch(bounds));
     }
 
@@ -235,7 +154,7 @@ public final class SlicePatcher {
         BatchBuilder hits = new BatchBuilder(places);
         try (BatchStream all = new PieceBlocks(pieces, places, _ -> true)) {
             for (ColumnBatch block = all.next(); block != null && hits.rowCount() == 0; block = all.next()) {
-                addWhere(block, places, isErased, hits);
+                ErasedRows.addWhere(block, places, isErased, hits);
             }
         }
         if (hits.rowCount() == 0) {
@@ -253,7 +172,8 @@ public final class SlicePatcher {
             @Override
             public @Nullable ColumnBatch next() {
                 for (ColumnBatch block; kept.rowCount() == 0 && (block = all.next()) != null; ) {
-                    addWhere(block, columns, (partition, position) -> !isErased.contains(partition, position), kept);
+                    ErasedRows.addWhere(
+                            block, columns, (partition, position) -> !isErased.contains(partition, position), kept);
                 }
                 return kept.rowCount() == 0 ? null : kept.build();
             }
@@ -265,14 +185,13 @@ public final class SlicePatcher {
 
     /** Null if none of the erased rows counts in these ranges. */
     private @Nullable BatchStream withoutPartials(
-            List<Piece> pieces, PositionRanges ranges, Erased erased, TableDefinition table) throws IOException {
+            List<Piece> pieces, PositionRanges ranges, ErasedRows erased, TableDefinition table) throws IOException {
         List<Column> inputs = kind.inputColumns(table);
-        BatchBuilder own = new BatchBuilder(inputs);
-        erased.batches.forEach(batch -> addWhere(batch, erased.columns, ranges::contains, own));
-        if (own.rowCount() == 0) {
+        List<ColumnBatch> own = erased.within(ranges, inputs);
+        if (own.isEmpty()) {
             return null;
         }
-        Input rows = new Input.Batches(Results.columnsOf(inputs), List.of(own.build()));
+        Input rows = new Input.Batches(Results.columnsOf(inputs), own);
         List<Column> columns = kind.pieceColumns(table);
         try (Piece gone = maker.build(rows, ranges, Floors.NO_TIME, table, false)) {
             return gone.rowCount() == 0

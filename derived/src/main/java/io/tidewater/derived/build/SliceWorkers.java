@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Gives one stage's jobs to the query nodes, a few at a time to each. Any thread may call. */
-final class SliceWorkers {
+public final class SliceWorkers {
     private static final int MAX_ATTEMPTS = 4;
     private static final long RECHECK_MILLIS = 500;
 
@@ -30,7 +30,7 @@ final class SliceWorkers {
     /** By node, its jobs under way. Guarded by this. */
     private final Map<String, Integer> busy = new HashMap<>();
 
-    SliceWorkers(StageDependencies parts, StageThreads threads) {
+    public SliceWorkers(StageDependencies parts, StageThreads threads) {
         this.parts = parts;
         this.waiting = threads.waiting;
         this.lanes = threads.slicingCount;
@@ -46,7 +46,7 @@ final class SliceWorkers {
      *
      * @param preferred the node that has the job's input cached
      */
-    <Q, R> CompletableFuture<R> submit(Method<Q, R> method, Q job, String preferred) {
+    public <Q, R> CompletableFuture<R> submit(Method<Q, R> method, Q job, String preferred) {
         String first = take(preferred, Set.of());
         return waiting.supply(() -> {
             Set<String> failed = new HashSet<>();

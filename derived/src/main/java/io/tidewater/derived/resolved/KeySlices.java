@@ -10,6 +10,7 @@ import io.tidewater.spi.table.TableDefinition;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -79,6 +80,12 @@ final class KeySlices {
                             : new Sample(day, 0, keys.bytesOf(keys.words[0])));
         }
         rowsToSkip -= newRows.rowCount();
+    }
+
+    /** For a guess that does without the rows themselves. It tells nothing of their keys. */
+    void addDay(long day, long rows) {
+        samples.addAll(
+                Collections.nCopies(Math.toIntExact(Math.ceilDiv(rows, rowsPerSample)), new Sample(day, 0, NO_TEXT)));
     }
 
     /** Every possible row passes the filters of one, and a text at which two meet passes both. */

@@ -15,6 +15,7 @@ import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.piece.PieceSelection;
 import io.tidewater.derived.read.Concatenation;
 import io.tidewater.derived.read.OldRows;
+import io.tidewater.derived.store.StageId;
 import io.tidewater.derived.view.Buckets;
 import io.tidewater.derived.view.DeadRowSubtraction;
 import io.tidewater.derived.view.ViewKind;
@@ -32,10 +33,12 @@ import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.node.SpareMemory;
 import io.tidewater.spi.table.Erasure;
+import io.tidewater.spi.table.PrimaryKey;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
 import io.tidewater.sql.extension.Views;
 import io.tidewater.sql.resolve.DeadLists;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +54,9 @@ public final class ListedReads implements DeadLists {
     /** Lists that are not in the store go to every task of a scan. */
     private static final long MAX_SENT_BYTES = 16 << 20;
 
+    /** A lookup of fewer new rows is not worth remembering. */
+    private static final long REMEMBERED_ROWS = 100_000;
+
     private static final long POLL_MILLIS = 100;
     /** A resolver's node counts as down once it has been silent for this long. */
     private static final long SILENT_MILLIS = 1_000;
@@ -59,6 +65,9 @@ public final class ListedReads implements DeadLists {
 
     private static final long FAILOVER_MILLIS = 5_000;
 
+    /** All that decides which rows a lookup finds. */
+    private record Lookup(StageId stage, Cut cut, UnresolvedRange gap, long floorMicros, List<ColumnFilter> filters) {}
+
     private final StageDependencies parts;
     private final ViewReads views;
     /** The tables whose resolvers did not answer this node's last question. */
@@ -66,6 +75,12 @@ public final class ListedReads implements DeadLists {
 
     /** By table, about how many rows its resolver has gone through. */
     private final Cache<Long, Long> sizes = Caches.ofCount(10_000);
+
+    /** What reads at old cuts have looked up, since such a cut is mostly read again. */
+    private final Cache<Lookup, UnlistedRows> lookedUp = Caches.ofBytes(
+            MAX_SENT_BYTES,
+            Duration.ofMinutes(30),
+            (_, rows) -> (64 << 10) + (int) rows.liveRows(List.of()).sentBytes());
 
     private final SpareMemory subtracting;
     private final ListKeeper keeper;
@@ -317,25 +332,45 @@ public final class ListedReads implements DeadLists {
             boolean isNarrow,
             Scans stored,
             Deadline deadline) {
-        boolean hasGap = answer.gap() != null;
+        UnresolvedRange gap = answer.gap();
+        Lookup lookup = gap == null || gap.to().rowsSince(gap.from()) < REMEMBERED_ROWS
+                ? null
+                : new Lookup(ResolverService.idOf(table), cut, gap, answer.floorMicros(), onKey(table, filters));
+        UnlistedRows known = lookup == null ? null : lookedUp.getIfPresent(lookup);
+        if (known != null) {
+            return known;
+        }
+        boolean hasGap = gap != null;
         if (hasGap) {
             gaps.increment();
             deadline.acquire(lookingUp, "other reads were looking up dead rows");
         }
         try {
-            return UnlistedRows.find(
+            UnlistedRows found = UnlistedRows.find(
                     table,
                     cut,
-                    filters,
-                    answer.gap(),
+                    lookup == null ? filters : lookup.filters,
+                    gap,
                     answer.floorMicros(),
                     isNarrow,
                     stored,
                     parts.resolveTools(),
                     deadline);
+            if (lookup != null && found != null) {
+                lookedUp.put(lookup, found);
+            }
+            return found;
         } finally {
             lookingUp.release(hasGap ? 1 : 0);
         }
+    }
+
+    /** The others do not narrow a lookup, since a row that fails one can still beat one that passes. */
+    private static List<ColumnFilter> onKey(TableDefinition table, List<ColumnFilter> filters) {
+        PrimaryKey key = table.primaryKey();
+        return filters.stream()
+                .filter(filter -> key == null || key.fieldIds().contains(filter.fieldId()))
+                .toList();
     }
 
     private @Nullable RowMask usable(RowMask mask) {

@@ -5,32 +5,32 @@ package io.tidewater.derived.resolved;
  * another would make that pass many times. It reads no clock. One thread owns it.
  */
 final class LookupPace {
-    /** While rows keep coming, a lookup is followed by a rest of this many times its length. */
-    private static final int REST_FACTOR = 20;
-
-    private static final long MAX_REST_MILLIS = 30_000;
-    /** They have stopped coming if fewer than {@link #BURST_ROWS} came in this time. */
+    private static final long MAX_WAIT_MILLIS = 30_000;
+    /** A burst has ended once fewer than {@link #BURST_ROWS} have come in this time, or in a quarter of its own length. */
     private static final long QUIET_MILLIS = 1_000;
 
     private static final long BURST_ROWS = 32_768;
 
-    private long restsUntilMillis = Long.MIN_VALUE;
     private long seenRows;
-    private long grewMillis = Long.MIN_VALUE;
+    private long beganMillis;
+    private long endsMillis = Long.MIN_VALUE;
 
-    /** @param maxRows the most that one lookup takes */
-    boolean waits(long waitingRows, long maxRows, long nowMillis) {
-        if (waitingRows >= seenRows + BURST_ROWS) {
-            seenRows = waitingRows;
-            grewMillis = nowMillis;
+    /**
+     * @param lateRows how many the steps have left to lookups, ever
+     * @param isFull whether as many rows wait as one lookup takes
+     */
+    boolean waits(long lateRows, boolean isFull, long nowMillis) {
+        if (lateRows >= seenRows + BURST_ROWS) {
+            seenRows = lateRows;
+            beganMillis = endsMillis == Long.MIN_VALUE ? nowMillis : beganMillis;
+            endsMillis = nowMillis + Math.max(QUIET_MILLIS, (nowMillis - beganMillis) / 4);
         }
-        return waitingRows < maxRows && nowMillis < restsUntilMillis && nowMillis < grewMillis + QUIET_MILLIS;
+        return !isFull && nowMillis < Math.min(endsMillis, beganMillis + MAX_WAIT_MILLIS);
     }
 
-    /** Few dead rows are no burst, however many other rows a table gets meanwhile. */
-    void lookedUp(long deadRows, long startMillis, long endMillis) {
-        long restMillis = deadRows < BURST_ROWS ? 0 : REST_FACTOR * (endMillis - startMillis);
-        restsUntilMillis = endMillis + Math.min(MAX_REST_MILLIS, restMillis);
-        seenRows = 0;
+    /** @param lateRows as they were when the lookup began */
+    void lookedUp(long lateRows) {
+        seenRows = lateRows;
+        endsMillis = Long.MIN_VALUE;
     }
 }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class ResolvedChain implements AutoCloseable {
     private static final int MIN_MERGED = 8;
     private static final int MAX_MERGED = 32;
+    private static final int FEW_PIECES = 64;
+    private static final long LONG_ROWS = 250_000;
 
     /** Pieces whose partials stay readable until this is closed. */
     final class Held implements AutoCloseable {
@@ -47,6 +50,7 @@ final class ResolvedChain implements AutoCloseable {
 
     private ResolvedBoundary end;
     private @Nullable RowPacker packer;
+    private long lateRows;
     private boolean isClosed;
 
     ResolvedChain(ResolvedBoundary start, List<ResolvedPiece> saved) {
@@ -56,6 +60,15 @@ final class ResolvedChain implements AutoCloseable {
 
     synchronized ResolvedBoundary end() {
         return end;
+    }
+
+    /** Counts rows that a step has left to later lookups. */
+    synchronized void noteLateRows(long count) {
+        lateRows += count;
+    }
+
+    synchronized long lateRows() {
+        return lateRows;
     }
 
     /** Up to here, every dead row is listed. */
@@ -129,6 +142,16 @@ final class ResolvedChain implements AutoCloseable {
         return new Held(chosen, true);
     }
 
+    /** The same for pieces that are picked from all, saved or not. It takes none unless those are all free. */
+    synchronized Held claimAny(UnaryOperator<List<ResolvedPiece>> choose) {
+        List<ResolvedPiece> chosen = choose.apply(all);
+        if (chosen.stream().map(ResolvedPiece::to).anyMatch(claimed::contains)) {
+            return new Held(List.of(), true);
+        }
+        chosen.forEach(piece -> claimed.add(piece.to()));
+        return new Held(chosen, true);
+    }
+
     /** It takes over the new piece's partials. */
     synchronized void replace(Held claim, ResolvedPiece piece) {
         if (isClosed) {
@@ -146,6 +169,39 @@ final class ResolvedChain implements AutoCloseable {
         release(old);
         old.clear();
         old.add(areKept ? piece : piece.withoutContested());
+    }
+
+    /**
+     * Some of the saved pieces that are worth merging. A read at a cut inside a piece must look up which of its rows had died by then, unless
+     * none has. So a long stretch in which none died stays apart, for as long as the pieces are few.
+     */
+    static List<ResolvedPiece> worthMerging(List<ResolvedPiece> saved, long maxListBytes) {
+        List<ResolvedPiece> quiet =
+                longestRun(saved, piece -> piece.summary().touched().isEmpty());
+        if (quiet.size() > 1) {
+            return quiet;
+        }
+        int from = 0;
+        for (int to = 0; saved.size() <= FEW_PIECES && to < saved.size(); to++) {
+            ResolvedPiece.Summary next = saved.get(to).summary();
+            if (next.touched().isEmpty() && next.weight() >= LONG_ROWS) {
+                List<ResolvedPiece> before = alike(saved.subList(from, to), maxListBytes);
+                if (!before.isEmpty()) {
+                    return before;
+                }
+                from = to + 1;
+            }
+        }
+        return alike(saved.subList(from, saved.size()), maxListBytes);
+    }
+
+    private static List<ResolvedPiece> longestRun(List<ResolvedPiece> pieces, Predicate<ResolvedPiece> holds) {
+        List<ResolvedPiece> longest = List.of();
+        for (int from = 0, to = 0; to < pieces.size(); to++) {
+            from = holds.test(pieces.get(to)) ? from : to + 1;
+            longest = to + 1 - from > longest.size() ? pieces.subList(from, to + 1) : longest;
+        }
+        return longest;
     }
 
     /** Some of the run that are worth merging, since none outweighs the others. So each row is merged only a few times. */

@@ -85,7 +85,8 @@ final class Resolver implements AutoCloseable {
             SavedPieces saved,
             ViewPartials partials,
             Set<Task> holders,
-            LongAdder saves) {
+            LongAdder saves,
+            LongAdder inherited) {
         ResolverBudget budget() {
             return ResolverBudget.of(parts.node().bytesFor(MemoryShare.RESOLVERS) / Math.max(1, holders.size()));
         }
@@ -231,6 +232,17 @@ final class Resolver implements AutoCloseable {
         return read.reached.thenApplyAsync(known -> answer(question, known, deadline), shared.answering());
     }
 
+    /** The pieces as they are now, or else as the store has them. It blocks. */
+    ResolvedChain.Held pieces() {
+        Loaded known = loaded;
+        return (known != null
+                        ? known.chain
+                        : new ResolvedChain(
+                                ResolvedBoundary.startOf(table()),
+                                new SavedChain(table(), id, parts, shared.saved()).load(table())))
+                .hold();
+    }
+
     void doubt(List<String> keys) {
         Loaded known = loaded;
         if (known != null) {
@@ -362,10 +374,11 @@ final class Resolver implements AutoCloseable {
         stepper = null;
         replace(null);
         TableDefinition table = table();
-        SavedChain store = new SavedChain(id, parts, shared.saved());
+        SavedChain store = new SavedChain(table, id, parts, shared.saved());
         boolean isProvisional = parts.store().isKnownDown();
         ResolvedChain chain =
                 new ResolvedChain(ResolvedBoundary.startOf(table), isProvisional ? List.of() : store.load(table));
+        shared.inherited().add(store.isHeir() ? chain.pieces().size() : 0);
         known = new Loaded(
                 chain, new ResolverMaintenance(id.tableId(), shared, chain, store, isProvisional, this::startAgain));
         replace(known);
@@ -495,6 +508,7 @@ final class Resolver implements AutoCloseable {
                     to.rowsSince(from) * budget.stepBytes() / (2 * step.sizeBytes() + 1), MIN_STEP_ROWS, MAX_STEP_ROWS);
         }
         lookupsFailed |= step.lookupsFailed();
+        chain.noteLateRows(step.unreadRows());
         Map<Long, ResolvedPiece.Partials> partials = new HashMap<>();
         for (Map.Entry<Long, PieceKind> view :
                 step.deaths().dead.end == 0 ? Map.<Long, PieceKind>of().entrySet() : views.entrySet()) {
@@ -539,7 +553,7 @@ final class Resolver implements AutoCloseable {
         return new StepResolver(packer, urgent, parts.resolveTools(), TimeRange.NONE);
     }
 
-    private static long weightOf(List<ResolvedPiece> pieces) {
+    static long weightOf(List<ResolvedPiece> pieces) {
         return pieces.stream().mapToLong(piece -> piece.summary().weight()).sum();
     }
 

@@ -14,7 +14,6 @@ import io.tidewater.scan.OpenLists;
 import io.tidewater.scan.RowList;
 import io.tidewater.scan.RowMask;
 import io.tidewater.scan.ScanRequest;
-import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Background;
@@ -26,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -48,8 +46,6 @@ final class ResolverMaintenance implements AutoCloseable {
     private static final long VERIFY_MILLIS = 600_000;
     /** Fresh cuts lie in the last few steps, and a read goes through the contested rows of each piece that its cut divides. */
     private static final int UNMERGED_STEPS = 8;
-    /** Their keys fit one filter. */
-    private static final long SLICE_ROWS = 2_000_000;
 
     private final long tableId;
     private final Resolver.Shared shared;
@@ -57,6 +53,7 @@ final class ResolverMaintenance implements AutoCloseable {
     private final ResolvedChain chain;
     private final SavedChain store;
     private final Runnable startAgain;
+    private final LateLookups lookups;
     private final long saveMillis;
     private final long deleteMillis;
     private final Task lookingUpRecent;
@@ -95,6 +92,7 @@ final class ResolverMaintenance implements AutoCloseable {
         this.chain = chain;
         this.store = store;
         this.startAgain = startAgain;
+        this.lookups = new LateLookups(shared);
         saveMillis = parts.node().settings().get(StageSettings.SAVE_INTERVAL);
         deleteMillis = parts.node().settings().get(StageSettings.DELETE_AFTER);
         Background background = parts.node().background();
@@ -129,50 +127,49 @@ final class ResolverMaintenance implements AutoCloseable {
     /** Most reads want recent times, so those never wait for the others. */
     private long lookUpRecent() throws IOException {
         TimeRange recent = Resolver.recentTimes(table());
-        if (settle(run -> unresolvedIn(run, recent, SLICE_ROWS), recent).isPresent()) {
+        if (settle(chain.claim(run -> unresolvedIn(run, recent, LateLookups.SLICE_ROWS)), recent)) {
             lookingUp.wake();
             return 0;
         }
-        return unresolvedIn(chain.pieces(), recent, SLICE_ROWS).isEmpty() ? Task.SLEEP : RETRY_MILLIS;
+        return unresolvedIn(chain.pieces(), recent, LateLookups.SLICE_ROWS).isEmpty() ? Task.SLEEP : RETRY_MILLIS;
     }
 
-    /** Returns how many dead rows it has found, unless there was nothing to do. */
-    private OptionalLong settle(UnaryOperator<List<ResolvedPiece>> choose, TimeRange times) throws IOException {
-        try (ResolvedChain.Held claim = chain.claim(choose)) {
-            return claim.pieces.isEmpty()
-                    ? OptionalLong.empty()
-                    : OptionalLong.of(
-                            rewrite(claim, times, claim.pieces.getFirst().isSaved(), false));
+    /** It closes the claim, and returns false if that is empty. */
+    private boolean settle(ResolvedChain.Held claim, TimeRange times) throws IOException {
+        try (claim) {
+            if (!claim.pieces.isEmpty()) {
+                rewrite(claim, times, claim.pieces.getLast().isSaved(), false);
+            }
+            return !claim.pieces.isEmpty();
         }
+    }
+
+    /** A list takes at most two bytes for each of its rows, and at most a bit for each row of the table. */
+    private long maxLookupRows() {
+        long listBytes = shared.maxListBytes();
+        return Resolver.weightOf(chain.pieces()) / Byte.SIZE <= listBytes
+                ? Long.MAX_VALUE
+                : Math.max(LateLookups.SLICE_ROWS, listBytes);
     }
 
     private long lookUp() throws IOException {
         TableDefinition table = table();
         TimeRange recent = Resolver.recentTimes(table);
-        // A list takes two bytes for a row at most, and mostly far less.
-        long maxRows = Math.max(SLICE_ROWS, shared.maxListBytes());
-        long startMillis = Deadline.nowMillis();
-        if (pace.waits(
-                chain.pieces().stream()
-                        .map(ResolvedPiece::summary)
-                        .filter(piece -> !piece.unresolved().isEmpty())
-                        .mapToLong(ResolvedPiece.Summary::weight)
-                        .sum(),
-                maxRows,
-                startMillis)) {
+        long maxRows = maxLookupRows();
+        long waitingRows = Resolver.weightOf(unresolvedIn(chain.pieces(), TimeRange.ALL, Long.MAX_VALUE));
+        long lateRows = chain.lateRows();
+        if (pace.waits(lateRows, waitingRows >= maxRows, Deadline.nowMillis())) {
             return RETRY_MILLIS;
         }
-        OptionalLong found = settle(
-                run -> unresolvedIn(
-                        run.stream()
-                                .takeWhile(
-                                        piece -> !piece.summary().unresolved().overlaps(recent))
-                                .toList(),
-                        TimeRange.ALL,
-                        maxRows),
-                TimeRange.ALL);
-        if (found.isPresent()) {
-            pace.lookedUp(found.getAsLong(), startMillis, Deadline.nowMillis());
+        // Some of a burst has been saved by its end, and two lookups would make two passes.
+        UnaryOperator<List<ResolvedPiece>> old = all -> unresolvedIn(
+                all.stream()
+                        .takeWhile(piece -> !piece.summary().unresolved().overlaps(recent))
+                        .toList(),
+                TimeRange.ALL,
+                maxRows);
+        if (settle(chain.claimAny(old), TimeRange.ALL)) {
+            pace.lookedUp(lateRows);
             return 0;
         }
         failedViews.values().removeIf(Deadline::hasPassed);
@@ -256,7 +253,7 @@ final class ResolverMaintenance implements AutoCloseable {
             }
         }
         try (ResolvedChain.Held claim = chain.claim(
-                run -> run.getFirst().isSaved() ? ResolvedChain.alike(run, shared.maxListBytes()) : List.of())) {
+                run -> run.getFirst().isSaved() ? ResolvedChain.worthMerging(run, shared.maxListBytes()) : List.of())) {
             if (!claim.pieces.isEmpty()) {
                 rewrite(claim, TimeRange.NONE, true, false);
             }
@@ -324,9 +321,8 @@ final class ResolverMaintenance implements AutoCloseable {
      *
      * @param settled the times for which it first looks up all that they have left unresolved
      * @param addsViews whether to make the partials that they lack, which reads their rows
-     * @return how many dead rows it has added
      */
-    private long rewrite(ResolvedChain.Held claim, TimeRange settled, boolean isForStore, boolean addsViews)
+    private void rewrite(ResolvedChain.Held claim, TimeRange settled, boolean isForStore, boolean addsViews)
             throws IOException {
         TableDefinition table = table();
         List<ResolvedPiece> run = claim.pieces;
@@ -334,18 +330,14 @@ final class ResolverMaintenance implements AutoCloseable {
         Floors floors = settled.isEmpty() && !addsViews
                 ? Floors.NONE
                 : deadline.await(shared.cuts().get().floors(tableId, Deadline.afterMillis(REQUEST_MILLIS)));
-        Scans yielding = (request, until) -> {
-            chain.requireOpen();
-            return parts.scans().scan(request.asLong(true), until);
-        };
-        UnresolvedRange.Found found = new UnresolvedRange.Found();
+
         UnresolvedRange gap = new UnresolvedRange(
                 run.getFirst().from(),
                 run.getLast().to(),
                 ResolvedPiece.span(run, piece -> piece.summary().unresolved()).intersect(settled));
-        if (!gap.times().isEmpty()) {
-            gap.findInSlices(table, floors, SLICE_ROWS, yielding, parts.resolveTools(), found, deadline);
-        }
+        UnresolvedRange.Found found = gap.times().isEmpty()
+                ? new UnresolvedRange.Found()
+                : lookups.find(table, gap, floors, chain::requireOpen);
         PositionSet.Builder all = new PositionSet.Builder();
         try (OpenLists lists = new OpenLists(parts.cache(), deadline.atMostMillis(REQUEST_MILLIS))) {
             for (ResolvedPiece piece : run) {
@@ -399,7 +391,7 @@ final class ResolverMaintenance implements AutoCloseable {
             ResolvedPiece next = isForStore ? store.upload(merged) : merged;
             next.unsavedPartials().forEach(Piece::retain);
             replace(claim, next);
-            return added.count();
+
         } finally {
             merged.unsavedPartials().forEach(Piece::close);
         }

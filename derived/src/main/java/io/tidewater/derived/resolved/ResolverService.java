@@ -7,7 +7,9 @@ import io.tidewater.core.wire.Empty;
 import io.tidewater.derived.StageService;
 import io.tidewater.derived.build.PieceMaintenance;
 import io.tidewater.derived.node.StageDependencies;
+import io.tidewater.derived.store.Layer;
 import io.tidewater.derived.store.StageId;
+import io.tidewater.derived.store.StageObjects;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.Peers;
@@ -26,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Resolver} for each table that can have dead rows and has this node as its committer, and follows the others. */
@@ -59,7 +62,12 @@ public final class ResolverService implements DerivedStages, AutoCloseable {
                 ConcurrentHashMap.newKeySet(),
                 parts.node()
                         .metrics()
-                        .counter("resolver_saves_total", "Manifests of dead rows that this node has written"));
+                        .counter("resolver_saves_total", "Manifests of dead rows that this node has written"),
+                parts.node()
+                        .metrics()
+                        .counter(
+                                "resolver_inherited_pieces_total",
+                                "Lists of dead rows that this node has kept through an ERASE"));
         parts.node()
                 .metrics()
                 .gauge(
@@ -70,9 +78,15 @@ public final class ResolverService implements DerivedStages, AutoCloseable {
                                 .sum());
     }
 
-    /** Names the table's folder of lists in the store. Once an ERASE has removed rows, all are made again in another. */
+    /** Names the table's folder of lists in the store. Once an ERASE has removed rows, it is another. */
     public static StageId idOf(TableDefinition table) {
         return new StageId(table.id(), RESOLVED_ID ^ table.erasures().generation());
+    }
+
+    /** That and the folders of its {@linkplain ListBequest heirs}. */
+    public static List<StageId> foldersOf(TableDefinition table) {
+        return Stream.concat(Stream.of(idOf(table)), ListBequest.foldersOf(table))
+                .toList();
     }
 
     /** Begins to serve and to follow the cluster. It does not wait. */
@@ -87,6 +101,8 @@ public final class ResolverService implements DerivedStages, AutoCloseable {
         peers.serve(
                 ResolverProtocol.LISTED_DELETE,
                 (stage, _) -> CompletableFuture.completedFuture(require(stage).lastListedDelete()));
+        peers.serve(
+                LateLookups.LOOK_UP, (job, _) -> pieces.workers().slicing.supply(() -> LateLookups.run(job, parts)));
         peers.serve(ResolverProtocol.DOUBT, (doubt, _) -> {
             require(doubt.stage()).doubt(doubt.keys());
             return CompletableFuture.completedFuture(Empty.VALUE);
@@ -132,11 +148,20 @@ public final class ResolverService implements DerivedStages, AutoCloseable {
     @Override
     public void patchPieces(long tableId, int erasure) {
         views.patchPieces(tableId, erasure);
+        TableDefinition table = parts.cluster().state().table(tableId).definition();
+        Resolver resolver = resolvers.get(idOf(table));
+        if (resolver != null && parts.cluster().featureLevel() >= Layer.FEATURE_LEVEL) {
+            new ListBequest(shared, table, erasure).prepare(resolver::pieces);
+        }
     }
 
     @Override
     public void discardPatches(long tableId, int erasure) {
         views.discardPatches(tableId, erasure);
+        StageObjects objects = new StageObjects(parts.store());
+        TableDefinition table = parts.cluster().state().table(tableId).definition();
+        ListBequest.folderAfter(table, erasure)
+                .ifPresent(folder -> objects.delete(objects.keys(folder)).requireNone());
     }
 
     @Override

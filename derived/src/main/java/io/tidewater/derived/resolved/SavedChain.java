@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,13 +37,17 @@ final class SavedChain {
     private static final int ON_HEAP_BYTES = 16 << 10;
 
     private final StageId id;
+    /** The folder that the last ERASE has left it, if any. Its objects count as this one's. */
+    private final Optional<StageId> inherited;
+
     private final StageDependencies parts;
     private final SavedPieces savedPartials;
     private final ObjectStore store;
     private Set<String> unnamed = Set.of();
     private @Nullable String etag;
 
-    SavedChain(StageId id, StageDependencies parts, SavedPieces savedPartials) {
+    SavedChain(TableDefinition table, StageId id, StageDependencies parts, SavedPieces savedPartials) {
+        this.inherited = id.equals(ResolverService.idOf(table)) ? ListBequest.inheritedFolder(table) : Optional.empty();
         this.id = id;
         this.parts = parts;
         this.savedPartials = savedPartials;
@@ -51,7 +57,8 @@ final class SavedChain {
     /** None if the table lacks their rows, as in an old copy of the store. */
     synchronized List<ResolvedPiece> load(TableDefinition table) {
         List<ResolvedPiece> chain = readManifest()
-                .flatMap(ResolvedManifest::parse)
+                .map(ResolvedManifest::parse)
+                .orElseGet(this::readHeir)
                 .map(manifest -> manifest.chain(
                         table, currentEdits(table), parts.cluster().state().history(), storedKeys()))
                 .orElse(List.of());
@@ -60,6 +67,20 @@ final class SavedChain {
                                 .isDurable(table.id(), chain.getLast().to().positions(), request())
                 ? chain
                 : List.of();
+    }
+
+    /** Another history's ERASE of the same number took other rows. */
+    private Optional<ResolvedManifest> readHeir() {
+        return inherited
+                .flatMap(folder -> parts.store().get(folder.manifestKey(), request()))
+                .flatMap(stored -> ResolvedManifest.parse(stored.bytes()))
+                .filter(heir ->
+                        heir.historyId() == parts.cluster().state().history().id());
+    }
+
+    /** Whether no resolver had saved in this folder when it was loaded, so that its pieces are all an ERASE's heir. */
+    synchronized boolean isHeir() {
+        return etag == null;
     }
 
     private TableEdits currentEdits(TableDefinition table) {
@@ -120,6 +141,9 @@ final class SavedChain {
         }
         stored.removeAll(manifestOf(chain).keys());
         stored.remove(id.manifestKey());
+        if (isHeir()) {
+            inherited.map(StageId::manifestKey).ifPresent(stored::remove);
+        }
         List<String> stale = stored.stream()
                 .filter(key -> unnamed.contains(key) && !inUse.contains(key))
                 .toList();
@@ -157,7 +181,9 @@ final class SavedChain {
     }
 
     private Set<String> storedKeys() {
-        return new HashSet<>(new StageObjects(store).keys(id));
+        return Stream.concat(Stream.of(id), inherited.stream())
+                .flatMap(folder -> new StageObjects(store).keys(folder).stream())
+                .collect(Collectors.toCollection(HashSet::new));
     }
 
     private static Deadline request() {

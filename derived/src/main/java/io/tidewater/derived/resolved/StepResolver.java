@@ -39,8 +39,9 @@ final class StepResolver {
     /**
      * @param unresolved the times of the deaths that may be missing
      * @param sizeBytes what it took of {@link ResolverBudget#stepBytes}
+     * @param unreadRows about how many of its rows were too old to be read
      */
-    record Step(DeadRowFinder deaths, TimeRange unresolved, boolean lookupsFailed, long sizeBytes) {}
+    record Step(DeadRowFinder deaths, TimeRange unresolved, boolean lookupsFailed, long sizeBytes, long unreadRows) {}
 
     private final RowPacker packer;
     private final Scans scans;
@@ -175,7 +176,7 @@ final class StepResolver {
         } else {
             deaths.addAll(found, from.positions(), to.positions());
         }
-        return new Step(deaths, unresolved, found == null, sizeBytes);
+        return new Step(deaths, unresolved, found == null, sizeBytes, Math.max(0, to.rowsSince(from) - rowCount));
     }
 
     private AddedRanks ranksAt(TableDefinition table, Cut cut, Deadline deadline) {

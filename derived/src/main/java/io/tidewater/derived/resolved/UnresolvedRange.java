@@ -16,7 +16,9 @@ import io.tidewater.sql.resolve.LiveScans;
 import io.tidewater.sql.resolve.ResolveTools;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -34,6 +36,9 @@ record UnresolvedRange(ResolvedBoundary from, ResolvedBoundary to, TimeRange tim
         final PositionSet.Builder rows = new PositionSet.Builder();
         TimeRange times = TimeRange.NONE;
     }
+
+    /** One of the lookups into which a large one is divided. */
+    record Part(UnresolvedRange range, List<ColumnFilter> filters) {}
 
     /**
      * Looks them up in the table, as a read without lists would.
@@ -68,19 +73,28 @@ record UnresolvedRange(ResolvedBoundary from, ResolvedBoundary to, TimeRange tim
         }
     }
 
-    /** Like {@link #find}, in lookups of about so many new rows each. */
-    void findInSlices(
+    /**
+     * Lookups of about so many new rows each, which together {@linkplain #find find} all that this one would.
+     *
+     * @param byDay about how many of the new rows each day has, if that is known. Unless one has too many, they need not be sampled
+     */
+    List<Part> divide(
             TableDefinition table,
             Floors floors,
             long rowsEach,
+            Map<Integer, Long> byDay,
             Scans stored,
-            ResolveTools tools,
-            Found found,
             Deadline deadline) {
         long rows = to.rowsSince(from);
         KeySlices spread = new KeySlices(table, (long) (rowsEach * SAMPLED_FILL));
         List<KeySlices.Slice> parts = List.of(new KeySlices.Slice(List.of(), rows));
-        if (table.primaryKey() != null && rows > rowsEach && !spread.columns().isEmpty()) {
+        boolean isDivided = table.primaryKey() != null
+                && rows > rowsEach
+                && !spread.columns().isEmpty();
+        if (isDivided && !byDay.isEmpty() && Collections.max(byDay.values()) <= rowsEach * SAMPLED_FILL) {
+            byDay.forEach(spread::addDay);
+            parts = spread.slices();
+        } else if (isDivided) {
             ScanRequest request = new ScanRequest(
                     to.cut().withFloors(floors),
                     to.since(from),
@@ -94,13 +108,15 @@ record UnresolvedRange(ResolvedBoundary from, ResolvedBoundary to, TimeRange tim
             }
             parts = spread.slices();
         }
+        List<Part> all = new ArrayList<>();
         for (KeySlices.Slice part : parts) {
             long count = Math.max(1, Math.ceilDiv(part.rows(), rowsEach));
             for (UnresolvedRange slice :
                     count == 1 ? List.of(this) : slices(table, Math.ceilDiv(rows, count), MAX_SLICES)) {
-                slice.find(table, floors, part.filters(), stored, tools, found, deadline);
+                all.add(new Part(slice, part.filters()));
             }
         }
+        return all;
     }
 
     /** Shorter gaps that follow one another, each with about so many new rows. It stays whole if they would be too many. */

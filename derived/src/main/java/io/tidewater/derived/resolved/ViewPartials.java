@@ -10,6 +10,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceBlocks;
 import io.tidewater.derived.piece.PieceExpiry;
 import io.tidewater.derived.piece.PieceFinder;
 import io.tidewater.derived.piece.PieceKind;
@@ -120,6 +121,27 @@ final class ViewPartials {
                 withRows.forEach(piece -> piece.checkAgainAfter(0));
             }
             return finish(out, table);
+        }
+    }
+
+    /** A piece for the store with the partials of one, less those of some of its rows. It fails with TOO_LARGE if the states cannot tell. */
+    Piece without(PieceKind view, TableDefinition table, Piece all, List<ColumnBatch> rows, Deadline deadline)
+            throws IOException {
+        if (rows.isEmpty()) {
+            return merge(view, table, List.of(all), true, deadline);
+        }
+        List<Column> columns = view.pieceColumns(table);
+        try (Piece gone = build(
+                        view, table, BatchStream.of(Results.columnsOf(view.inputColumns(table)), rows), deadline);
+                BatchStream left = view.subtract(
+                        new PieceBlocks(List.of(all), columns, _ -> true),
+                        new PieceBlocks(List.of(gone), columns, _ -> true));
+                PieceWriter out = writer(view, table, false)) {
+            view.copy(left, table, out, deadline);
+            all.checkAgainAfter(0);
+            try (Piece unordered = finish(out, table)) {
+                return merge(view, table, List.of(unordered), true, deadline);
+            }
         }
     }
 

@@ -5,33 +5,38 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class LookupPaceTest {
-    private static final long MAX_ROWS = 10_000_000;
-
     private final LookupPace pace = new LookupPace();
 
     @Test
-    void aBurstGathersUntilItPauses() {
-        assertThat(pace.waits(100_000, MAX_ROWS, 0)).isFalse();
-        pace.lookedUp(100_000, 0, 1_000);
-        assertThat(pace.waits(200_000, MAX_ROWS, 1_000)).isTrue();
-        assertThat(pace.waits(900_000, MAX_ROWS, 5_000)).isTrue();
-        assertThat(pace.waits(900_000, MAX_ROWS, 6_000)).isFalse();
+    void aBurstGathersFromItsFirstRowsUntilItPauses() {
+        assertThat(pace.waits(100_000, false, 0)).isTrue();
+        assertThat(pace.waits(900_000, false, 800)).isTrue();
+        assertThat(pace.waits(900_000, false, 1_800)).isFalse();
+    }
+
+    @Test
+    void aLongBurstMayPauseForLonger() {
+        assertThat(pace.waits(100_000, false, 0)).isTrue();
+        assertThat(pace.waits(9_000_000, false, 12_000)).isTrue();
+        assertThat(pace.waits(9_000_000, false, 14_000)).isTrue();
+        assertThat(pace.waits(9_000_000, false, 15_000)).isFalse();
     }
 
     @Test
     void aBurstThatGoesOnIsLookedUpInHalfAMinuteOrOnceItIsLarge() {
-        pace.lookedUp(100_000, 0, 60_000);
-        assertThat(pace.waits(MAX_ROWS / 4, MAX_ROWS, 89_000)).isTrue();
-        assertThat(pace.waits(MAX_ROWS / 2, MAX_ROWS, 90_000)).isFalse();
-        pace.lookedUp(100_000, 90_000, 100_000);
-        assertThat(pace.waits(MAX_ROWS, MAX_ROWS, 100_000)).isFalse();
+        assertThat(pace.waits(100_000, false, 0)).isTrue();
+        assertThat(pace.waits(1_000_000, false, 29_000)).isTrue();
+        assertThat(pace.waits(2_000_000, false, 30_000)).isFalse();
+        pace.lookedUp(2_000_000);
+        assertThat(pace.waits(3_000_000, false, 40_000)).isTrue();
+        assertThat(pace.waits(4_000_000, true, 40_100)).isFalse();
     }
 
     @Test
     void aFewLateRowsDoNotWait() {
-        pace.lookedUp(100_000, 0, 1_000);
-        assertThat(pace.waits(4_000, MAX_ROWS, 1_000)).isFalse();
-        pace.lookedUp(4_000, 1_000, 2_000);
-        assertThat(pace.waits(1_000_000, MAX_ROWS, 2_000)).isFalse();
+        for (long lateRows = 20_000; lateRows < 100_000; lateRows += 20_000) {
+            assertThat(pace.waits(lateRows, false, lateRows)).isFalse();
+            pace.lookedUp(lateRows);
+        }
     }
 }

@@ -152,7 +152,9 @@ final class ResolverSimulation {
                             .intersect(settled));
             UnresolvedRange.Found found = new UnresolvedRange.Found();
             if (!gap.times().isEmpty()) {
-                gap.findInSlices(definition, table.floors, 3, table, null, found, NEVER);
+                for (UnresolvedRange.Part part : gap.divide(definition, table.floors, 3, Map.of(), table, NEVER)) {
+                    part.range().find(definition, table.floors, part.filters(), table, null, found, NEVER);
+                }
             }
             run.forEach(piece -> found.rows.addAll(open(piece.summary().dead())));
             chain.replace(

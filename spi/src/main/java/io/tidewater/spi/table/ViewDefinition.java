@@ -60,7 +60,7 @@ public record ViewDefinition(
     }
 
     /** The same view, with none of its stored rows. */
-    ViewDefinition rebuilt() {
+    public ViewDefinition rebuilt() {
         return new ViewDefinition(id, name, sql, schemaVersion, layoutChanges + 1, featureLevel, remadeIn);
     }
 
