@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -111,7 +112,7 @@ final class KeyDirectoryKeeper implements AutoCloseable {
         for (int day : days.reversed()) {
             Long sum = listed.get(day);
             boolean isUrgent = sum == null || doubted.contains(day);
-            if (!isUrgent && (day >= today || sum.equals(done.get(day)))) {
+            if (!isUrgent && (day >= today || Objects.equals(sum, done.get(day)))) {
                 continue;
             }
             if (enough.hasPassed()) {
