@@ -3,7 +3,9 @@ package io.tidewater.scan;
 import io.tidewater.columns.parquet.Footer;
 import io.tidewater.columns.vector.ValueRange;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which of a table's rows a scan reads, by their positions: a deletion vector, or its opposite.
@@ -23,16 +25,30 @@ public record RowMask(int timeFieldId, List<RowList> listed, List<RowList> spare
         return new RowMask(timeFieldId, listed, spared, !keepsListed);
     }
 
-    /** All that decides which rows of one file a mask keeps. */
-    public record Effect(List<Long> listedIds, List<Long> sparedIds, boolean keepsListed) {
+    /**
+     * All that decides which rows of one file a mask keeps.
+     *
+     * @param cut if given, the digest of a cut, beyond which no row is kept either
+     */
+    public record Effect(
+            List<Long> listedIds,
+            List<Long> sparedIds,
+            boolean keepsListed,
+            @Nullable UUID cut) {
+        public static final Effect NONE = new Effect(List.of(), List.of(), false, null);
+
         public boolean keepsAll() {
-            return listedIds.isEmpty() && !keepsListed;
+            return listedIds.isEmpty() && !keepsListed && cut == null;
+        }
+
+        public Effect within(@Nullable UUID digest) {
+            return new Effect(listedIds, sparedIds, keepsListed, digest);
         }
     }
 
     public Effect effectOn(Footer file) {
         ValueRange times = file.extentOf(timeFieldId);
-        return new Effect(idsFor(listed, times), idsFor(spared, times), keepsListed);
+        return new Effect(idsFor(listed, times), idsFor(spared, times), keepsListed, null);
     }
 
     private static List<Long> idsFor(List<RowList> lists, ValueRange times) {

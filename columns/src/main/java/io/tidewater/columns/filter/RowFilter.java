@@ -53,6 +53,9 @@ public final class RowFilter {
 
     /** Rows that do not change, and so can remember which of them the mask keeps: one bit for each. */
     public interface Unchanging {
+        /** Whether the bits also leave out the rows beyond the positions to read. */
+        boolean includesRanges();
+
         long @Nullable [] keptRows();
 
         void remember(long[] keptRows);
@@ -418,13 +421,14 @@ public final class RowFilter {
         if (count > 0 && removal != null) {
             count = keepRetained(removal, source, rows, count);
         }
-        if (count > 0 && only != null) {
+        Positions remembered = rows instanceof Unchanging known && known.includesRanges() ? only : null;
+        if (count > 0 && only != null && remembered == null) {
             source.load(Column.PARTITION);
             Columns.of(rows, positions).load(Column.POSITION);
             count = keep(count, row -> only.contains((int) values.words[row], positions.words[row]));
         }
-        if (count > 0 && mask != null) {
-            count = keepMasked(mask, rows, rowCount, count);
+        if (count > 0 && (mask != null || remembered != null)) {
+            count = keepMasked(remembered, rows, rowCount, count);
         }
         if (count > 0 && threshold != null) {
             count = threshold.narrow(source.load(threshold.top().by()), selected, count);
@@ -434,13 +438,28 @@ public final class RowFilter {
         }
     }
 
-    private <E extends Exception> int keepMasked(PositionLookup wanted, Columns.Loader<E> rows, int rowCount, int count)
+    /** One bit for each of so many rows, which is set if the mask keeps it, and it is at one of these positions. */
+    public <E extends Exception> long[] keptBits(Columns.Loader<E> rows, int rowCount, @Nullable Positions only)
             throws E {
+        Columns.of(rows, partitions).load(Column.PARTITION);
+        Columns.of(rows, positions).load(Column.POSITION);
+        long[] bits = new long[Math.ceilDiv(rowCount, Long.SIZE)];
+        for (int row = 0; row < rowCount; row++) {
+            bits[row >>> 6] |=
+                    (only == null || only.contains((int) partitions.words[row], positions.words[row]) ? 1L : 0) << row;
+        }
+        if (mask != null) {
+            long[] live = mask.bitsOf(partitions.words, positions.words, rowCount);
+            Arrays.setAll(bits, word -> bits[word] & live[word]);
+        }
+        return bits;
+    }
+
+    private <E extends Exception> int keepMasked(
+            @Nullable Positions only, Columns.Loader<E> rows, int rowCount, int count) throws E {
         long[] bits = rows instanceof Unchanging known ? known.keptRows() : null;
         if (bits == null) {
-            Columns.of(rows, partitions).load(Column.PARTITION);
-            Columns.of(rows, positions).load(Column.POSITION);
-            bits = wanted.bitsOf(partitions.words, positions.words, rowCount);
+            bits = keptBits(rows, rowCount, only);
             if (rows instanceof Unchanging known) {
                 known.remember(bits);
             }

@@ -25,6 +25,11 @@ public final class FileRead {
         /** Some rows of the pages that start at this byte. */
         record Span(long offset, int fromRow, int toRow) {}
 
+        /** Whether they also leave out the rows beyond the positions to read. */
+        default boolean includeRanges() {
+            return false;
+        }
+
         default long @Nullable [] get(Span rows) {
             return null;
         }
@@ -137,6 +142,11 @@ public final class FileRead {
             int keyFieldId,
             @Nullable ColumnValues keys)
             implements Columns.Loader<IOException>, RowFilter.Unchanging {
+        @Override
+        public boolean includesRanges() {
+            return vectors.includeRanges();
+        }
+
         @Override
         public long @Nullable [] keptRows() {
             return vectors.get(span());

@@ -25,10 +25,13 @@ import java.util.stream.Stream;
 /** The inputs of one running statement: for each name, the SELECT that stands for it, and the rows behind those. */
 final class Bindings {
     private static final AtomicLong RANGE_HANDLES = new AtomicLong();
+    /** No condition moves past a limit. This one is more than any file has. */
+    private static final String BARRIER = " LIMIT " + (1L << 61);
 
     private final Map<String, EngineRequest.Relation> relations = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final List<RowSource> sources = new ArrayList<>();
     private final List<EngineRequest.Ranges> ranges = new ArrayList<>();
+    private final List<EngineRequest.Kept> vectors = new ArrayList<>();
     private final Queue<BatchStream> streams = new ConcurrentLinkedQueue<>();
     private boolean readsFiles;
     private boolean hasSpentStream;
@@ -54,6 +57,7 @@ final class Bindings {
                                 new EngineRequest.Source(source.columns(), source.estimatedRows(), source.isAtHand()))
                         .toList(),
                 ranges,
+                vectors,
                 readsFiles,
                 statement.isLong(),
                 isForClient);
@@ -169,6 +173,12 @@ final class Bindings {
                             inFile(Column.PARTITION),
                             inFile(Column.POSITION)));
         }
+        Input.Kept kept = files.kept();
+        if (kept != null) {
+            vectors.add(new EngineRequest.Kept(RANGE_HANDLES.incrementAndGet(), kept.firstRow(), kept.bits()));
+            conditions.add("%s(%s, file_row_number)"
+                    .formatted(EngineRequest.KEPT_FUNCTION, vectors.getLast().handle()));
+        }
         if (files.rows() != null) {
             conditions.add("file_row_number >= %s AND file_row_number < %s"
                     .formatted(
@@ -192,7 +202,10 @@ final class Bindings {
                                         .collect(joining(", ")),
                                 paths,
                                 isByPlace ? byPlace(files.stored()) : byFieldId(read),
-                                conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions))
+                                conditions.isEmpty()
+                                        ? ""
+                                        : " WHERE " + String.join(" AND ", conditions)
+                                                + (kept != null && kept.guards() ? BARRIER : ""))
                 + " AS stored";
     }
 

@@ -46,12 +46,18 @@ public sealed interface Input {
      * @param only the positions to read, or null for every row
      * @param rows the rows to read of each file, or null for all. Row groups outside them are not touched
      * @param stored all the columns of each file, if they are known and the same. Only then does DuckDB know how many rows there are
+     * @param kept if given, there is one file, and only these of its rows are read
      */
     record Files(
             List<Path> paths,
             @Nullable PositionRanges only,
             @Nullable RowSpan rows,
-            List<Column> stored) {
+            List<Column> stored,
+            @Nullable Kept kept) {
+        public Files(List<Path> paths, @Nullable PositionRanges only, @Nullable RowSpan rows, List<Column> stored) {
+            this(paths, only, rows, stored, null);
+        }
+
         public Files(List<Path> paths, @Nullable PositionRanges only, @Nullable RowSpan rows) {
             this(paths, only, rows, List.of());
         }
@@ -60,6 +66,15 @@ public sealed interface Input {
             this(paths, only, null);
         }
     }
+
+    /**
+     * A deletion vector.
+     *
+     * @param bits one for each row of the file from the first on
+     * @param guards whether no part of the statement may see another row, since it could fail on that
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Kept(long firstRow, long[] bits, boolean guards) {}
 
     /** Rows by their order in a file, from 0. */
     record RowSpan(long first, long count) {}

@@ -5,7 +5,6 @@ import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.filter.TopN;
 import io.tidewater.columns.parquet.FileRead;
 import io.tidewater.columns.parquet.FileStatistics;
-import io.tidewater.columns.parquet.Footer;
 import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.columns.vector.ValueRange;
 import io.tidewater.core.ErrorCode;
@@ -34,14 +33,12 @@ import io.tidewater.spi.log.HotRowChunker;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -104,6 +101,7 @@ final class TaskRun {
     private final TaskMemory memory;
     private final RowFilter filter;
     private final boolean picksRows;
+    private final boolean picksInFiles;
     /** Null unless it finds its rows by the values of a column other than the key. */
     private final @Nullable Column sought;
     /** Null unless the task is a rollup that reads more than a few keys. */
@@ -135,11 +133,13 @@ final class TaskRun {
         if (named != null) {
             filter.seekBy(named);
         }
-        this.picksRows = job.picksRows()
+        RowMask mask = job.mask();
+        this.picksInFiles = job.picksRows()
                 || sought != null
                 || rollup != null
-                || job.mask() != null
+                || (mask != null && (mask.keepsListed() || direct != null))
                 || (removal != null && removal.floors().mayRemove(task.hot()));
+        this.picksRows = picksInFiles || mask != null;
         this.kept = rollup == null || job.key() != null || job.keys() != null
                 ? null
                 : dependencies.rollups().useFor(job, Objects.requireNonNull(job.rollup()), exchange::add);
@@ -437,7 +437,8 @@ final class TaskRun {
             }
         }
         try (OpenFiles files = new OpenFiles(dependencies.files(), unread, origin)) {
-            OptionalLong scanned = picksRows || wantsFewPages(files) ? OptionalLong.empty() : scanInEngine(files, only);
+            OptionalLong scanned =
+                    picksInFiles || wantsFewPages(files) ? OptionalLong.empty() : scanInEngine(files, unread, only);
             long rows = scanned.orElseGet(() -> pickFrom(files, unread, only, origin));
             long begun = stored.stream().filter(file -> file.fromByte() == 0).count();
             long bytes = stored.stream().mapToLong(StoredFile::wantedBytes).sum();
@@ -461,49 +462,22 @@ final class TaskRun {
                 > 0;
     }
 
-    /**
-     * Returns how many rows it read. It does nothing and returns none if a file has a wider type than the cut's: DuckDB
-     * would narrow every row of it, and fail on a later row that does not fit. The same goes for a file that may still hold rows which
-     * retention has removed, since only a {@link RowFilter} leaves those out.
-     */
-    private OptionalLong scanInEngine(OpenFiles files, @Nullable PositionRanges only) {
-        record Ready(Footer footer, @Nullable Path path) {}
-        Removal removal = job.removal();
-        List<Integer> fields = job.filter(_ -> {}).fieldsRead(only != null);
-        List<Ready> all = files.prepareInParallel((file, footer) -> {
-            if (footer.rowCount() == 0
-                    || !footer.fitsIn(job.columns())
-                    || (removal != null && footer.anyGroup(removal::mayApply))) {
-                return new Ready(footer, null);
-            }
-            Path path = file.fetch(footer.piecesFor(fields));
-            footer.verify(file, fields);
-            return new Ready(footer, path);
-        });
-        Map<List<Column>, List<Path>> whole = new LinkedHashMap<>();
-        List<Input.Files> inputs = new ArrayList<>();
-        for (Ready file : all) {
-            Footer footer = file.footer();
-            if (file.path() == null && footer.rowCount() > 0) {
-                return OptionalLong.empty();
-            } else if (file.path() != null && footer.isWhole()) {
-                whole.computeIfAbsent(FileStatistics.columnsOf(footer), _ -> new ArrayList<>())
-                        .add(file.path());
-            } else if (file.path() != null) {
-                inputs.add(new Input.Files(
-                        List.of(file.path()),
-                        only,
-                        new Input.RowSpan(footer.firstRow(), footer.rowCount()),
-                        FileStatistics.columnsOf(footer)));
-            }
+    /** Returns how many rows it read, or none if {@link EngineFiles} cannot take the files. */
+    private OptionalLong scanInEngine(OpenFiles files, List<StoredFile> stored, @Nullable PositionRanges only) {
+        EngineFiles ready = new EngineFiles(job, files, stored, only, cutOf(only));
+        if (!ready.areReadable()) {
+            return OptionalLong.empty();
         }
-        whole.forEach((stored, paths) -> inputs.add(new Input.Files(paths, only, null, stored)));
-        long rows = all.stream().mapToLong(file -> file.footer().rowCount()).sum();
-        awaitMemory(
-                rows,
-                all.stream().mapToLong(file -> file.footer().rowBytes()).max().orElse(0));
-        runFragment(new Input.TableRows(job.columns(), List.of(), inputs));
-        return OptionalLong.of(rows);
+        awaitMemory(ready.rowCount(), ready.largestBytes());
+        runFragment(new Input.TableRows(
+                job.columns(), List.of(), ready.inputs(filter, dependencies.vectors(), exchange::check)));
+        finishPicking();
+        return OptionalLong.of(ready.rowCount());
+    }
+
+    /** See {@link DeletionVectors#digestOf}. A lookup has too few rows to gain by it. */
+    private @Nullable UUID cutOf(@Nullable PositionRanges only) {
+        return job.key() == null ? DeletionVectors.digestOf(only) : null;
     }
 
     /** Returns how many rows were in the pages that it read. */
@@ -512,10 +486,9 @@ final class TaskRun {
         RowFilter.Positions only = ranges == null ? null : new RangeLookup(ranges)::contains;
         List<FileRead> reads = files.prepare((file, footer) -> new FileRead(file, footer, filter, only));
         long rows = reads.stream().mapToLong(FileRead::rowCount).sum();
-        if (picksRows && !job.picksRows() && job.mask() == null && rows > dependencies.maxRollupRows()) {
-            OptionalLong scanned = scanInEngine(files, ranges);
+        if (picksInFiles && !job.picksRows() && job.mask() == null && rows > dependencies.maxRollupRows()) {
+            OptionalLong scanned = scanInEngine(files, stored, ranges);
             if (scanned.isPresent()) {
-                finishPicking();
                 return scanned.getAsLong();
             }
         }
@@ -523,10 +496,14 @@ final class TaskRun {
             awaitMemory(rows, reads.stream().mapToLong(FileRead::rowBytes).max().orElse(0));
         }
         RowMask mask = job.mask();
-        List<RowMask.Effect> effects = mask != null ? files.prepare((_, footer) -> mask.effectOn(footer)) : List.of();
+        UUID cut = cutOf(ranges);
+        List<RowMask.Effect> effects = mask != null || cut != null
+                ? files.prepare((_, footer) -> DeletionVectors.effectOf(mask, cut, footer))
+                : List.of();
+        boolean isRepeatable = only == null || cut != null;
         for (int index = 0; index < reads.size(); index++) {
             RowMask.Effect effect = effects.isEmpty() ? null : effects.get(index);
-            if (effect != null && kept != null && only == null && kept.sendFile(stored.get(index), effect)) {
+            if (effect != null && kept != null && isRepeatable && kept.sendFile(stored.get(index), effect)) {
                 continue;
             }
             long namedBefore = filter.namedRows();
@@ -541,7 +518,7 @@ final class TaskRun {
             if (origin instanceof SortedCopies.Reading sorted && !sorted.isCopy(stored.get(index))) {
                 noteScan(stored.get(index), reads.get(index).rowCount(), namedBefore);
             }
-            if (kept != null && only == null) {
+            if (kept != null && isRepeatable) {
                 kept.keepFile(stored.get(index), effect, filter);
             }
         }

@@ -41,6 +41,7 @@ final class Database {
             MendingMacros.create(session);
             InputFunction.register(database, session.connection(), callbacks);
             RangeFunction.register(session.connection(), callbacks);
+            KeptFunction.register(session.connection(), callbacks);
             PositionSetFunction.register(session.connection(), callbacks);
             for (ScalarFunction.Library library : ServiceLoader.load(ScalarFunction.Library.class)) {
                 library.functions()

@@ -82,6 +82,7 @@ final class EngineCall {
     private void answer(Databases database) {
         EngineReply last = new EngineReply.Done();
         request.ranges().forEach(RangeFunction::hold);
+        request.kept().forEach(KeptFunction::hold);
         try {
             database.withSession(this::run);
         } catch (RuntimeException e) {
@@ -91,6 +92,7 @@ final class EngineCall {
                     failure.code(), message.substring(0, Math.min(message.length(), MAX_MESSAGE_CHARS)));
         }
         request.ranges().forEach(RangeFunction::release);
+        request.kept().forEach(KeptFunction::release);
         try {
             socket.send(last);
         } catch (IOException _) {

@@ -20,6 +20,7 @@ public record EngineRequest(
         List<Relation> relations,
         List<Source> sources,
         List<Ranges> ranges,
+        List<Kept> kept,
         boolean readsFiles,
         boolean isLong,
         boolean isForClient) {
@@ -29,11 +30,14 @@ public record EngineRequest(
     /** The SQL function {@code (handle, _partition, _position)} that tells whether a row lies in a set of ranges. */
     public static final String RANGES_FUNCTION = "tidewater_in_ranges";
 
+    /** The SQL function {@code (handle, file_row_number)} that tells whether a deletion vector keeps a row. */
+    public static final String KEPT_FUNCTION = "tidewater_is_kept";
+
     public static final String POSITION_SET_FUNCTION = "tidewater_in_position_set";
 
     public EngineRequest withSql(String other) {
         return new EngineRequest(
-                describes, other, parameters, relations, sources, ranges, readsFiles, isLong, isForClient);
+                describes, other, parameters, relations, sources, ranges, kept, readsFiles, isLong, isForClient);
     }
 
     /**
@@ -51,4 +55,7 @@ public record EngineRequest(
     public record Source(List<ResultColumn> columns, long estimatedRows, boolean isAtHand) {}
 
     public record Ranges(long handle, PositionRanges positions) {}
+
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Kept(long handle, long firstRow, long[] bits) {}
 }

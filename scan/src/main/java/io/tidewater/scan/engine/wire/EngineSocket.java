@@ -74,6 +74,14 @@ public final class EngineSocket implements Closeable {
             out.writeLong(ranges.handle());
             writeRanges(ranges.positions());
         });
+        writeList(request.kept(), kept -> {
+            out.writeLong(kept.handle());
+            out.writeLong(kept.firstRow());
+            out.writeInt(kept.bits().length);
+            for (long word : kept.bits()) {
+                out.writeLong(word);
+            }
+        });
         out.writeBoolean(request.readsFiles());
         out.writeBoolean(request.isLong());
         out.writeBoolean(request.isForClient());
@@ -88,9 +96,18 @@ public final class EngineSocket implements Closeable {
                 readList(() -> new EngineRequest.Relation(readText(), readText(), in.readInt())),
                 readList(() -> new EngineRequest.Source(readList(this::readColumn), in.readLong(), in.readBoolean())),
                 readList(() -> new EngineRequest.Ranges(in.readLong(), readRanges())),
+                readList(this::readKept),
                 in.readBoolean(),
                 in.readBoolean(),
                 in.readBoolean());
+    }
+
+    private EngineRequest.Kept readKept() throws IOException {
+        EngineRequest.Kept kept = new EngineRequest.Kept(in.readLong(), in.readLong(), new long[in.readInt()]);
+        for (int word = 0; word < kept.bits().length; word++) {
+            kept.bits()[word] = in.readLong();
+        }
+        return kept;
     }
 
     public synchronized void send(InputChunk inputChunk) throws IOException {
