@@ -351,3 +351,24 @@ def test_the_definitions_make_everything_again(secure, table):
 
     assert printed.count("CREATE ") == 6
     assert secure.run("definitions") == everything
+
+
+def test_the_definitions_go_on_past_views_that_cannot_be_made(secure, table):
+    script = [
+        f"CREATE TABLE {table}_a (x INT)",
+        f"CREATE VIEW {table}_b AS SELECT x,\r'two\nlines' AS s FROM {table}_a",
+        f"CREATE MATERIALIZED VIEW {table}_m AS SELECT count(*) n FROM {table}_a WHERE COLUMNS(*) IS NOT NULL",
+        f"CREATE VIEW {table}_n AS FROM {table}_m",
+        f"CREATE VIEW {table}_z AS FROM {table}_a",
+        f"ALTER TABLE {table}_a RENAME COLUMN x TO y",
+        f"ALTER TABLE {table}_a ADD COLUMN e INT",
+    ]
+    secure.run("sql", ";".join(script))
+    printed = secure.run("definitions", "--key", secure.new_key("mover", "--read", f"{table}_a"))
+    secure.run("sql", f"DROP TABLE {table}_a CASCADE")
+
+    secure.run("sql", printed)
+
+    assert all(f"-- Left out: {table}_{name}." in printed for name in "bmn")
+    assert "y" in secure.run("sql", f"DESCRIBE {table}_z")
+    secure.run("sql", f"DROP TABLE {table}_a CASCADE")

@@ -17,7 +17,13 @@ final class DefinitionsCommand extends Subcommand {
     public Integer call() throws IOException {
         JsonNode answer =
                 cluster.api(TIMEOUT_MILLIS).post("/v1/sql", Api.object().put("sql", "SHOW CREATE ALL"));
-        answer.path("rows").forEach(row -> out().println(row.path(0).asText() + ";" + System.lineSeparator()));
+        for (JsonNode row : answer.path("rows")) {
+            String statement = row.path(0).asText();
+            out().println(statement + ";" + System.lineSeparator());
+            if (statement.startsWith("--")) {
+                err().println(statement.lines().findFirst().orElseThrow());
+            }
+        }
         return 0;
     }
 }

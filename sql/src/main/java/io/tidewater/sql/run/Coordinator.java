@@ -110,7 +110,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
                 .toList());
         selects = new Selects(node, cluster, engine, readers, names, views, systemTables);
         inserts = new Inserts(names, parser, selects, writer, node.memory());
-        showCreate = new ShowCreate(names, parser, views);
+        showCreate = new ShowCreate(names, parser, views, selects);
         ddl = new Ddl(cluster, readers, names, parser, views, selects, log, engine, node.settings());
         copies = new Copies(bulk, () -> Objects.requireNonNull(readers.splits()).nodes(), ddl.edits(), selects);
         rewrites = new Rewrites(parser, names, selects, inserts, ddl, readers, engine, node.memory());

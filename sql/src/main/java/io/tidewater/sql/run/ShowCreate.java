@@ -9,6 +9,7 @@ import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
+import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.plan.ViewPlan;
 import io.tidewater.sql.run.NameResolver.Entry;
@@ -29,17 +30,21 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Answers SHOW CREATE. */
 final class ShowCreate {
     private static final String INPUT = "view_rows";
+    private static final String COMMENT = "-- ";
 
     private final NameResolver names;
     private final Parser parser;
     private final ViewCompiler views;
+    private final Selects selects;
 
-    ShowCreate(NameResolver names, Parser parser, ViewCompiler views) {
+    ShowCreate(NameResolver names, Parser parser, ViewCompiler views, Selects selects) {
+        this.selects = selects;
         this.names = names;
         this.parser = parser;
         this.views = views;
@@ -54,7 +59,7 @@ final class ShowCreate {
         return statement(entry, query);
     }
 
-    /** Of all that the caller may read the definition of, each after those that it names. */
+    /** Of all that the caller may read the definition of, each after those that it names. A view that cannot be made again is a comment. */
     List<String> all(RunningQuery query) {
         Access access = query.access();
         Map<String, Entry> waiting = new LinkedHashMap<>();
@@ -62,20 +67,55 @@ final class ShowCreate {
                 .filter(entry -> access.allows(Access.Right.READ, entry.table())
                         && (entry.kind() != ObjectKind.PLAIN_VIEW || names.mayReadSources(entry, access)))
                 .forEach(entry -> waiting.put(Identifiers.fold(entry.name()), entry));
-        List<String> statements = new ArrayList<>();
+        Map<String, String> statements = new LinkedHashMap<>();
         List.copyOf(waiting.keySet()).forEach(name -> addAfterSources(name, waiting, statements, query));
-        return statements;
+        return List.copyOf(statements.values());
     }
 
-    private void addAfterSources(String name, Map<String, Entry> waiting, List<String> statements, RunningQuery query) {
+    private void addAfterSources(
+            String name, Map<String, Entry> waiting, Map<String, String> statements, RunningQuery query) {
         Entry entry = waiting.remove(Identifiers.fold(name));
         if (entry != null) {
             List<String> sources = entry.kind() == ObjectKind.PLAIN_VIEW
                     ? entry.plainView().sources()
                     : List.of(entry.table().name());
             sources.forEach(source -> addAfterSources(source, waiting, statements, query));
-            statements.add(statement(entry, query));
+            statements.put(
+                    Identifiers.fold(name),
+                    sources.stream()
+                            .filter(source -> statements
+                                    .getOrDefault(Identifiers.fold(source), "")
+                                    .startsWith(COMMENT))
+                            .findFirst()
+                            .map(source -> leftOut(entry, "It reads " + source, query))
+                            .orElseGet(() -> statementOrComment(entry, query)));
         }
+    }
+
+    private String statementOrComment(Entry entry, RunningQuery query) {
+        try {
+            if (entry.kind() == ObjectKind.PLAIN_VIEW) {
+                ParsedSelect select = selects.parse(entry.plainView().sql(), 0, query.deadline());
+                selects.describe(select, query.access(), query.deadline());
+            }
+            return statement(entry, query);
+        } catch (TidewaterException e) {
+            if (e.code() != ErrorCode.INVALID_SQL && e.code() != ErrorCode.NOT_FOUND) {
+                throw e;
+            }
+            return leftOut(entry, e.problem().message(), query);
+        }
+    }
+
+    private static String leftOut(Entry view, String reason, RunningQuery query) {
+        String select = view.kind() == ObjectKind.VIEW
+                ? view.view().sql()
+                : view.plainView().sql();
+        return "Left out: %s. %s\n%s"
+                .formatted(view.name(), reason, view(view, select, query))
+                .lines()
+                .map(line -> COMMENT + line)
+                .collect(Collectors.joining("\n"));
     }
 
     private String statement(Entry entry, RunningQuery query) {
