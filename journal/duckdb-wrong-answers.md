@@ -64,20 +64,27 @@ cluster of three processes, but not in the test's cluster, for a reason that we 
 | Not with our settings or calls | IEJoin with `IS NOT DISTINCT FROM` (`prefer_range_joins`), window self-joins, scans that filter on `filename` |
 | Guarded earlier | Outer ASOF joins, `least` and `greatest` of intervals |
 
-### Reachable, and not guarded
+### Rare, and guarded later
 
-These need rare syntax or extreme values. Each is in `duckdb-open-faults.txt` with its wrong answer, and [the manual](../docs/sql.md#known-faults-of-duckdb) lists them.
+These need rare syntax or extreme values, and were at first only listed in the manual, since a guard on the form alone would have slowed everyday statements. `TypedRewrite` ended that: it asks the binder for the types, so only the faulty ones are touched.
+A statement with `median`, or with casts to DECIMAL that might be of text, takes one more binding when it is planned. Each had a test that pinned its wrong answer, and now pins the right one or the refusal.
 
-| DuckDB's fix | Fault | Why it stays |
+| DuckDB's fix | Fault | Now |
 |---|---|---|
-| `9ee2271f31b` | `median` and `quantile_cont` of a DECIMAL with values of 16 to 18 digits | Widening every such column took 317-332 ms against 185-241 for 5M rows. It also rounds where the narrow form truncates, which changed 2,437 of 10,000 everyday medians |
-| `173319b3334` | The exponent, in a column or a parameter | Every cast to DECIMAL would need a test of its text |
-| `5710880cf22` | A step of months and hours in `range` | The function would have to be replaced |
-| `c14062d5e48`, `7439f6a7953` | TRY_CAST of years past 294,000 in a comparison; quarters before the year 1 | A guard would slow the same forms for ordinary years |
-| `f49305aecde`, `9db5b3dab15` | ANY and `suffix`, if the collation comes with a subquery's column | The expression does not show it |
-| `94a94435f44`, `0c65d29ae34`, `ae08bafd775`, `3b6384fe040` | `fill` of TINYINT; a running `list` of fixed arrays; `unnest` of an aggregate in a correlated subquery; `5 + ~2 & 12` | Rare |
-| `7c5445c3774`, `f75023d839a`, `6f485c957b6` | Intervals that compare as equal: inside constant lists, in `entropy`, and in `min(x, n)` | Rare |
-| `52b59b7729e`, `d216a4f94a7`, `f612bbf8efb`, `2ac1f8d2778`, `dff7d2cab96` | `json_merge_patch` of a non-object; a JSON key of digits in brackets; `regexp_extract` with option `k`; `strip_accents` with a zero byte; a field of a NULL from `list_select` | Rare |
+| `9ee2271f31b` | `median` and `quantile_cont` of a DECIMAL with values of 16 to 18 digits | A result of over 15 digits fails. Widening every such column took 317-332 ms against 185-241 for 5M rows, and rounds where the narrow form truncates, which changed 2,437 of 10,000 everyday medians |
+| `173319b3334` | Zeros after the point, with a positive exponent, in a column's text | Such a value fails in a cast. The advice had been to go through `DECIMAL(38, s)`, but that loses digits too, with more zeros |
+| `5710880cf22` | A step back of months and hours in `range` | It fails |
+| `5710880cf22` | A sum with a volatile interval, two spellings or two types | The interval is computed once in a lambda, and each block is asked by itself |
+| `f49305aecde`, `9db5b3dab15` | ANY and `suffix`, if the collation comes with a subquery's column | Any collation in the statement counts. ANY is refused |
+| `3b6384fe040`, `f612bbf8efb` | `5 + ~2 & 12`; `regexp_extract` with names and the option `k` | Refused |
+| `c14062d5e48`, `7439f6a7953` | TRY_CAST of years past 294,000 in a comparison; quarters before the year 1 | Rewritten |
+| `94a94435f44`, `0c65d29ae34`, `ae08bafd775` | `fill` of integers; a running `list` of fixed arrays; `unnest` of an aggregate in a correlated subquery | Rewritten. `HAVING true` and `GROUP BY ()` did not mend the last, but a HAVING on the count does |
+| `7c5445c3774`, `f75023d839a`, `6f485c957b6` | Intervals that compare as equal: inside constant lists, in `entropy`, and in `min(x, n)` | Rewritten. A materialized view with two such lists is refused |
+| `52b59b7729e`, `d216a4f94a7`, `2ac1f8d2778`, `dff7d2cab96` | `json_merge_patch` of a non-object; a JSON key of digits in brackets; `strip_accents` with a zero byte; a field of a NULL from `list_select` | Rewritten |
+
+That work showed that **materialized views had only the macros**, and none of the guards of the planner. Those that are made from feature level 7 on have them all.
+
+One sliver is left: text such as `0.0000000001234e10` that becomes a DECIMAL without a cast in the statement, or as a parameter. Only a cast function of our own would reach that, and all text would then pass through Java.
 
 Two entries of the first list had no wrong answer to pin. TIMESTAMP_NS to TIMESTAMP_S (`a7c4f8ccfc6`) is an error, and we could not show the text of `-nan` (`b9a4326224b`) without a table of DuckDB's own.
 
@@ -113,7 +120,6 @@ The macro now has no types. It asks `typeof`, and turns a DATE's hour into its d
 An interval in a column can be told from a number only by its type. `MixedIntervals` asks the binder: it wraps a sum in a struct, and takes a field whose name is right only if `typeof` gives the wanted types.
 So the whole statement binds or not, and aliases, lambdas and correlated names need no code of ours. That is one more binding for each distinct sum without a constant, and only if months can reach it.
 At first any month in the statement was enough. On a busy machine, that took a new statement with two sums from 24 to 30 ms, so months that only a WHERE makes no longer count for other sums.
-It misses a sum that has two types in two blocks under the same text, one that GROUP BY spells differently, and one with a volatile operand.
 
 ## The new judges
 

@@ -74,6 +74,37 @@ class DuckDbFaultsTest {
     }
 
     @Test
+    void anInsertLosesNoDigitsOfScaledText() {
+        String scaled = "'0.0000000001234e10'";
+        client.query("CREATE TABLE rates (rate DECIMAL(4,3))").toList();
+        client.query("INSERT INTO rates VALUES (%s)".formatted(scaled)).toList();
+
+        assertThatThrownBy(() -> rowsOf("INSERT INTO rates SELECT s FROM (VALUES (%s)) t(s)".formatted(scaled)))
+                .hasMessageContaining("could lose digits");
+        assertThat(rowsOf("FROM rates")).isEqualTo("[[1.234]]");
+    }
+
+    /** A known issue. It should be 1.234. */
+    @Test
+    void expectedFailureOfScaledTextThatBecomesADecimalWithoutACast() {
+        assertThat(rowsOf("SELECT coalesce(NULL::DECIMAL(4,3), '0.0000000001234e10')"))
+                .isEqualTo("[[0.000]]");
+    }
+
+    @Test
+    void aMaterializedViewHasTheGuardsToo() {
+        client.query("CREATE TABLE events (doc JSON, tz TIMESTAMPTZ, back TEXT)")
+                .toList();
+        client.query("INSERT INTO events VALUES ('{\"0\": 7}', '2024-03-31', '1 month 1 hour')")
+                .toList();
+        client.query(
+                        "CREATE MATERIALIZED VIEW firsts AS SELECT doc['0']::TEXT AS first, max(day(tz - back::INTERVAL)) FROM events GROUP BY 1")
+                .toList();
+
+        assertThat(rowsOf("FROM firsts")).isEqualTo("[[7, 28]]");
+    }
+
+    @Test
     void aDeleteTakesTheMonthsOfAViewsIntervalFirst() {
         client.query("CREATE TABLE leases (id INTEGER, ends TIMESTAMPTZ)").toList();
         client.query("INSERT INTO leases VALUES (1, '2024-03-31'), (2, '2024-04-15')")
@@ -94,24 +125,16 @@ class DuckDbFaultsTest {
             SELECT lead(ended, 1, DATE '2030-01-01' ORDER BY id IGNORE NULLS) OVER () FROM contracts  | into OVER
             SELECT 'a' COLLATE en > ANY (SELECT unnest(['Z', 'f']))                                   | EXISTS
             SELECT COLUMNS(lambda c: c IN ('id', 'note')) FROM bills FULL JOIN contracts USING (id)   | subquery
+            SELECT median(x) FROM (VALUES (90071992547409.97::DECIMAL(18,2)), (90071992547409.93)) t(x) | DECIMAL(38, s)
+            SELECT s::DECIMAL(4,3) FROM (VALUES ('0.0000000001234e10')) t(s) | DOUBLE first
+            SELECT day(generate_series(TIMESTAMPTZ '2024-03-31', TIMESTAMPTZ '2024-02-01', INTERVAL '-1 month -1 hour')[2]) | Use TIMESTAMP
+            WITH words AS (SELECT 'a' COLLATE en AS w) SELECT w > ANY (SELECT unnest(['Z', 'f'])) FROM words | EXISTS
+            SELECT regexp_extract('abcd', '(z)', ['g'], 'k').g | number of a group
+            SELECT 5 + ~2 & 12 | (~x)
+            FROM range(TIMESTAMPTZ '2024-03-31', '2024-02-01', INTERVAL '-1 month -1 hour') | Use TIMESTAMP
             """)
     void aRareFormIsRefusedWithAnotherThatIsRight(String sql, String advice) {
         assertThatThrownBy(() -> rowsOf(sql)).hasMessageContaining(advice);
-    }
-
-    /** Each answer is wrong. When a new DuckDB gives the right one, move the statement to {@code duckdb-faults.txt}. */
-    @ParameterizedTest
-    @MethodSource
-    void expectedFailureTheAnswerIsStillWrong(String sql, String wrong, String right) {
-        assertThat(rowsOf(sql))
-                .as("%s should give %s", sql, right)
-                .isEqualTo(wrong)
-                .isNotEqualTo(right);
-    }
-
-    static Stream<Arguments> expectedFailureTheAnswerIsStillWrong() throws IOException {
-        return paragraphs("duckdb-open-faults.txt")
-                .map(paragraph -> Arguments.of((Object[]) paragraph.split(ARROW, 3)));
     }
 
     private static String rowsOf(String sql) {

@@ -32,7 +32,7 @@ final class FaultyBlocks {
                 if (select.items().stream().noneMatch(FaultyBlocks::unnests)) {
                     yield drawn;
                 }
-                Query whole = withWholeDistinct(withOrdinals(drawn));
+                Query whole = withWholeDistinct(withOrdinals(withEmptyGroup(drawn)));
                 // A random filter would move below the unnest, and keep or drop whole lists.
                 yield filtersByChance && whole.limit().equals(Query.Limit.NONE)
                         ? new Query(whole.ctes(), whole.body(), whole.orderBy(), BARRIER)
@@ -47,6 +47,18 @@ final class FaultyBlocks {
                 ? new Query(
                         union.ctes(), union.body(), List.of(new Order(Expr.Literal.of(1), false, false)), union.limit())
                 : union;
+    }
+
+    /** In a correlated subquery that finds no rows, the unnest of an aggregate gives NULL, unless a HAVING needs the count. */
+    private static Query withEmptyGroup(Query block) {
+        return block.body() instanceof Select select
+                        && !select.groupBy().isPresent()
+                        && select.having() == null
+                        && select.items().stream()
+                                .anyMatch(item -> unnests(item) && Functions.hasAggregate(item.value()))
+                ? block.withBody(
+                        select.withHaving(Operator.AT_LEAST.of(Expr.Call.of("count_star"), Expr.Literal.of(0))))
+                : block;
     }
 
     private static boolean unnests(Item item) {

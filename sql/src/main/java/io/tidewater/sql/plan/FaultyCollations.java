@@ -2,20 +2,54 @@ package io.tidewater.sql.plan;
 
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Expr.Call;
+import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.Order;
 import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.SqlErrors;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Gives other forms to what DuckDB gets wrong only under a collation. See journal/duckdb-wrong-answers.md. */
 final class FaultyCollations {
+    /** Collations that change the text, and so are in force when DuckDB picks a subquery's least or greatest value. */
+    private static final Pattern PLAIN = Pattern.compile("(?i)((nocase|noaccent|nfc|c|posix|binary|default)\\.?)+");
+
     private FaultyCollations() {}
 
     /** No table has a collation, so a statement that has one spells it out. */
     static Query apply(Query statement) {
-        return statement.allNodes().noneMatch(Expr.Collate.class::isInstance)
-                ? statement
-                : statement.rewrite(
-                        block -> FaultyExpressions.rewriteKeepingNames(withBarrier(block), FaultyCollations::mend));
+        List<String> collations = statement
+                .allNodes()
+                .flatMap(node -> node instanceof Expr.Collate text ? Stream.of(text.collation()) : Stream.empty())
+                .toList();
+        if (collations.isEmpty()) {
+            return statement;
+        }
+        // A column brings its collation along unseen, so any in the statement counts.
+        if (!collations.stream().allMatch(PLAIN.asMatchPredicate())
+                && statement.allNodes().anyMatch(FaultyCollations::ordersAgainstSubquery)) {
+            throw SqlErrors.invalid(
+                    "ANY and ALL cannot compare in order beside a language's collation. Write the comparison inside EXISTS");
+        }
+        boolean folds = collations.stream().anyMatch(name -> name.matches("(?i).*no(case|accent).*"));
+        return statement.rewrite(
+                block -> FaultyExpressions.rewriteKeepingNames(withBarrier(block), node -> mend(node, folds)));
+    }
+
+    private static boolean ordersAgainstSubquery(Expr node) {
+        return node instanceof Expr.Subquery test
+                && test.comparison() != null
+                && test.comparison() != Operator.EQUAL
+                && test.comparison() != Operator.NOT_EQUAL
+                && Stream.concat(test.nodes(), test.query().allNodes()).anyMatch(FaultyCollations::mayBeInLanguage);
+    }
+
+    private static boolean mayBeInLanguage(Expr node) {
+        return node instanceof Expr.Name
+                || node instanceof Expr.Star
+                || (node instanceof Expr.Collate text
+                        && !PLAIN.matcher(text.collation()).matches());
     }
 
     /** A filter would move below the operation, though it can tell apart texts that are equal there. */
@@ -27,7 +61,8 @@ final class FaultyCollations {
                 : block;
     }
 
-    private static Expr mend(Expr node) {
+    /** @param folds whether texts may be compared without their case or accents */
+    private static Expr mend(Expr node, boolean folds) {
         if (!(node instanceof Call call)) {
             return node;
         }
@@ -44,7 +79,7 @@ final class FaultyCollations {
             // Of these functions, only starts_with heeds a collation.
             case "prefix" -> Call.of("starts_with", call.argument(0), call.argument(1));
             case "suffix", "ends_with" ->
-                call.contains(FaultyCollations::ignoresCaseOrAccents)
+                folds
                         ? Call.of(
                                 "starts_with",
                                 Call.of("reverse", call.argument(0)),
@@ -52,9 +87,5 @@ final class FaultyCollations {
                         : call;
             default -> call;
         };
-    }
-
-    private static boolean ignoresCaseOrAccents(Expr node) {
-        return node instanceof Expr.Collate text && text.collation().matches("(?i).*no(case|accent).*");
     }
 }

@@ -6,6 +6,7 @@ import io.tidewater.sql.tree.Functions;
 import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import java.util.Collection;
 import java.util.List;
@@ -49,13 +50,54 @@ final class MixedIntervals {
                 .filter(sum -> namesMayHaveMonths || sum.contains(MixedIntervals::hasMonths))
                 .distinct()
                 .toList();
-        Query mended = query;
-        for (Expr.Call sum : sums) {
-            if (hasTypes(mended, sum, TIME + INTERVAL + "|" + INTERVAL + TIME, binder)) {
-                mended = replace(mended, sum, inTwoSteps(sum, hasTypes(mended, sum, INTERVAL + TIME, binder)));
-            }
+        Query mended = byType(TIME + INTERVAL, true).apply(query, sums, binder);
+        return guardSeries(byType(INTERVAL + TIME, false)
+                .apply(
+                        mended,
+                        sums.stream().filter(sum -> !sum.name().equals("-")).toList(),
+                        binder));
+    }
+
+    private static TypedRewrite byType(String types, boolean timeIsFirst) {
+        return new TypedRewrite(Expr::children, types, sum -> inTwoSteps((Expr.Call) sum, !timeIsFirst));
+    }
+
+    /** A series takes its steps inside DuckDB, so one with such a step fails. */
+    private static Query guardSeries(Query query) {
+        return query.rewrite(block -> FaultyExpressions.rewriteKeepingNames(
+                block.body() instanceof Select select
+                        ? block.withBody(select.withFrom(select.from()
+                                .rewrite(relation -> relation instanceof Relation.TableFunction table
+                                        ? new Relation.TableFunction(
+                                                guardSeries(table.call()), table.withOrdinality(), table.alias())
+                                        : relation)))
+                        : block,
+                node -> node instanceof Expr.Call call ? guardSeries(call) : node));
+    }
+
+    private static Expr.Call guardSeries(Expr.Call call) {
+        if (!call.name().matches("range|generate_series") || call.arguments().size() != 3) {
+            return call;
         }
-        return mended;
+        Expr start = call.argument(0);
+        Expr step = call.argument(2);
+        int parts = step instanceof Expr.Literal literal ? partsOf(literal.text()) : partsOf(step);
+        if (start instanceof Expr.Literal || start instanceof Expr.Parameter || parts == MONTHS || parts == SHORTER) {
+            return call;
+        }
+        Expr facts = Expr.Call.of(
+                "concat",
+                Expr.Call.of("typeof", start),
+                Expr.Call.of("typeof", call.argument(1)),
+                Expr.Cast.of(new Expr.Cast(step, INTERVAL, true), "TEXT"));
+        return Expr.Call.of(
+                call.name(),
+                RareFaults.failingIf(
+                        Expr.Call.of("regexp_matches", facts, Expr.Literal.of("ZONE.*(year|month).*-\\d+:")),
+                        "A series of TIMESTAMPTZ cannot step back by both months and hours. Use TIMESTAMP",
+                        start),
+                call.argument(1),
+                step);
     }
 
     /** Only a lambda's parameter can stand for an interval that a WHERE makes. */
@@ -70,6 +112,10 @@ final class MixedIntervals {
         return naming.expressions().stream().anyMatch(expr -> expr.contains(MixedIntervals::hasMonths));
     }
 
+    static boolean isInterval(Expr node) {
+        return partsOf(node) != NO_INTERVAL;
+    }
+
     private static boolean hasMonths(Expr node) {
         return (partsOf(node) & MONTHS) != 0;
     }
@@ -78,23 +124,7 @@ final class MixedIntervals {
         return isSum(call)
                 && call.children().stream().noneMatch(Expr.Literal.class::isInstance)
                 && call.children().stream().allMatch(side -> partsOf(side) == NO_INTERVAL || !Functions.isPerRow(side))
-                && !call.contains(Functions::isVolatile)
                 && !call.argument(1).contains(MixedIntervals::isMonthsOfInterval);
-    }
-
-    /** Whether the names of the operands' types, one after the other, match. The field that is asked for exists only if they do. */
-    private static boolean hasTypes(Query query, Expr.Call sum, String pattern, Binder binder) {
-        Expr types =
-                Expr.Call.of("||", Expr.Call.of("typeof", sum.argument(0)), Expr.Call.of("typeof", sum.argument(1)));
-        Expr field = Expr.Cast.of(Expr.Call.of("regexp_full_match", types, Expr.Literal.of(pattern)), "TEXT");
-        Expr holder = Expr.Call.of("struct_pack").withArguments(List.of(new Item(sum, "true")));
-        return binder.columnsAlone(replace(query, sum, Expr.Call.of("struct_extract", holder, field)))
-                .isPresent();
-    }
-
-    private static Query replace(Query query, Expr old, Expr other) {
-        return query.rewrite(
-                block -> FaultyExpressions.rewriteKeepingNames(block, node -> node.equals(old) ? other : node));
     }
 
     private static boolean isSum(Expr.Call call) {
@@ -130,6 +160,20 @@ final class MixedIntervals {
         Expr time = sum.argument(isTurned ? 1 : 0);
         Expr interval = sum.argument(isTurned ? 0 : 1);
         String operator = sum.name().equals("-") ? "-" : "+";
+        if (!interval.contains(Functions::isVolatile)) {
+            return inTwoSteps(operator, time, interval);
+        }
+        Expr pair =
+                Expr.Call.of("struct_pack").withArguments(List.of(new Item(time, "time"), new Item(interval, "span")));
+        return RareFaults.once(
+                pair,
+                both -> inTwoSteps(
+                        operator,
+                        Expr.Call.of("struct_extract", both, Expr.Literal.of("time")),
+                        Expr.Call.of("struct_extract", both, Expr.Literal.of("span"))));
+    }
+
+    private static Expr.Call inTwoSteps(String operator, Expr time, Expr interval) {
         Expr months = Expr.Call.of("date_trunc", MONTH, interval);
         return Expr.Call.of(operator, Expr.Call.of(operator, time, months), Expr.Call.of("-", interval, months));
     }

@@ -291,7 +291,8 @@ public final class Planner {
         List<ResultColumn> columns =
                 shape.statement().withPostgresTypes(binder.describe(query).columns());
         shape.statement().clockWords().refuseMade(query, columns, binder);
-        Query stepwise = MixedIntervals.applyByType(RepeatedKeys.apply(query, binder), sources.values(), binder);
+        Query stepwise = RareFaults.apply(
+                MixedIntervals.applyByType(RepeatedKeys.apply(query, binder), sources.values(), binder), binder);
         Query filtered = InnerFilters.apply(LateConversions.apply(stepwise, sources, binder), sources)
                 .rewriteExpressions(Planner::narrowExists);
         Query mended = FaultyExpressions.apply(FaultyCollations.apply(FaultyBlocks.apply(filtered)));

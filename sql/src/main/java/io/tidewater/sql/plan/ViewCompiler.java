@@ -33,6 +33,7 @@ public final class ViewCompiler {
     static final String INPUT = "view_rows";
 
     private static final int JSON_LEVEL = 7;
+    private static final int GUARDED_LEVEL = 7;
     private static final int CACHED_PLANS = 1024;
 
     private final Engine engine;
@@ -104,6 +105,13 @@ public final class ViewCompiler {
                 !new BoundTypes(engine, Map.of(INPUT, new Source.Internal(INPUT, source.columns())), deadline)
                         .dependsOnDay(block),
                 "it " + BoundTypes.DEPENDS_ON_DAY);
+
+        // An earlier view goes on as it began, since nodes of two releases may make its pieces.
+        if (Objects.requireNonNullElse(view.featureLevel(), Build.FIRST_LEVEL) >= GUARDED_LEVEL) {
+            block = FaultyExpressions.apply(FaultyCollations.apply(
+                    RareFaults.apply(MixedIntervals.applyByType(block, List.of(source), binder), binder)));
+            select = (Select) block.body();
+        }
 
         Scope scope = new Scope(List.of(select.from()), Map.of(INPUT, source));
         Aggregation aggregation = new Aggregation(block, select, scope, binder);

@@ -2,6 +2,7 @@ package io.tidewater.sql.run;
 
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.sql.plan.ScaledText;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Operator;
 import java.util.List;
@@ -23,16 +24,20 @@ final class InsertCasts {
 
     /** A DECIMAL with places takes the digits that print a float, as in a write. DuckDB would multiply the float, and so add noise to it. */
     static Expr byDigits(Expr value, ColumnType type) {
+        // A result's column is converted outside the plan, and so without its guards.
+        Expr checked = type.kind() == ColumnType.Kind.DECIMAL && value instanceof Expr.Positional
+                ? ScaledText.refusedIn(value)
+                : value;
         if (type.kind() != ColumnType.Kind.DECIMAL
                 || type.scale() == 0
                 || value instanceof Expr.Parameter
                 || (value instanceof Expr.Literal literal && !literal.text().matches("[-\\d._]+[eE].*"))) {
-            return plain(value, type);
+            return plain(checked, type);
         }
         return Operator.CASE.of(
                 Operator.IN.of(Expr.Call.of("typeof", value), Expr.Literal.of("DOUBLE"), Expr.Literal.of("FLOAT")),
                 plain(Expr.Cast.of(value, "TEXT"), type),
-                plain(value, type));
+                plain(checked, type));
     }
 
     /** A parameter that is a whole value names its type, if that decides how it is spelled or rounded. */

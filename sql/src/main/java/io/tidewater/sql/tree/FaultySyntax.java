@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses, in a new statement, the rare forms that DuckDB gets wrong and that have no rewrite. Each error names a form that is right.
@@ -21,9 +20,6 @@ final class FaultySyntax {
     private static final Set<String> SET_OPERATORS = Set.of("union", "except", "intersect");
     /** With one of these, a list is more than one test of a subquery. */
     private static final Set<String> CONNECTIVES = Set.of(",", "and", "or", "not", "is");
-    /** Collations that change the text, and so are in force when DuckDB picks a subquery's least or greatest value. */
-    private static final Pattern PLAIN_COLLATION =
-            Pattern.compile("(?i)((nocase|noaccent|nfc|c|posix|binary|default)\\.?)+");
 
     private final List<String> tokens;
     /** For each bracket, the index of its partner. For any other token, its own. */
@@ -51,7 +47,8 @@ final class FaultySyntax {
     static void refuse(String sql, Query query) {
         // The parser has dropped a part of these, so only the text shows them.
         if (query.blocks().anyMatch(block -> !block.ctes().isEmpty())
-                || query.allNodes().anyMatch(node -> node instanceof Expr.Subquery test && test.value() != null)) {
+                || query.allNodes().anyMatch(node -> node instanceof Expr.Subquery test && test.value() != null)
+                || query.allNodes().anyMatch(FaultySyntax::beginsWithInversion)) {
             new FaultySyntax(sql).refuseMisread();
         }
         query.blocks().forEach(FaultySyntax::refuseIn);
@@ -59,6 +56,10 @@ final class FaultySyntax {
 
     private void refuseMisread() {
         for (int open = 0; open < tokens.size(); open++) {
+            if (at(open).equals("~") && at(open - 1).matches("[-+*/%^]")) {
+                throw SqlErrors.invalid(
+                        "After an arithmetic operator, ~ would take in the & or | that follows. Write (~x)");
+            }
             if (!at(open).equals("(")) {
                 continue;
             }
@@ -71,6 +72,13 @@ final class FaultySyntax {
                         "A query cannot have two WITH clauses. Join them, or write SELECT * FROM (WITH ...) for the second");
             }
         }
+    }
+
+    private static boolean beginsWithInversion(Expr node) {
+        return node instanceof Expr.Call call
+                && call.arguments().size() == 2
+                && call.name().matches("[&|<>]+")
+                && call.argument(0).contains(operand -> Exprs.isCall(operand, "~"));
     }
 
     private boolean holdsOneTestOfSubquery(int open) {
@@ -116,10 +124,6 @@ final class FaultySyntax {
                     throw SqlErrors.invalid(
                             "%s cannot have both IGNORE NULLS and an ORDER BY of its own. Move the ORDER BY into OVER",
                             window.call().name());
-                case Expr.Subquery test
-                when ordersByLanguage(test) ->
-                    throw SqlErrors.invalid(
-                            "ANY and ALL cannot compare in the order of a language's collation. Write the comparison inside EXISTS");
                 case Expr.Star star
                 when picksByName(star) && mergesKeys(block) ->
                     throw SqlErrors.invalid(
@@ -127,22 +131,6 @@ final class FaultySyntax {
                 default -> {}
             }
         }
-    }
-
-    private static boolean ordersByLanguage(Expr.Subquery test) {
-        if (test.comparison() == null
-                || test.comparison() == Operator.EQUAL
-                || test.comparison() == Operator.NOT_EQUAL) {
-            return false;
-        }
-        return isInLanguage(test.value())
-                || (test.query().body() instanceof Select select
-                        && select.items().stream().anyMatch(item -> isInLanguage(item.value())));
-    }
-
-    private static boolean isInLanguage(@Nullable Expr value) {
-        return value instanceof Expr.Collate text
-                && !PLAIN_COLLATION.matcher(text.collation()).matches();
     }
 
     private static boolean picksByName(Expr.Star star) {
