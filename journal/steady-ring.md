@@ -1,0 +1,9 @@
+# A large cluster under a sudden load
+
+## The questions for many machines
+
+One machine has no tunnels, no robbed hosts and no leaders with two cores each. Half of the burst on 30 log nodes loads each as 300 machines do, and 72 nodes are the fewest on which those do not also scan.
+
+1. When a read takes seconds, in the first minute, later, or after a zone's loss, what did it wait for?
+2. How often does a host stop a machine, and for how long? That bounds what any design can reach there.
+3. What do log nodes and idle ones compute, and what do they compile after their warm-up? Does a compiler that does not speculate compile less?
