@@ -7,3 +7,5 @@ One machine has no tunnels, no robbed hosts and no leaders with two cores each. 
 1. When a read takes seconds, in the first minute, later, or after a zone's loss, what did it wait for?
 2. How often does a host stop a machine, and for how long? That bounds what any design can reach there.
 3. What do log nodes and idle ones compute, and what do they compile after their warm-up? Does a compiler that does not speculate compile less?
+
+A second run of that size asks what the changes gain. It switches the rounds' length, the hubs' tick and the background threads' priority by the clock, since hosts differ more than these do.

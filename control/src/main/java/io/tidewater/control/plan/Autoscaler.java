@@ -11,7 +11,7 @@ import java.util.function.Predicate;
  */
 public final class Autoscaler {
     /** The CPU above this is kept free for a neighbour's partitions, in case that node fails. */
-    private static final int BUSY_LOG_PERCENT = 70;
+    static final int BUSY_LOG_PERCENT = 70;
 
     /** The CPU above this is kept free for the reads of a zone that fails. */
     private static final int BUSY_READER_PERCENT = 60;
@@ -19,8 +19,8 @@ public final class Autoscaler {
     /** Nodes that share a machine, or a large scan, are all busy together. More of them help only if they are this much less so. */
     private static final int SPARE_MARGIN_PERCENT = 25;
 
-    /** A saturated machine on which the node gets less than this is compiling, or is robbed by its host. */
-    private static final int OWN_WORK_PERCENT = 50;
+    /** A saturated machine on which the log's work gets less than this is compiling, is robbed by its host, or is full of reads. */
+    private static final int OWN_WORK_PERCENT = 60;
 
     private static final int CALM_PERCENT = 30;
 

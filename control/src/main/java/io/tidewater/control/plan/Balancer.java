@@ -209,9 +209,10 @@ final class Balancer {
         return isFitToFollow(nodeId)
                 && nodes.isOnDuty(nodeId)
                 && nodes.hasCpuToTake(nodeId, assignment.leader())
-                && (nodes.health().cpu(nodeId).isBusy()
-                        ? leaderships.allowsSmallStep(nodeId)
-                        : leaderships.allows(nodeId));
+                && (nodes.isRobbed(assignment.leader())
+                        || (nodes.health().cpu(nodeId).isBusy()
+                                ? leaderships.allowsSmallStep(nodeId)
+                                : leaderships.allows(nodeId)));
     }
 
     private boolean isFitToFollow(String nodeId) {

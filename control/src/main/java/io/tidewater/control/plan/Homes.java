@@ -30,6 +30,7 @@ public final class Homes {
     private record Move(List<String> home, int epoch, long steppedAtMillis) {}
 
     private final Newcomers newcomers = new Newcomers();
+    private final RingPressure pressure = new RingPressure();
     private Map<PartitionId, Move> moves = Map.of();
     private Map<PartitionId, List<String>> homes = Map.of();
     private Map<String, Long> unevenSinceMillis = Map.of();
@@ -130,8 +131,9 @@ public final class Homes {
     }
 
     private void level(NodeEligibility nodes, Windows windows, Scales scales, List<Item> items, long nowMillis) {
-        welcome(nodes, windows, scales, items, nowMillis);
-        Leveller leveller = new Leveller(scales, windows, nodes, newcomers::contains);
+        boolean isPressed = pressure.review(nodes, nowMillis);
+        welcome(new Leveller(scales, windows, nodes, newcomers::contains, isPressed), items, nowMillis);
+        Leveller leveller = new Leveller(scales, windows, nodes, newcomers::contains, isPressed);
         List<String> full = leveller.tooFull();
         List<String> empty = leveller.tooEmpty();
         Map<String, Long> since = Stream.concat(full.stream(), empty.stream())
@@ -141,7 +143,7 @@ public final class Homes {
         boolean drains = full.stream()
                 .anyMatch(id -> hasLasted(id, nodes.health().cpu(id).saturated() ? 0 : doublings, nowMillis));
         boolean fills = empty.stream().anyMatch(id -> hasLasted(id, doublings, nowMillis));
-        if (drains || fills) {
+        if (isPressed && (drains || fills)) {
             List<List<String>> before = items.stream().map(item -> item.home).toList();
             double unevenness = scales.sumOfSquares();
             if (drains) {
@@ -163,15 +165,15 @@ public final class Homes {
         for (String nodeId : nodes.draft().ring()) {
             if (nodes.health().cpu(nodeId).saturated()
                     && !giving.contains(nodeId)
-                    && (drains || !full.contains(nodeId))) {
+                    && (drains || !full.contains(nodeId) || !(isPressed || nodes.isShortOfRoom(nodeId)))
+                    && (!nodes.movesSparingly() || nodes.isFarBusierThanMost(nodeId))) {
                 leveller.shed(nodeId);
             }
         }
     }
 
     /** A newcomer for which no partition fits is left to the other plans. One whose last step is still under way waits for that. */
-    private void welcome(NodeEligibility nodes, Windows windows, Scales scales, List<Item> items, long nowMillis) {
-        Leveller leveller = new Leveller(scales, windows, nodes, newcomers::contains);
+    private void welcome(Leveller leveller, List<Item> items, long nowMillis) {
         leveller.arrived().forEach(newcomers::settle);
         if (!newcomers.isStepDue(nowMillis)) {
             return;

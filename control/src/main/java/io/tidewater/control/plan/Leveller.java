@@ -42,12 +42,15 @@ final class Leveller {
 
     private final Set<String> followers;
     private final Predicate<String> isNew;
+    private final boolean mayCopy;
     /** Of the nodes that can be brought to it at once. */
     private final long level;
     /** The level once the nodes that are away are back, so that the first to return do not take the others' part. */
     private final long share;
 
-    Leveller(Scales scales, Windows windows, NodeEligibility nodes, Predicate<String> isNew) {
+    /** Unless it {@code mayCopy}, partitions go only to their own followers. */
+    Leveller(Scales scales, Windows windows, NodeEligibility nodes, Predicate<String> isNew, boolean mayCopy) {
+        this.mayCopy = mayCopy;
         this.isNew = isNew;
         this.scales = scales;
         this.windows = windows;
@@ -163,14 +166,18 @@ final class Leveller {
     }
 
     /**
-     * A machine without CPU to spare is too full whatever it leads. It gives a step of that to followers that have some. It
-     * copies nothing, which would cost it more.
+     * A machine without CPU to spare is too full whatever it leads. It gives a step of that to followers that have some, or all
+     * if it is robbed. It copies nothing, which would cost it more.
      */
     void shed(String nodeId) {
         long step = scales.led(nodeId) / (nodes.movesSparingly() ? SlowStart.SPARING_STEPS : SlowStart.SMALL_STEPS);
-        long goal = scales.led(nodeId)
-                - Math.max(step, nodes.movesSparingly() ? Math.ceilDiv(share, SlowStart.SPARING_STEPS) : 1);
-        long room = limit(0, level + scales.led(nodeId) / Math.max(1, able.size() - 1), FULL);
+        boolean isRobbed = nodes.isRobbed(nodeId);
+        long goal = isRobbed
+                ? 0
+                : scales.led(nodeId)
+                        - Math.max(step, nodes.movesSparingly() ? Math.ceilDiv(share, SlowStart.SPARING_STEPS) : 1);
+        long room =
+                isRobbed ? Long.MAX_VALUE : limit(0, level + scales.led(nodeId) / Math.max(1, able.size() - 1), FULL);
         List<Item> items =
                 scales.items(nodeId).stream().sorted(Scales.HEAVIEST_FIRST).toList();
         for (Item item : items) {
@@ -241,7 +248,9 @@ final class Leveller {
         return windows.with(leader).stream()
                 .map(windows::get)
                 .filter(window -> window.containsAll(item.home)
-                        || (followers.containsAll(window) && replicas.stream().allMatch(nodes::isLive)))
+                        || (mayCopy
+                                && followers.containsAll(window)
+                                && replicas.stream().allMatch(nodes::isLive)))
                 .map(window -> Windows.ledBy(leader, window));
     }
 

@@ -11,6 +11,12 @@ import java.util.stream.Collectors;
 
 /** What each node is fit for, by the draft and by its health. */
 record NodeEligibility(StateDraft draft, ObservedHealth health) {
+    /** A machine stands out if it is this much busier than the ring's median one. */
+    private static final int EXCESS_PERCENT = 20;
+
+    /** What a robbed machine's load has beyond its work, with stolen time counted twice. */
+    private static final int ROBBED_PERCENT = 30;
+
     boolean isRunning(Member member) {
         return member.state().isRunning() && health.isAnswering(member.id());
     }
@@ -46,6 +52,25 @@ record NodeEligibility(StateDraft draft, ObservedHealth health) {
                 .sorted()
                 .toList();
         return percents.isEmpty() ? 0 : percents.get(percents.size() / 2);
+    }
+
+    /** Whether its own work leaves it too little CPU or disk for a neighbour's partitions. */
+    boolean isShortOfRoom(String nodeId) {
+        NodeUtilization usage = health.usage(nodeId);
+        return usage.cpuPercent() > Autoscaler.BUSY_LOG_PERCENT
+                || usage.backlogPercent() > Autoscaler.FULL_BACKLOG_PERCENT;
+    }
+
+    boolean isFarBusierThanMost(String nodeId) {
+        return health.cpu(nodeId).percent() >= medianCpuPercent() + EXCESS_PERCENT;
+    }
+
+    /** Whether it gives up all its leaderships in one round. Its neighbours can carry them, since its rows are not what fills it. */
+    boolean isRobbed(String nodeId) {
+        CpuLoad cpu = health.cpu(nodeId);
+        return movesSparingly()
+                && cpu.saturated()
+                && cpu.percent() - health.usage(nodeId).cpuPercent() >= ROBBED_PERCENT;
     }
 
     /** Whether it is slow, or has lately been out of CPU, and so is the last choice for any role. */

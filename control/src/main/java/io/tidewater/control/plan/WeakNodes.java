@@ -18,8 +18,8 @@ public final class WeakNodes {
     private static final long SLOW_MILLIS = 4_000;
     /** Longer than a cold node compiles at full speed, or a host takes the CPU in passing. */
     private static final long STARVED_MILLIS = 12_000;
-    /** A starved machine is this much busier than the ring's median one. */
-    private static final int STARVED_EXCESS_PERCENT = 20;
+    /** One that has room again without its leaderships is a good enough follower, and hosts seldom rob a machine for longer. */
+    private static final long RELIEVED_MILLIS = 90_000;
 
     private static final double USUAL_ROWS_RATIO = 1.25;
     /** What a row costs a follower, beside what it costs its leader. */
@@ -40,8 +40,7 @@ public final class WeakNodes {
                 .collect(Collectors.toMap(id -> id, id -> weakSinceMillis.getOrDefault(id, nowMillis)));
         weakSinceMillis = since;
         return ring.stream()
-                .filter(id -> nowMillis - since.getOrDefault(id, nowMillis)
-                        >= (nodes.health().isSlow(id) ? SLOW_MILLIS : STARVED_MILLIS))
+                .filter(id -> nowMillis - since.getOrDefault(id, nowMillis) >= patienceMillis(id, nodes))
                 .sorted(Comparator.comparing(id -> since.getOrDefault(id, nowMillis)))
                 .toList();
     }
@@ -55,12 +54,19 @@ public final class WeakNodes {
         replacedAtMillis.add(nowMillis);
     }
 
+    private static long patienceMillis(String nodeId, NodeEligibility nodes) {
+        if (nodes.health().isSlow(nodeId)) {
+            return SLOW_MILLIS;
+        }
+        return nodes.health().cpu(nodeId).saturated() ? STARVED_MILLIS : RELIEVED_MILLIS;
+    }
+
     private static boolean isStarved(String nodeId, NodeEligibility nodes) {
         CpuLoad cpu = nodes.health().cpu(nodeId);
         if (!cpu.latelySaturated() || cpu.percent() <= CpuLoad.SPARE_PERCENT || !nodes.isWarm(nodeId)) {
             return false;
         }
-        if (cpu.percent() < nodes.medianCpuPercent() + STARVED_EXCESS_PERCENT) {
+        if (!nodes.isFarBusierThanMost(nodeId)) {
             return false;
         }
         Map<String, Double> costs = costsOfRows(nodes);

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -41,14 +43,26 @@ public record Placement(StateDelta content) {
     /** Whether both have the same tables on the same nodes, whoever leads them. */
     public static boolean haveSameReplicas(ControlState one, ControlState other) {
         return one.tables().keySet().equals(other.tables().keySet())
-                && (one.version() == other.version() || replicaSets(one).equals(replicaSets(other)));
+                && (one.version() == other.version()
+                        || one.tables().keySet().stream()
+                                .allMatch(id -> haveSameReplicas(
+                                        one.cluster().table(id).assignments(),
+                                        other.cluster().table(id).assignments())));
     }
 
-    private static List<?> replicaSets(ControlState state) {
-        return state.tables().values().stream()
-                .flatMap(table -> table.assignments().stream())
-                .map(assignment -> holdersOf(assignment).sorted().distinct().toList())
-                .toList();
+    /** Every node asks at each change, which leaves most assignments as they are. */
+    private static boolean haveSameReplicas(List<Assignment> one, List<Assignment> other) {
+        for (int partition = 0; partition < Math.min(one.size(), other.size()); partition++) {
+            if (!one.get(partition).equals(other.get(partition))
+                    && !setOfHolders(one.get(partition)).equals(setOfHolders(other.get(partition)))) {
+                return false;
+            }
+        }
+        return one.size() == other.size();
+    }
+
+    private static Set<String> setOfHolders(Assignment assignment) {
+        return holdersOf(assignment).collect(Collectors.toSet());
     }
 
     static Stream<String> holdersOf(Assignment assignment) {

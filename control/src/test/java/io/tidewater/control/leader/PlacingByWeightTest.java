@@ -46,6 +46,45 @@ class PlacingByWeightTest {
         assertEvenAndAtRest(60);
     }
 
+    @Test
+    void aLargeClusterMovesNothingUntilItsHeaviestLeaderIsShortOfRoom() {
+        start(300).burst(4e6, "");
+        traffic.run(60);
+        assertThat(traffic.imbalance(60)).isGreaterThan(2);
+        assertThat(traffic.epochs).isZero();
+
+        traffic.rates.replaceAll((_, rate) -> 3 * rate);
+        traffic.run(30);
+        assertThat(traffic.imbalance(60)).isLessThan(EVEN);
+    }
+
+    @Test
+    void aRobbedMachineOfALargeClusterGivesUpAllInOneRoundAndKeepsItsPlace() {
+        start(120).add(1, "producer", 2_000, 2_400_000, 0).run(20);
+        List<Set<String>> sets = cluster.assignments().map(this::setOf).toList();
+        String robbed = cluster.state().ring().get(4);
+
+        traffic.stolenPercent.put(robbed, 56);
+        traffic.run(60);
+        assertThat(cluster.assignments()).noneMatch(set -> set.leader().equals(robbed));
+        assertThat(traffic.secondsWithMoves).isOne();
+
+        traffic.stolenPercent.clear();
+        traffic.run(90);
+        assertThat(cluster.assignments().filter(set -> set.leader().equals(robbed)))
+                .hasSizeGreaterThan(80);
+        assertThat(cluster.assignments().map(this::setOf)).containsExactlyElementsOf(sets);
+    }
+
+    @Test
+    void machinesThatAllCompileAtOnceKeepTheirLeaderships() {
+        start(120).add(1, "producer", 2_000, 2_400_000, 0);
+        List<String> ring = cluster.state().ring();
+        IntStream.range(0, 24).forEach(i -> traffic.stolenPercent.put(ring.get(i), new int[] {55, 42, 30}[i % 3]));
+        traffic.run(30);
+        assertThat(traffic.epochs).isZero();
+    }
+
     @ParameterizedTest(name = "{0} nodes, {1} producers, skew {2}")
     @CsvSource({"3,12,0", "3,3000,1", "4,30,1", "6,40,0.5", "12,8,0", "12,500,1.2", "24,100,0.8"})
     void otherLoadsAreEvenedToo(int size, int producers, double skew) {

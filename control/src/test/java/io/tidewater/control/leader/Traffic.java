@@ -94,7 +94,7 @@ final class Traffic {
             peakPercent.merge(id, own, Math::max);
             int percent = Math.min(100, own + stolenPercent.getOrDefault(id, 0));
             node.link.setCpuPercent(percent);
-            node.link.setPressure(percent, 0);
+            node.link.setPressure(Math.min(100, own), 0);
             if (Math.floorMod(second + id.hashCode(), 2) == 0 && second > 0) {
                 node.link.setLoad(LeaderLoad.of(measured.getOrDefault(id, Map.of())));
             }
