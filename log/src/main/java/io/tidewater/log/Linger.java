@@ -20,8 +20,8 @@ final class Linger {
 
     /**
      * In a larger cluster, each node gets too few writes to start lingering by their rate, and would run a round for
-     * nearly every write. So there it lingers whenever it has many senders, and twice as long, which is little beside
-     * the time of a read.
+     * nearly every write. So there it lingers whenever it has many senders, and four times as long. That is little beside
+     * the time of a read, which waits for the fullest machine. See journal/steady-ring.md.
      */
     private static final int SMALL_CLUSTER_NODES = 24;
 
@@ -78,7 +78,8 @@ final class Linger {
         }
         int above = Math.clamp(writesThisTick, FEW_WRITES_PER_TICK, MANY_WRITES_PER_TICK) - FEW_WRITES_PER_TICK;
         writesThisTick = 0;
-        long nanos = crowded ? 2 * maxNanos : maxNanos * above / (MANY_WRITES_PER_TICK - FEW_WRITES_PER_TICK);
+        long crowdNanos = (nodes > SMALL_CLUSTER_NODES ? 4 : 2) * maxNanos;
+        long nanos = crowded ? crowdNanos : maxNanos * above / (MANY_WRITES_PER_TICK - FEW_WRITES_PER_TICK);
         return Math.min(TICK_NANOS, Math.max(minNanos, nanos));
     }
 

@@ -15,7 +15,7 @@ class LingerTest {
         "3, 830, 72, 0.8",
         "12, 830, 72, 8",
         "12, 20, 72, 0.8",
-        "300, 150, 14, 8",
+        "300, 150, 14, 16",
         "300, 4, 14, 0"
     })
     void writesGatherWhenTheyAreManyOrComeFromACrowdInALargeCluster(
