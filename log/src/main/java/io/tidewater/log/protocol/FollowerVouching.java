@@ -22,6 +22,9 @@ import java.util.function.Consumer;
  * old enough that the leader {@linkplain LeaderPositionProver asks} before it gives a lower figure.
  */
 final class FollowerVouching {
+    /** A call cannot join an exchange that began before it, and would take twice as long if it waited for that one's end. */
+    private static final int MAX_EXCHANGES_OF_SUBJECT = 6;
+
     private record Subject(long tableId, String leaderId) {}
 
     /** One partition in one exchange. */
@@ -47,6 +50,7 @@ final class FollowerVouching {
 
     private final class Exchange {
         final long startMillis = context.now();
+        final Subject subject;
         final List<Consumer<long[]>> callers;
         final long[] positions;
 
@@ -56,7 +60,8 @@ final class FollowerVouching {
         /** The other follower has synced these. */
         final Deque<Claim> seconded = new ArrayDeque<>();
 
-        Exchange(List<Consumer<long[]>> callers, int partitionCount) {
+        Exchange(Subject subject, List<Consumer<long[]>> callers, int partitionCount) {
+            this.subject = subject;
             this.callers = callers;
             this.positions = new long[partitionCount];
             Arrays.fill(positions, -1);
@@ -71,9 +76,9 @@ final class FollowerVouching {
     private final LocalPartitions partitions;
     private final Leaders leaders;
     private final FollowerTailSync tailSync;
-    private final Map<Subject, Exchange> running = new LinkedHashMap<>();
+    private final List<Exchange> running = new ArrayList<>();
 
-    /** An exchange that is under way began before these calls, so they share the next. */
+    /** These calls share the next exchange. */
     private final Map<Subject, List<Consumer<long[]>>> queued = new LinkedHashMap<>();
 
     FollowerVouching(LogContext context, LocalPartitions partitions, Leaders leaders, FollowerTailSync tailSync) {
@@ -89,7 +94,7 @@ final class FollowerVouching {
     }
 
     void onCompared(String from, Message.Compared answer) {
-        for (Exchange exchange : running.values()) {
+        for (Exchange exchange : running) {
             Map<PartitionId, Claim> claims = exchange.asked.remove(answer.ticket());
             if (claims != null) {
                 compare(exchange, claims, from, answer.items());
@@ -105,9 +110,9 @@ final class FollowerVouching {
         if (isIdle()) {
             return;
         }
-        running.values().removeIf(this::finish);
+        running.removeIf(this::finish);
         for (Subject subject : List.copyOf(queued.keySet())) {
-            if (!running.containsKey(subject)) {
+            if (running.stream().filter(one -> one.subject.equals(subject)).count() < MAX_EXCHANGES_OF_SUBJECT) {
                 start(subject, queued.getOrDefault(subject, List.of()));
                 queued.remove(subject);
             }
@@ -115,15 +120,15 @@ final class FollowerVouching {
     }
 
     void abandon() {
-        running.values().forEach(Exchange::answer);
+        running.forEach(Exchange::answer);
         running.clear();
-        queued.values().forEach(callers -> new Exchange(callers, 0).answer());
+        queued.forEach((subject, callers) -> new Exchange(subject, callers, 0).answer());
         queued.clear();
     }
 
     private void start(Subject subject, List<Consumer<long[]>> callers) {
         LocalTable table = partitions.table(subject.tableId());
-        Exchange exchange = new Exchange(callers, table == null ? 0 : table.partitions.length);
+        Exchange exchange = new Exchange(subject, callers, table == null ? 0 : table.partitions.length);
         Map<String, List<Claim>> byOther = new TreeMap<>();
         for (int number = 0; table != null && number < table.partitions.length; number++) {
             LocalPartition partition = table.partitions[number];
@@ -146,7 +151,7 @@ final class FollowerVouching {
             ask(exchange, other, claims, messageBuilder);
         });
         if (!finish(exchange)) {
-            running.put(subject, exchange);
+            running.add(exchange);
         }
     }
 

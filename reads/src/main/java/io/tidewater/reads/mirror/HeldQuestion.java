@@ -99,8 +99,28 @@ final class HeldQuestion {
 
     /** Takes what a buffer has for it. */
     void readFrom(PullBuffer buffer) {
+        read(question.span(), buffer);
+        if (!question.needsProof()) {
+            for (int partition : question.span().partitions()) {
+                if (buffer.endsAt(partition, cursor.positions[partition], cameNanos - RECENT_NANOS)) {
+                    cursor.open.clear(partition);
+                }
+            }
+        }
+    }
+
+    /** Stops waiting for followers in these partitions, and takes what the shared pulls have brought meanwhile. */
+    void rejoin(BitSet some, PullBuffer buffer) {
+        BitSet awaited = apart.intersects(some) ? awaitedOf(some) : null;
+        if (awaited != null) {
+            apart.andNot(some);
+            read(Span.of(awaited, cursor.positions), buffer);
+        }
+    }
+
+    private void read(Span wanted, PullBuffer buffer) {
         BitSet noProofs = new BitSet();
-        for (PullBuffer.Chunk chunk : buffer.beyond(question.span(), cursor.positions)) {
+        for (PullBuffer.Chunk chunk : buffer.beyond(wanted, cursor.positions)) {
             take(
                     chunk.span(),
                     chunk.since(),
@@ -108,13 +128,6 @@ final class HeldQuestion {
                     noProofs,
                     chunk.hasMore(),
                     chunk.byShard().get(shard()));
-        }
-        if (!question.needsProof()) {
-            for (int partition : question.span().partitions()) {
-                if (buffer.endsAt(partition, cursor.positions[partition], cameNanos - RECENT_NANOS)) {
-                    cursor.open.clear(partition);
-                }
-            }
         }
     }
 

@@ -279,11 +279,19 @@ final class HubFeed {
                             answer.entries().getFirst());
             return;
         }
-        buffer.append(span, from, answer, nowNanos);
         BitSet partitions = span.toSet();
+        if (request.source().isLeader()
+                && answer.proved().cardinality() == span.after().length
+                && Arrays.equals(buffer.next(partitions).after(), span.after())) {
+            // The first answer that proves a question's partitions is taken, whoever else has been asked.
+            held.stream()
+                    .filter(one -> one.shares && cameBefore(one, request))
+                    .forEach(one -> one.rejoin(partitions, buffer));
+        }
+        buffer.append(span, from, answer, nowNanos);
         for (HeldQuestion one : held) {
             if (one.shares && !one.apart.intersects(partitions) && one.awaitedOf(partitions) != null) {
-                BitSet proved = one.number <= request.lastQuestion() ? answer.proved() : NO_PROOFS;
+                BitSet proved = cameBefore(one, request) ? answer.proved() : NO_PROOFS;
                 one.offer(
                         span,
                         from,
@@ -293,6 +301,10 @@ final class HubFeed {
                         answer.entries().get(one.shard()));
             }
         }
+    }
+
+    private static boolean cameBefore(HeldQuestion one, Request request) {
+        return one.number <= request.lastQuestion();
     }
 
     /** The buffer's positions may be at fault where a mirror's are not, so each gets a verdict of its own. */
@@ -384,7 +396,7 @@ final class HubFeed {
             Span next = buffer.next(forAll);
             items.removeIf(item -> item.only() != null
                     && item.only().shares
-                    && !item.only().apart.intersects(forAll)
+                    && (source.isLeader() || !item.only().apart.intersects(forAll))
                     && Arrays.equals(item.part().span().after(), next.after()));
             Pull pull = new Pull(key.whole(), key.incarnation(), Math.min(since, sinceBefore));
             items.addFirst(new Item(new Part(pull, next, key.shardCount()), null));

@@ -50,6 +50,14 @@ class PullRoundsTest {
     }
 
     @Test
+    void aLateLeadersAnswerIsTakenThoughItsFollowersWereAsked() {
+        HubSimulation simulation = new HubSimulation(1, 1, false).run(500);
+        simulation.vouchMillis = 100;
+        simulation.slowLeaderMillis = 30;
+        assertThat(simulation.run(3_000).longestRoundMillis).isLessThan(45);
+    }
+
+    @Test
     void followersAreSeldomAskedWhereLeadersAreOftenALittleLate() {
         HubSimulation simulation = new HubSimulation(1, 6, false);
         simulation.vouchMillis = 30;
