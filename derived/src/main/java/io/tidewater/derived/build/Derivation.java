@@ -42,8 +42,11 @@ import org.slf4j.LoggerFactory;
 public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Derivation.class);
     private static final long UPKEEP_MILLIS = 500;
-    /** Enough for the gap that a move leaves. A larger one is scanned for one read sooner than it is filled. */
-    private static final long FILL_MILLIS = 500;
+    /** To fill a gap from the hot tier costs about what one read's scan of it would, so reads wait for that. */
+    private static final long FILL_MILLIS = 4_000;
+
+    /** For what follows a move at once. A gap that must come from files gets no longer, since one read scans it sooner. */
+    private static final long BRIEF_MILLIS = 500;
 
     /** A step takes milliseconds, or on a cold or overloaded node some tenths of a second. */
     private static final long STUCK_MILLIS = 2_000;
@@ -310,11 +313,17 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     public void awaitSteps(PositionRanges tail, long[] cut, Deadline deadline) {
         try {
             if (!state.isProven(tail, cut)) {
-                state.awaitProof(tail, deadline.atMostMillis(FILL_MILLIS));
+                state.awaitProof(tail, deadline.atMostMillis(BRIEF_MILLIS));
             }
             if (marks.size() > 1 && following.error().isEmpty() && !tail.liesWithin(state.reached())) {
                 waits.increment();
                 marks.awaitAllButNewest(deadline);
+            }
+            if (following.error().isEmpty()) {
+                state.awaitFirstMark(tail, deadline.atMostMillis(BRIEF_MILLIS));
+            }
+            if (filledBy == null && hasGapsWorthAwaiting()) {
+                noteGaps();
             }
             Deadline limit = filledBy;
             if (limit != null && catchingUp.error().isEmpty()) {
@@ -324,6 +333,15 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
             Thread.currentThread().interrupt();
             throw TidewaterException.from(e);
         }
+    }
+
+    /** Whether one read may scan these ranges at little cost. Those that span a change of leader count as large. */
+    public boolean isCheapToScan(PositionRanges ranges) {
+        long rows = 0;
+        for (int range = 0; range < ranges.size(); range++) {
+            rows += ranges.through(range) - ranges.after(range);
+        }
+        return rows <= kind.limits().tailRows() / FREE_TAIL_DIVISOR;
     }
 
     /** While the stage lacks many rows of these ranges, a read may take them from the hot tier only in a turn. */
@@ -360,10 +378,14 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
 
     private long fillGaps() throws IOException {
         long againMillis = catchUp.run();
-        if (state.gaps().onlyPartitions(catchUp::wantsNewRows).isEmpty()) {
+        if (!hasGapsWorthAwaiting()) {
             filledBy = null;
         }
         return againMillis;
+    }
+
+    private boolean hasGapsWorthAwaiting() {
+        return !state.gaps().onlyPartitions(catchUp::wantsNewRows).isEmpty();
     }
 
     /** The handoffs that the nodes reported in this coordinator's last read. */
@@ -560,6 +582,10 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     @Override
     public void beforeReadingFiles() {
         catchUps.increment();
+        Deadline limit = filledBy;
+        if (limit != null) {
+            filledBy = limit.atMostMillis(BRIEF_MILLIS);
+        }
         LOG.info("{} takes from files the rows that have failed or left the hot tier: {}", name, state.gaps());
         reloadManifest();
     }

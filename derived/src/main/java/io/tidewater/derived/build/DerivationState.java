@@ -306,6 +306,28 @@ public final class DerivationState {
         return groups;
     }
 
+    /** Returns once it is known which of these rows from before a move are gaps, or at the deadline. */
+    synchronized void awaitFirstMark(PositionRanges ranges, Deadline deadline) throws InterruptedException {
+        while (loaded && !closed && !deadline.hasPassed() && lacksFirstMark(ranges)) {
+            TimeUnit.NANOSECONDS.timedWait(this, deadline.nanos() - System.nanoTime());
+        }
+    }
+
+    private boolean lacksFirstMark(PositionRanges ranges) {
+        for (int range = 0; range < ranges.size() && ranges.partition(range) < passed.length; range++) {
+            int partition = ranges.partition(range);
+            int epoch = Position.epoch(ranges.through(range));
+            boolean isUnmarked = passed[partition] < 0 || Position.epoch(passed[partition]) < epoch;
+            if (isUnmarked
+                    && (led.leads(partition) || led.epoch(partition) < epoch)
+                    && UnsavedChain.overlap(
+                            vacant, PositionRanges.of(partition, ranges.after(range), ranges.through(range)))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns when these ranges have no gap that is worth waiting for, or at the deadline. */
     synchronized void awaitFilled(PositionRanges ranges, IntPredicate isWorthWaiting, Deadline deadline)
             throws InterruptedException {

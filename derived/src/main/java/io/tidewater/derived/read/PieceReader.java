@@ -16,6 +16,7 @@ import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.StageId;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.spi.lake.Days;
+import io.tidewater.spi.node.LateNodes;
 import io.tidewater.spi.node.SpareMemory;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -58,6 +59,7 @@ public final class PieceReader {
     private final Function<StageId, @Nullable Derivation> stages;
     private final LongAdder replans;
     private final SpareMemory heldBack;
+    private final Successors successors = new Successors(Successors.FAILOVER_MILLIS);
 
     public PieceReader(StageDependencies parts, Function<StageId, @Nullable Derivation> stages) {
         this.parts = parts;
@@ -117,6 +119,15 @@ public final class PieceReader {
                 new PieceReadDispatcher(parts, stage.id(), manifest, request.cut, request.selection, failed, deadline);
         List<Handoff> handoffs = stage.heardHandoffs();
         PieceReadDispatcher.Tails tails = dispatcher.divide(tail, handoffs);
+        PositionRanges orphans = tails.unassigned();
+        if (!stage.isCheapToScan(orphans)) {
+            LateNodes lateNodes = parts.node().peers().fanout().lateNodes();
+            successors.await(
+                    () -> Successors.areMissing(
+                            parts.cluster().state(), lateNodes.late(), request.cut.tableId(), orphans),
+                    deadline);
+            tails = dispatcher.divide(tail, handoffs);
+        }
         List<PieceReadDispatcher.Asked> all = dispatcher.ask(tails, saved, version);
         PieceRows rows = new PieceRows(request.columns, dispatcher, tails.unassigned(), rest, heldBack);
         all.forEach(asked -> rows.add(asked.node(), asked.share(), asked.firstPage()));

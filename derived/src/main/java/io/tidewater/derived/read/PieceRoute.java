@@ -2,6 +2,8 @@ package io.tidewater.derived.read;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.derived.build.Derivation;
 import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.piece.PieceSelection;
@@ -67,7 +69,14 @@ public final class PieceRoute implements ReadSource<PieceRoute.Shape, Manifest.E
                 with(selection, new ReadParameters(List.of())));
         ReadParameters parameters =
                 new ReadParameters(selection.filters(), selection.rowFilters(), search == null ? "" : search.query());
-        return new ReadRequest<>(this, open, shape, parameters, false, remainder);
+        return new ReadRequest<>(this, open, shape, parameters, false, (cut, ranges, deadline) -> {
+            Derivation stage = stages.apply(shape.stage());
+            if (stage != null && !stage.isCheapToScan(ranges)) {
+                // By itself, the read asks the holders of handoffs, and waits for the successors of failed leaders.
+                throw new TidewaterException(ErrorCode.TOO_LARGE, "A batch's pieces have left too many rows");
+            }
+            return remainder.open(cut, ranges, deadline);
+        });
     }
 
     private static PieceSelection with(PieceSelection selection, ReadParameters parameters) {
