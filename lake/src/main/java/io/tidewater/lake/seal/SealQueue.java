@@ -41,7 +41,10 @@ public final class SealQueue {
     private static final long SLOW_UPLOAD_MILLIS = 400;
 
     /** From this much, a seal is a burst of work for a core, the disk and the store, and a commit of its own costs little beside it. */
-    static final long LARGE_BYTES = 16 << 20;
+    private static final long LARGE_BYTES = 16 << 20;
+
+    /** Beyond so many leaders, smaller seals are as much of a burst if all come together. */
+    private static final int FEW_LEADERS = 3;
 
     private static final long REMINDER_MILLIS = 5_000;
     private static final long MIN_TAKE_BYTES = 64 << 10;
@@ -103,6 +106,7 @@ public final class SealQueue {
     private boolean trickleDue;
     private long phaseMillis;
     private double turn;
+    private long largeBytes = LARGE_BYTES;
     private long rowsSinceMillis = NEVER;
     private long largeSinceMillis = NEVER;
     private long lastTakeMillis;
@@ -153,9 +157,10 @@ public final class SealQueue {
         phaseMillis = newPhaseMillis;
     }
 
-    /** Large seals are taken at this share of each interval, so that nodes that began together do not all seal at once for ever. */
-    void setTurn(double share) {
-        turn = share;
+    /** A table's leaders take their large seals in turn through each interval, so that those that began together do not all seal at once for ever. */
+    void setTurn(int place, int leaders) {
+        turn = (double) place / leaders;
+        largeBytes = LARGE_BYTES * FEW_LEADERS / Math.max(FEW_LEADERS, leaders);
     }
 
     public boolean isEmpty() {
@@ -189,7 +194,7 @@ public final class SealQueue {
         long waitingBytes =
                 load.tableBytes() - seals.stream().mapToLong(seal -> seal.bytes).sum();
         rowsSinceMillis = waitingBytes > 0 ? Math.min(rowsSinceMillis, nowMillis) : NEVER;
-        largeSinceMillis = waitingBytes >= LARGE_BYTES ? Math.min(largeSinceMillis, nowMillis) : NEVER;
+        largeSinceMillis = waitingBytes >= largeBytes ? Math.min(largeSinceMillis, nowMillis) : NEVER;
         long restMillis = nowMillis - lastTakeMillis;
         trickleDue = false;
         dueMillis = nowMillis;

@@ -259,9 +259,6 @@ public final class TableSealer implements AutoCloseable {
         boolean isQuick = chain.isHurried || load.pressure() >= SealQueue.PRESSURE;
         // The ID is random, so different tables take their turns at different times.
         queue.align(System.currentTimeMillis() - Threads.nowMillis() + (int) tableId);
-        if (load.tableBytes() >= SealQueue.LARGE_BYTES) {
-            queue.setTurn(shareOfNodesBefore(state));
-        }
         // During an outage the backlog waits in the log, so that it drains in large files afterward.
         boolean blocked =
                 !chains.isEmpty() && services.catalog().store().objects().isKnownDown();
@@ -302,6 +299,9 @@ public final class TableSealer implements AutoCloseable {
     private void catchUp(TablePlacement latest, Root root) {
         if (placement != null && placement.committerTerm() != latest.committerTerm()) {
             chains.queues().forEach(SealQueue::sendAgain);
+        }
+        if (latest != placement) {
+            takeTurn(latest);
         }
         if (latest != placement && hasLeaderMoved(latest)) {
             // Rows that have waited under the old leader must not wait a whole interval again.
@@ -367,12 +367,14 @@ public final class TableSealer implements AutoCloseable {
         });
     }
 
-    private double shareOfNodesBefore(ClusterState state) {
-        String self = services.node().nodeId();
-        long before = state.members().keySet().stream()
-                .filter(id -> id.compareTo(self) < 0)
-                .count();
-        return (double) before / Math.max(1, state.members().size());
+    private void takeTurn(TablePlacement latest) {
+        List<String> leaders = latest.assignments().stream()
+                .map(Assignment::leader)
+                .distinct()
+                .sorted()
+                .toList();
+        int place = Math.max(0, leaders.indexOf(services.node().nodeId()));
+        chains.queues().forEach(queue -> queue.setTurn(place, leaders.size()));
     }
 
     private SealQueue.Load load(ClusterState state, IntPredicate partitions) {

@@ -94,7 +94,7 @@ class SealQueueTest {
         for (int number = 0; number < 3; number++) {
             SealQueue node = new SealQueue(Tables.settings("seal.interval", "15s"), 0);
             node.align(1_000);
-            node.setTurn(number / 3.0);
+            node.setTurn(number, 3);
             List<Long> takes = new ArrayList<>(List.of(0L));
             for (long nowMillis = 0; takes.size() < 5; nowMillis += 100) {
                 long bytes = (nowMillis - takes.getLast()) * 10_000;
@@ -107,6 +107,17 @@ class SealQueueTest {
             assertThat((takes.getLast() + 1_000) % 15_000).isEqualTo(5_000L * number);
             assertThat(takes.get(4) - takes.get(3)).isEqualTo(15_000);
         }
+    }
+
+    @Test
+    void manyLeadersTakeTurnsWithSmallSealsToo() {
+        SealQueue node = new SealQueue(Tables.settings("seal.interval", "15s"), 0);
+        node.setTurn(20, 30);
+        long nowMillis = 100;
+        while (!node.shouldTake(new SealQueue.Load(500 * nowMillis, 500 * nowMillis, 0), nowMillis)) {
+            nowMillis += 100;
+        }
+        assertThat(nowMillis).isEqualTo(10_000);
     }
 
     @Test
