@@ -148,6 +148,9 @@ public final class WarmUpCluster implements AutoCloseable {
                         Map.entry("cache.max_bytes", "64MiB"),
                         Map.entry("seal.interval", "5s"),
                         Map.entry("view.save_interval", "10s"),
+                        // Each node takes other branches, and the code that they share is compiled for all of them.
+                        Map.entry("log.min_linger_micros", node == 1 ? "2000" : "0"),
+                        Map.entry("query.direct_nodes", node == 0 ? "24" : "1"),
                         Map.entry("compaction.fan_in", "4"),
                         Map.entry("gc.grace", "30s")),
                 interposer));

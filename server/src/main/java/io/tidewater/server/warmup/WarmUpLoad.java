@@ -12,7 +12,6 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.core.protocol.WriteAck;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -30,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -39,22 +39,28 @@ import java.util.stream.Stream;
  */
 public final class WarmUpLoad implements AutoCloseable {
     private static final List<String> DEFINITIONS = List.of(
-            "CREATE TABLE warm_up (id BIGINT NOT NULL, ts TIMESTAMP, site INTEGER, amount BIGINT, serial BIGINT, level REAL, ratio DOUBLE, note TEXT) WITH (partitions = 48, key = 'id', time = 'ts')",
+            "CREATE TABLE warm_up (id BIGINT NOT NULL, ts TIMESTAMP, site INTEGER, amount BIGINT, serial BIGINT, level REAL, ratio DOUBLE) WITH (partitions = 96, key = 'id', time = 'ts')",
+            "CREATE TABLE warm_up_notes (id BIGINT NOT NULL, ts TIMESTAMP, site INTEGER, note TEXT) WITH (partitions = 3, key = 'id', time = 'ts')",
             "CREATE MATERIALIZED VIEW warm_up_view AS SELECT date_trunc('minute', ts) AS minute, site, sum(amount) AS total, count(*) AS n FROM warm_up GROUP BY 1, 2",
-            "CREATE SEARCH INDEX warm_up_index ON warm_up (note)");
+            "CREATE SEARCH INDEX warm_up_index ON warm_up_notes (note)");
 
-    private static final List<String> WORDS = List.of("oil", "leak", "fuse", "storm", "cable", "relay");
-    private static final int PRODUCERS = 36;
+    private static final int WORDS = 20_000;
+    private static final int PRODUCERS = 96;
     private static final int KEYS = 100_000;
     private static final int SITES = 100;
 
-    /** Some batches of more rows have old times, which views and seals treat by other code. */
-    private static final int BACKFILL_ROWS = 1_000;
+    /** One batch in each round is large and has old times, which views and seals treat by other code. */
+    private static final int BACKFILL_ROWS = 2_000;
 
-    private static final int BACKFILL_HOURS = 100;
+    private static final int BACKFILL_HOURS = 300;
 
-    /** Five minutes of these do not fit a mirror, and a few seconds do, so lookups take both paths. */
-    private static final int ROWS_PER_SECOND = 20_000;
+    /** A method that runs once for each write is compiled in full only after 15,000 of them. */
+    private static final int WRITES_PER_BURST = 10;
+
+    /** Small writes have so many rows at most. Five minutes of them do not fit a mirror and a few seconds do, so lookups take both paths. */
+    private static final int SMALL_ROWS = 40;
+
+    private static final int NOTES_PER_ROUND = 24;
 
     /** Lookups are what a node can get by the thousand in its first second on duty. */
     private static final int BURSTS_PER_ROUND = 8;
@@ -67,6 +73,7 @@ public final class WarmUpLoad implements AutoCloseable {
     private final String key;
     private final TidewaterClient client;
     private final List<Producer> producers = new ArrayList<>();
+    private final List<Producer> noteTakers = new ArrayList<>();
     private volatile Token written = Token.of(List.of());
     private long serial;
 
@@ -86,33 +93,38 @@ public final class WarmUpLoad implements AutoCloseable {
         DEFINITIONS.forEach(definition -> client.query(definition).close());
         Table table = client.table("warm_up");
         IntStream.range(0, PRODUCERS).forEach(number -> producers.add(table.producer("p" + number)));
+        Table notes = client.table("warm_up_notes");
+        IntStream.range(0, 3).forEach(number -> noteTakers.add(notes.producer("p" + number)));
     }
 
     public void runUntil(BooleanSupplier isOver) throws IOException {
         Table table = client.table("warm_up");
-        long dueNanos = System.nanoTime();
+        Table notes = client.table("warm_up_notes");
         for (int round = 0; !isOver.getAsBoolean(); round++) {
             long beganNanos = System.nanoTime();
             List<CompletableFuture<?>> calls = new ArrayList<>();
-            while (calls.size() < 16 && System.nanoTime() - dueNanos >= 0) {
-                int rows = 1 + random.nextInt(random.nextInt(100) == 0 ? 3_000 : 40);
-                dueNanos += TimeUnit.SECONDS.toNanos(rows) / ROWS_PER_SECOND;
-                calls.add(producers
-                        .get(random.nextInt(PRODUCERS))
-                        .send(batch(table, rows))
-                        .thenApply(WriteAck::token)
-                        .thenAccept(token -> written = token));
-            }
+            calls.add(write(batch(table, BACKFILL_ROWS)));
+            calls.add(noteTakers.get(round % noteTakers.size()).send(notes(notes)));
             calls.add(ask(otherRead(round)));
             if (round % 8 == 0) {
                 calls.add(client.whenReached(round % 64 == 0 ? "queryable" : "replicated", List.of(written), TIMEOUT));
                 overHttp(round);
             }
-            IntStream.range(0, BURSTS_PER_ROUND).forEach(burst -> lookUp(burst % 4));
+            for (int burst = 0; burst < BURSTS_PER_ROUND; burst++) {
+                for (int write = 0; write < WRITES_PER_BURST; write++) {
+                    calls.add(write(batch(table, 1 + random.nextInt(SMALL_ROWS))));
+                }
+                lookUp(burst % 4);
+            }
+            calls.add(CompletableFuture.runAsync(table::watermarks, Thread::startVirtualThread));
             calls.forEach(WarmUpLoad::await);
             // The compiler is one thread among the hundred that a round wakes, and on few cores it would starve.
             LockSupport.parkNanos(Math.min(System.nanoTime() - beganNanos, MAX_REST_NANOS));
         }
+    }
+
+    private CompletableFuture<?> write(ColumnBatch batch) {
+        return producers.get(random.nextInt(PRODUCERS)).send(batch).thenAccept(ack -> written = ack.token());
     }
 
     /** Reads of one shape that come together share their work, by other code than a lone one runs. */
@@ -144,7 +156,7 @@ public final class WarmUpLoad implements AutoCloseable {
         BatchBuilder batch = table.newBatch();
         long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
         boolean orderly = random.nextBoolean();
-        boolean backfill = rows > BACKFILL_ROWS;
+        boolean backfill = rows > SMALL_ROWS;
         int site = random.nextInt(SITES);
         for (int row = 0; row < rows; row++) {
             batch.column(0).addLong(orderly ? serial % KEYS : random.nextInt(KEYS));
@@ -156,7 +168,18 @@ public final class WarmUpLoad implements AutoCloseable {
             batch.column(4).addLong(serial++);
             batch.column(5).add(orderly || random.nextInt(100) > 0 ? random.nextInt(24_000) / 100f : null);
             batch.column(6).addDouble(random.nextDouble());
-            batch.column(7).add(random.nextInt(50) == 0 ? word() + " " + word() + " at " + site : null);
+        }
+        return batch.build();
+    }
+
+    private ColumnBatch notes(Table table) {
+        BatchBuilder batch = table.newBatch();
+        for (int row = 0; row < NOTES_PER_ROUND; row++) {
+            batch.column(0).addLong(serial++);
+            batch.column(1).addLong(TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
+            batch.column(2).addInt(random.nextInt(SITES));
+            batch.column(3)
+                    .add(Stream.generate(this::word).limit(random.nextInt(100)).collect(Collectors.joining(" ")));
         }
         return batch.build();
     }
@@ -177,18 +200,20 @@ public final class WarmUpLoad implements AutoCloseable {
     }
 
     private Query otherRead(int round) {
-        if (round % 50 == 0) {
+        if (round % 8 == 0) {
             return Query.of(
                     "SELECT date_trunc('second', ts), count(*), sum(amount) FROM warm_up WHERE ts >= $1 GROUP BY 1",
                     ago(5));
         }
-        if (round % 50 == 25) {
+        if (round % 50 == 26) {
             return Query.of("SELECT site, count(*), max(level) FROM warm_up WHERE ts >= $1 GROUP BY 1", ago(5));
         }
-        if (round % 10 == 1) {
+        if (round % 8 == 1) {
             return Query.of(
-                    "SELECT id, note FROM warm_up WHERE matches(note, $1) LIMIT 10",
-                    word() + " " + random.nextInt(SITES));
+                    "SELECT id, note FROM warm_up_notes WHERE matches(note, $1) LIMIT 10", word() + " " + word());
+        }
+        if (round % 2 == 1) {
+            return Query.of("SELECT site, count(*) FROM warm_up_notes WHERE matches(note, $1) GROUP BY 1", word());
         }
         return Query.of(
                 "SELECT minute, total, n FROM warm_up_view WHERE site = $1 AND minute >= $2",
@@ -228,8 +253,9 @@ public final class WarmUpLoad implements AutoCloseable {
         }
     }
 
+    /** A few are far more common than the rest. */
     private String word() {
-        return WORDS.get(random.nextInt(WORDS.size()));
+        return "w" + Integer.toString((int) Math.pow(WORDS, random.nextDouble()), Character.MAX_RADIX);
     }
 
     private static LocalDateTime ago(int seconds) {
