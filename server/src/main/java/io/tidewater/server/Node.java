@@ -253,7 +253,11 @@ public final class Node implements AutoCloseable {
                 UtilizationReporter.PERIOD_MILLIS,
                 new UtilizationReporter(
                         UtilizationReporter.cpuShare(
-                                own.cores(), new Strain(context.metrics()).andThen(background.pacer()::noteCpu)),
+                                own.cores(), new Strain(context.metrics()).andThen(background.pacer()::noteCpu), () -> {
+                                    List<String> readers =
+                                            cluster.state().reads().readers();
+                                    return !readers.isEmpty() && !readers.contains(self.id());
+                                }),
                         log::fill,
                         control::reportPressure));
         background.repeat(

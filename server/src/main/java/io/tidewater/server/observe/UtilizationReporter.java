@@ -5,12 +5,15 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleConsumer;
 import java.util.function.DoubleSupplier;
 
 /** Reports how much of its CPU this node uses, and of its room for rows that are not durable. The controller sizes roles by that. */
 public final class UtilizationReporter implements Runnable {
     public static final long PERIOD_MILLIS = 2_500;
+
+    private static final Path THREADS = Path.of("/proc/self/task");
 
     public interface Listener {
         void accept(int cpuPercent, int backlogPercent);
@@ -31,19 +34,23 @@ public final class UtilizationReporter implements Runnable {
      * cost as much as the node. The compiler's is left out, since more nodes would only compile more.
      *
      * @param listener hears each figure too
+     * @param omitsReads whether the result leaves out the part that reads take. Every read asks every leader, so more leaders would only add to that
      */
-    public static DoubleSupplier cpuShare(int cores, DoubleConsumer listener) {
+    public static DoubleSupplier cpuShare(int cores, DoubleConsumer listener, BooleanSupplier omitsReads) {
         OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-        CompilerCpu compiler = new CompilerCpu(Path.of("/proc/self/task"));
-        AtomicLong ownBefore = new AtomicLong();
-        double periodMillis = (double) cores * PERIOD_MILLIS;
+        ThreadCpu compilers = new ThreadCpu(THREADS, ThreadCpu.COMPILERS);
+        ThreadCpu readers = new ThreadCpu(THREADS, ThreadCpu.READERS);
+        AtomicLong processBefore = new AtomicLong();
+        double periodNanos = (double) cores * TimeUnit.MILLISECONDS.toNanos(PERIOD_MILLIS);
         return () -> {
-            long own = TimeUnit.NANOSECONDS.toMillis(system.getProcessCpuTime());
-            long compiling = TimeUnit.NANOSECONDS.toMillis(compiler.nanosSinceLastCall());
-            double share = Math.max(system.getCpuLoad(), (own - ownBefore.getAndSet(own)) / periodMillis)
-                    - compiling / periodMillis;
+            long process = system.getProcessCpuTime();
+            long ownNanos = process - processBefore.getAndSet(process);
+            long compilingNanos = compilers.nanosSinceLastCall();
+            double share = Math.max(system.getCpuLoad(), ownNanos / periodNanos) - compilingNanos / periodNanos;
             listener.accept(share);
-            return share;
+            return omitsReads.getAsBoolean()
+                    ? share * (1 - (double) readers.nanosSinceLastCall() / Math.max(1, ownNanos - compilingNanos))
+                    : share;
         };
     }
 

@@ -9,18 +9,24 @@ import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
- * The CPU that the JVM's compiler threads use. The JVM's own figure includes their waits for a core, so on a full machine it is
- * most of the machine. Only Linux says; elsewhere it is 0. One thread calls.
+ * The CPU that some of this process's threads use. The JVM's own figure for its compilers includes their waits for a core, so on a full
+ * machine it is most of the machine. Only Linux says; elsewhere it is 0. One thread calls.
  */
-final class CompilerCpu {
-    private static final Pattern COMPILER = Pattern.compile("C[12] CompilerThre\\w*\\s*");
+final class ThreadCpu {
+    static final Pattern COMPILERS = Pattern.compile("C[12] CompilerThre\\w*\\s*");
+
+    /** Those that do this node's part of other nodes' reads. */
+    static final Pattern READERS = Pattern.compile("(batch-read|scan|stage-read|reads|trips)[-\\d\\s]*");
+
     private static final long OTHER = -1;
 
     private final Path threads;
+    private final Pattern names;
     /** By thread, its CPU time at the last call, or {@link #OTHER}, so that each name is read only once. */
     private Map<Path, Long> ranNanos = Map.of();
 
-    CompilerCpu(Path threads) {
+    ThreadCpu(Path threads, Pattern names) {
+        this.names = names;
         this.threads = threads;
     }
 
@@ -41,9 +47,9 @@ final class CompilerCpu {
         return nanos;
     }
 
-    private static long ranNanosOf(Path thread) {
+    private long ranNanosOf(Path thread) {
         try {
-            return COMPILER.matcher(Files.readString(thread.resolve("comm"))).matches()
+            return names.matcher(Files.readString(thread.resolve("comm"))).matches()
                     ? Long.parseLong(
                             Files.readString(thread.resolve("schedstat")).split(" ", 2)[0])
                     : OTHER;

@@ -8,13 +8,13 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class CompilerCpuTest {
+class ThreadCpuTest {
     @TempDir
     Path threads;
 
     @Test
     void itCountsWhatCompilersRanAndNeitherTheirWaitsNorOtherThreads() throws IOException {
-        CompilerCpu cpu = new CompilerCpu(threads);
+        ThreadCpu cpu = new ThreadCpu(threads, ThreadCpu.COMPILERS);
         write("1", "C2 CompilerThre", "100 900 5");
         write("2", "log", "700 0 5");
         assertThat(cpu.nanosSinceLastCall()).isEqualTo(100);
