@@ -1,16 +1,13 @@
 package io.tidewater.server;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static io.tidewater.server.LinuxScheduler.CALLING_THREAD;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.tidewater.server.LinuxScheduler.Policy;
 import io.tidewater.server.ThreadPriorityPolicy.Sample;
 import io.tidewater.spi.node.Settings;
+import java.io.BufferedReader;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.invoke.MethodHandle;
 import java.lang.management.ManagementFactory;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -25,6 +22,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +41,7 @@ public final class RealTimeThreads {
     private static final Logger LOG = LoggerFactory.getLogger(RealTimeThreads.class);
 
     private static final Path THREADS = Path.of("/proc/self/task");
+    private static final Path MACHINE_TIMES = Path.of("/proc/stat");
     private static final Pattern PROMPT = Pattern.compile(
             "(log-sync|controller|raft-[a-z]+|(log|native|reads|trips|peers|control|heartbeats)-\\d[-\\d]*)\\s*");
 
@@ -63,6 +62,10 @@ public final class RealTimeThreads {
     private static final Pattern KEEPING_UP =
             Pattern.compile("(lake-(seal|hurried)|stage-(mark|step|chain|save)|batch-scan)[-\\d]*\\s*");
 
+    /** These only compute, for many milliseconds at a time. With the compiler, they run in {@link SpareTime} while there is enough. */
+    private static final Pattern BACKGROUND =
+            Pattern.compile("(lake-(seal|merge)|stage-(step|chain|merge|save|backfill)|batch-scan|ZWorkerOld).*\\s*");
+
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int REVIEWS_PER_SEARCH = 20;
 
@@ -75,12 +78,7 @@ public final class RealTimeThreads {
     private static final int COMPILER_NICENESS = -10;
     private static final int PROMPT_NICENESS = -5;
     private static final int LIGHT_NICENESS = -19;
-    private static final int PRIO_PROCESS = 0;
-    private static final int SCHED_OTHER = 0;
-    private static final int SCHED_RR = 2;
-    private static final int SCHED_RESET_ON_FORK = 0x4000_0000;
-    private static final int CALLING_THREAD = 0;
-    private static final int WRITE_PRIORITY = 1;
+    private static final int YIELDING_NICENESS = 19;
 
     private record Times(long ranNanos, long queuedNanos, long atNanos) {
         static Times of(Path thread) throws IOException {
@@ -115,15 +113,8 @@ public final class RealTimeThreads {
     private final int cores;
     private final Semaphore places;
     private final Map<Path, Watched> watched = new HashMap<>();
-    private final MethodHandle setScheduler = Linker.nativeLinker()
-            .downcallHandle(
-                    Linker.nativeLinker().defaultLookup().findOrThrow("sched_setscheduler"),
-                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS));
-
-    private final MethodHandle setNiceness = Linker.nativeLinker()
-            .downcallHandle(
-                    Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"),
-                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+    private final LinuxScheduler scheduler = new LinuxScheduler();
+    private final SpareTime spareTime = new SpareTime();
 
     private RealTimeThreads(int cores) {
         this.cores = cores;
@@ -141,12 +132,13 @@ public final class RealTimeThreads {
     }
 
     private void run() {
-        if (!setPriority(CALLING_THREAD, WRITE_PRIORITY) || !setPriority(CALLING_THREAD, 0)) {
+        if (!scheduler.set(CALLING_THREAD, Policy.REAL_TIME) || !scheduler.set(CALLING_THREAD, Policy.ORDINARY)) {
             LOG.info(
                     "This process may not use real-time priority, so the slowest writes take a few milliseconds longer");
             return;
         }
         OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        boolean mayYield = mayYield();
         for (long reviews = 0; ; reviews++) {
             boolean searching = reviews % REVIEWS_PER_SEARCH == 0;
             if (searching) {
@@ -154,8 +146,18 @@ public final class RealTimeThreads {
             }
             long cpuNanos = system.getProcessCpuTime();
             LockSupport.parkNanos(REVIEW_NANOS);
-            if (searching || system.getProcessCpuTime() - cpuNanos > QUIET_NANOS) {
+            boolean isQuiet = system.getProcessCpuTime() - cpuNanos <= QUIET_NANOS;
+            if (searching || !isQuiet) {
                 reviewAll();
+            }
+            boolean yielded = spareTime.yields();
+            if (mayYield && !isQuiet) {
+                reviewSpareTime();
+            } else {
+                spareTime.noteQuiet();
+            }
+            if (spareTime.yields() != yielded) {
+                search();
             }
         }
     }
@@ -189,12 +191,18 @@ public final class RealTimeThreads {
             if (PROMPT.matcher(name).matches()) {
                 int rank = PREFERRED.indexOf(name.replaceFirst("[-\\d\\s]*$", ""));
                 watched.put(thread, new Watched(thread, rank, places));
-                favourAlone(idOf(thread), PROMPT_NICENESS);
+                place(idOf(thread), Policy.ORDINARY, PROMPT_NICENESS);
+            } else if (spareTime.yields()
+                    && (COMPILER.matcher(name).matches()
+                            || BACKGROUND.matcher(name).matches())) {
+                place(idOf(thread), Policy.IDLE, YIELDING_NICENESS);
             } else if (COMPILER.matcher(name).matches()
                     || WAITED_FOR.matcher(name).matches()) {
-                favourAlone(idOf(thread), COMPILER_NICENESS);
+                place(idOf(thread), Policy.ORDINARY, COMPILER_NICENESS);
             } else if (KEEPING_UP.matcher(name).matches()) {
-                favourAlone(idOf(thread), PROMPT_NICENESS);
+                place(idOf(thread), Policy.ORDINARY, PROMPT_NICENESS);
+            } else if (scheduler.isIdle(idOf(thread))) {
+                place(idOf(thread), Policy.ORDINARY, 0);
             }
         } catch (IOException _) {
             // The thread has ended since it was listed.
@@ -208,8 +216,8 @@ public final class RealTimeThreads {
             Times earlier = each.last;
             each.last = Times.of(each.thread);
             switch (each.policy.review(each.last.sample())) {
-                case PROMOTE -> setPriority(threadId, WRITE_PRIORITY);
-                case DEMOTE -> setPriority(threadId, 0);
+                case PROMOTE -> scheduler.set(threadId, Policy.REAL_TIME);
+                case DEMOTE -> scheduler.set(threadId, Policy.ORDINARY);
                 case KEEP -> {}
             }
             return OptionalDouble.of(each.last.coresSince(earlier));
@@ -224,9 +232,8 @@ public final class RealTimeThreads {
         return Integer.parseInt(thread.getFileName().toString());
     }
 
-    /** The threads that this one starts will not inherit its niceness. */
-    private void favourAlone(int threadId, int niceness) {
-        if (isCrowded() && setPriority(threadId, 0)) {
+    private void place(int threadId, Policy policy, int niceness) {
+        if (isCrowded() && scheduler.set(threadId, policy)) {
             favour(threadId, niceness);
         }
     }
@@ -238,24 +245,27 @@ public final class RealTimeThreads {
     /** A process without the right goes on as it is. */
     private void favour(int threadId, int niceness) {
         if (isCrowded()) {
-            try {
-                int _ = (int) setNiceness.invokeExact(PRIO_PROCESS, threadId, niceness);
-            } catch (Throwable e) {
-                throw new IllegalStateException("Cannot call setpriority", e);
-            }
+            scheduler.setNiceness(threadId, niceness);
         }
     }
 
-    /** Priority 0 is the ordinary policy. Threads that this one starts do not inherit its priority. */
-    private boolean setPriority(int threadId, int priority) {
-        int policy = (priority == 0 ? SCHED_OTHER : SCHED_RR) | SCHED_RESET_ON_FORK;
-        try (Arena arena = Arena.ofConfined()) {
-            // Some C libraries read a longer structure, whose first field is the priority.
-            var parameters = arena.allocate(JAVA_INT, 16);
-            parameters.set(JAVA_INT, 0, priority);
-            return (int) setScheduler.invokeExact(threadId, policy, parameters) == 0;
-        } catch (Throwable e) {
-            throw new IllegalStateException("Cannot call sched_setscheduler", e);
+    /** It takes a small machine whose idle time is this process's to use, and the right to raise a thread again. */
+    private boolean mayYield() {
+        try (Stream<String> lines = Files.lines(MACHINE_TIMES)) {
+            long machineCores = lines.filter(line -> line.matches("cpu\\d.*")).count();
+            return isCrowded()
+                    && machineCores == Runtime.getRuntime().availableProcessors()
+                    && scheduler.setNiceness(CALLING_THREAD, COMPILER_NICENESS);
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private void reviewSpareTime() {
+        try (BufferedReader lines = Files.newBufferedReader(MACHINE_TIMES)) {
+            spareTime.review(SpareTime.Ticks.parse(String.valueOf(lines.readLine())));
+        } catch (IOException _) {
+            spareTime.noteQuiet();
         }
     }
 }
