@@ -41,6 +41,7 @@ import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.bulk.BulkServices;
+import io.tidewater.sql.bulk.PartWriter;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.run.BatchedReads;
 import io.tidewater.sql.run.ConditionConverter;
@@ -137,17 +138,11 @@ public final class QueryPart implements AutoCloseable {
                 views,
                 cuts);
         RepeatedRollups remembering = new RepeatedRollups(scans, cluster, node.bytesFor(MemoryShare.REPEATED_ROLLUPS));
-        Splits splits = new Splits(node, engine, cluster, catalog, cache, scans);
+        BulkServices bulk = new BulkServices(node, engine, catalog, cache, external);
+        Splits splits = new Splits(node, engine, cluster, catalog, cache, scans, new PartWriter(bulk));
         QueryReaders readers = new QueryReaders(
                 cuts, catalog, remembering, derived.views(), derived.searches(), splits, derived.deadLists());
-        Coordinator coordinator = new Coordinator(
-                node,
-                engine,
-                cluster,
-                readers,
-                writer,
-                systemTables,
-                new BulkServices(node, engine, catalog, cache, external));
+        Coordinator coordinator = new Coordinator(node, engine, cluster, readers, writer, systemTables, bulk);
         ScanSource scanSource = new ScanSource(node.nodeId(), cluster, catalog, remembering, worker);
         ReadAdmission admission = coordinator.readAdmission();
         BatchScheduler batches = new BatchScheduler(node, cluster, cuts, admission);

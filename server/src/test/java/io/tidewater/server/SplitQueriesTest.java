@@ -86,6 +86,23 @@ class SplitQueriesTest {
         assertThat(uses).containsOnlyKeys(STRATEGIES);
     }
 
+    /** An INSERT of few rows takes them from its parts as they are, without the coordinator's own SQL. */
+    @Test
+    void insertedQueriesGetThePlainAnswer() throws SQLException {
+        client.query("CREATE TABLE inserted (seed BIGINT, shown TEXT) WITH (partitions = 1)")
+                .close();
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + QUERIES / 4; seed++) {
+            String select = "SELECT %s::BIGINT AS seed, concat_ws(',', *COLUMNS(*)) AS shown FROM (%s)"
+                    .formatted(seed, new JoinedQueries(seed).query());
+            client.query("INSERT INTO inserted " + select).close();
+
+            assertThat(Answer.of(client.query("FROM inserted WHERE seed = " + seed))
+                            .differenceFrom(Answer.of(client.query(select)), false))
+                    .as("-Dtidewater.seed=%s: %s", seed, select)
+                    .isEmpty();
+        }
+    }
+
     @Test
     void noFilterReachesASideThatItsJoinKeeps() throws SQLException {
         for (String type : List.of("INNER", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI")) {

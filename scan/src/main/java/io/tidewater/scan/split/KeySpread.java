@@ -9,6 +9,9 @@ import java.util.stream.LongStream;
 
 /** How a column's values are spread, going by the bounds of its pages. Within a page they are taken to be even. */
 public record KeySpread(List<Sample> pages) {
+    private static final int MANY_BOUNDS = 64;
+    private static final int WIDE_PAGE = 32;
+
     /** Up to this many ranges with about as many rows each. A value that has more than its share leaves fewer. */
     public List<Part> ranges(int count, ColumnType type) {
         double total = pages.stream().mapToDouble(Sample::rows).sum();
@@ -21,13 +24,21 @@ public record KeySpread(List<Sample> pages) {
                 .toList());
     }
 
-    /** Whether it seems to have more values than this. Few values come up again and again as bounds. */
+    /**
+     * Whether it seems to have more values than this. Few values come up again and again as bounds. So do those of files that each hold
+     * every key, but then there are many bounds, and each page spans many values.
+     */
     public boolean hasMoreValuesThan(long count) {
         long bounds = pages.stream()
                 .flatMapToLong(page -> LongStream.of(page.lower(), page.upper()))
                 .distinct()
                 .count();
-        return !pages.isEmpty() && (double) greatest() - least() > count && 2 * bounds > pages.size();
+        long widePages = pages.stream()
+                .filter(page -> distance(page.lower(), page.upper()) >= WIDE_PAGE)
+                .count();
+        return !pages.isEmpty()
+                && (double) greatest() - least() > count
+                && (2 * bounds > pages.size() || (bounds >= MANY_BOUNDS && 2 * widePages > pages.size()));
     }
 
     private long firstWithRowsBelow(double rows) {

@@ -16,6 +16,7 @@ import io.tidewater.scan.worker.LocalInputs;
 import io.tidewater.scan.worker.LocalTables;
 import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Peers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,14 +48,18 @@ final class PartWorker implements AutoCloseable {
 
     private final Engine engine;
     private final LocalTables tables;
+    private final Peers peers;
+    private final PartSink sink;
     private final LongAdder started;
     private final Map<Long, Run> runs = new ConcurrentHashMap<>();
     private final Semaphore turn = new Semaphore(1, true);
     private final ExecutorService threads = Executors.newFixedThreadPool(
             MAX_AT_ONCE, Thread.ofPlatform().name("part-", 0).daemon().factory());
 
-    PartWorker(NodeContext node, Engine engine, LocalTables tables) {
+    PartWorker(NodeContext node, Engine engine, LocalTables tables, PartSink sink) {
         this.engine = engine;
+        this.sink = sink;
+        peers = node.peers();
         this.tables = tables;
         started = node.metrics().counter("query_parts_total", "Parts of split queries that this node has begun");
         node.peers().serve(PartProtocol.START, (task, coordinator) -> start(new Run(task, coordinator)));
@@ -138,7 +143,11 @@ final class PartWorker implements AutoCloseable {
                         new EngineStatement(task.sql(), ParameterRow.fromRow(task.parameters()), inputs.byName(), true);
                 try (BatchStream rows = engine.run(statement, deadline)) {
                     setResult(rows);
-                    for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {
+                    PartOutlet outlet = new PartOutlet(peers, coordinator, task.id(), rows, this::check);
+                    if (task.mayWrite() != null) {
+                        outlet.drain(sink, deadline);
+                    }
+                    for (ColumnBatch batch = outlet.next(); batch != null; batch = outlet.next()) {
                         add(batch);
                     }
                 }

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A coordinator's end of one run of a part. It starts when it is first read. */
 final class RemotePart implements BatchStream {
-    /** A node that takes longer to answer counts as lost. */
-    private static final long CALL_MILLIS = PartProtocol.POLL_MILLIS + 4_000;
-
     private final Peers peers;
     private final String node;
     private final Task task;
@@ -44,6 +41,10 @@ final class RemotePart implements BatchStream {
     @Override
     public List<ResultColumn> columns() {
         return columns;
+    }
+
+    long runId() {
+        return task.id();
     }
 
     /** Whether its node has said that it does not fit there. */
@@ -80,7 +81,7 @@ final class RemotePart implements BatchStream {
             throw QueryErrors.cancelled();
         }
         try {
-            return deadline.await(peers.call(node, method, request, CALL_MILLIS));
+            return deadline.await(peers.call(node, method, request, PartProtocol.CALL_MILLIS));
         } catch (TidewaterException e) {
             isTooLarge = QueryErrors.isDueToSize(e);
             throw e.code() == ErrorCode.TIMEOUT && !deadline.hasPassed()

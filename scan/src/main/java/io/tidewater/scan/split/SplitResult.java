@@ -32,6 +32,7 @@ public final class SplitResult implements BatchStream {
     private final List<ResultColumn> columns;
     private final BiFunction<String, Part, RemotePart> connect;
     private final Deadline deadline;
+    private final SpreadRows spread;
     private final int nodeCount;
 
     // Guarded by this.
@@ -49,7 +50,9 @@ public final class SplitResult implements BatchStream {
             List<Part> parts,
             List<String> nodes,
             BiFunction<String, Part, RemotePart> connect,
+            SpreadRows spread,
             Deadline deadline) {
+        this.spread = spread;
         this.engine = engine;
         this.columns = columns;
         this.connect = connect;
@@ -113,6 +116,7 @@ public final class SplitResult implements BatchStream {
             if (next != null) {
                 RemotePart part = connect.apply(node, next);
                 running.add(part);
+                spread.begun(part.runId());
                 return part;
             }
             awaitChange();
@@ -126,6 +130,7 @@ public final class SplitResult implements BatchStream {
             rows.close();
             return;
         }
+        spread.finished(part.runId());
         whole.add(rows);
         queue.finished(node);
         partsByNode.merge(node, 1, Integer::sum);
@@ -137,7 +142,10 @@ public final class SplitResult implements BatchStream {
         reruns++;
         // The coordinator has found the tables, so a node that lacks one may only be behind.
         boolean isNodesFault = cause.code().isTransient() || cause.code() == ErrorCode.NOT_FOUND;
-        if (!(part.isTooLarge() ? queue.halve(node) : isNodesFault && !deadline.hasPassed() && queue.lost(node))) {
+        if (!spread.lost(part.runId())
+                || !(part.isTooLarge()
+                        ? queue.halve(node)
+                        : isNodesFault && !deadline.hasPassed() && queue.lost(node))) {
             fail(cause);
         }
         notifyAll();

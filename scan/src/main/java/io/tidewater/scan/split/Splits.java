@@ -5,6 +5,7 @@ import io.tidewater.core.Rendezvous;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.scan.Scans;
+import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.ParameterRow;
@@ -20,8 +21,12 @@ import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.objects.FileCache;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs this node's split statements, and other nodes' parts. Any thread may call. */
 public final class Splits implements AutoCloseable {
@@ -40,13 +45,26 @@ public final class Splits implements AutoCloseable {
     private final Cluster cluster;
     private final LocalTables tables;
     private final PartWorker worker;
+    /** By the IDs of the runs of this node's statements. */
+    private final Map<Long, SpreadRows> writing = new ConcurrentHashMap<>();
 
-    public Splits(NodeContext node, Engine engine, Cluster cluster, Catalog catalog, FileCache cache, Scans scans) {
+    public Splits(
+            NodeContext node,
+            Engine engine,
+            Cluster cluster,
+            Catalog catalog,
+            FileCache cache,
+            Scans scans,
+            PartSink sink) {
         this.node = node;
         this.engine = engine;
         this.cluster = cluster;
         tables = new LocalTables(node, engine, cluster, catalog, cache, scans);
-        worker = new PartWorker(node, engine, tables);
+        worker = new PartWorker(node, engine, tables, sink);
+        node.peers().serve(PartProtocol.CLAIM, (claim, _) -> {
+            SpreadRows spread = writing.get(claim.runId());
+            return spread == null ? CompletableFuture.failedFuture(PartProtocol.unwanted()) : spread.claim(claim);
+        });
     }
 
     public LocalTables tables() {
@@ -77,6 +95,35 @@ public final class Splits implements AutoCloseable {
             List<ResultColumn> columns,
             List<Part> parts,
             Deadline deadline) {
+        return start(statement, reads, columns, parts, null, deadline);
+    }
+
+    /** The same for parts that may write their rows themselves. It gives only the others. */
+    public BatchStream write(
+            EngineStatement statement,
+            Map<String, TableRead> reads,
+            List<ResultColumn> columns,
+            List<Part> parts,
+            SpreadRows spread,
+            Deadline deadline) {
+        return spread.gather(
+                start(statement, reads, columns, parts, spread, deadline),
+                engine,
+                () -> writing.values().removeIf(spread::equals));
+    }
+
+    /** Whether all nodes know of {@link #write}. */
+    public boolean canWrite() {
+        return cluster.featureLevel() >= 7;
+    }
+
+    private SplitResult start(
+            EngineStatement statement,
+            Map<String, TableRead> reads,
+            List<ResultColumn> columns,
+            List<Part> parts,
+            @Nullable SpreadRows spread,
+            Deadline deadline) {
         long tableId = reads.values().stream()
                 .filter(read -> read.splitBy() != null)
                 .mapToLong(read -> read.cut().tableId())
@@ -104,9 +151,14 @@ public final class Splits implements AutoCloseable {
                             parameters,
                             reads,
                             part,
-                            deadline.remainingMillis());
+                            deadline.remainingMillis(),
+                            spread == null ? null : true);
+                    if (spread != null) {
+                        writing.put(task.id(), spread);
+                    }
                     return new RemotePart(node.peers(), runner, task, columns, deadline);
                 },
+                Objects.requireNonNullElseGet(spread, SpreadRows::new),
                 deadline);
         nodes.forEach(runner -> Thread.startVirtualThread(() -> result.drive(runner)));
         return result;

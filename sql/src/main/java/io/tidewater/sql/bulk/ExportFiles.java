@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,14 +34,20 @@ public record ExportFiles(StoreAddress folder, String id, List<ResultColumn> col
     private static final int MAX_GROUP_ROWS = 128 * MIN_GROUP_ROWS;
 
     /**
-     * Returns the count of rows. It writes one file even if there are none.
+     * Returns the count of rows.
      *
      * @param numbers gives the number of each file, just before it is uploaded
+     * @param needsFile whether it writes one even without rows. It is asked once they have ended
      */
-    public long write(BatchStream rows, LongSupplier numbers, BulkServices services, Deadline deadline) {
+    public long write(
+            BatchStream rows,
+            LongSupplier numbers,
+            BooleanSupplier needsFile,
+            BulkServices services,
+            Deadline deadline) {
         ObjectStore store = services.external().open(folder);
         FileRows next = new FileRows(rows);
-        do {
+        for (boolean isDue = next.first != null || needsFile.getAsBoolean(); isDue; isDue = next.first != null) {
             Path path = services.cache().scratchFile();
             try {
                 next.sizeBytes = 0;
@@ -56,7 +63,7 @@ public record ExportFiles(StoreAddress folder, String id, List<ResultColumn> col
             } finally {
                 BulkServices.delete(path);
             }
-        } while (next.first != null);
+        }
         return next.count;
     }
 

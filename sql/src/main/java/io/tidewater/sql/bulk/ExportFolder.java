@@ -60,7 +60,7 @@ public final class ExportFolder {
             // Another may have begun and ended since the first look.
             requireEmptyBut(UNFINISHED);
         } catch (TidewaterException e) {
-            abandon();
+            abandon(false);
             throw e;
         }
     }
@@ -70,13 +70,17 @@ public final class ExportFolder {
         store.put(SUCCESS, new byte[0], Deadline.afterMillis(CALL_MILLIS));
     }
 
-    /** Deletes its own files, as far as the store lets it. */
-    public void abandon() {
+    /**
+     * Deletes its own files, as far as the store lets it.
+     *
+     * @param staysMarked whether another node may still be sending one
+     */
+    public void abandon(boolean staysMarked) {
         try {
             for (List<String> own = ownKeys(); !own.isEmpty(); own = ownKeys()) {
                 delete(own);
             }
-            delete(List.of(UNFINISHED));
+            delete(staysMarked ? List.of() : List.of(UNFINISHED));
         } catch (TidewaterException e) {
             FailureTracker.report("Emptying " + address, e);
         }

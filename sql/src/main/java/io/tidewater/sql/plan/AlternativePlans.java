@@ -38,6 +38,9 @@ public final class AlternativePlans {
         /** Hears of each that is taken. */
         void take(Split.Option option, Split split);
 
+        /** Whether the statement's rows are stored, which parts can do if they give the result. */
+        boolean isStored();
+
         /** Whether the coordinator should read this table in place. */
         boolean readsInPlace(String input);
     }
@@ -113,11 +116,18 @@ public final class AlternativePlans {
         // A recursive step would read a table in place again each time.
         boolean recurses =
                 statement.blocks().flatMap(block -> block.ctes().stream()).anyMatch(Query.Cte::recursive);
-        if (streams || recurses || statement.allNodes().anyMatch(Expr.Collate.class::isInstance)) {
+        if ((streams && !(costs.isStored() && mayBeResult(statement)))
+                || recurses
+                || statement.allNodes().anyMatch(Expr.Collate.class::isInstance)) {
             return Optional.empty();
         }
         Search search = new Search(costs, arguments, deadline);
-        Query rest = search.visit(statement, List.of(), true);
+        Query rest = streams
+                ? search.split(statement, List.of(), true).orElse(statement)
+                : search.visit(statement, List.of(), true);
+        if (streams && search.taken.isEmpty()) {
+            return Optional.empty();
+        }
         Set<String> inPlace = KeyFlow.tableNames(rest)
                 .filter(name -> sources.containsKey(name) && costs.readsInPlace(BlockPlanner.input(name)))
                 .collect(Collectors.toUnmodifiableSet());
@@ -148,6 +158,10 @@ public final class AlternativePlans {
                                             .map(SplitPlanner.Planned::split)
                                             .toList()));
                 });
+    }
+
+    private boolean mayBeResult(Query block) {
+        return block.orderBy().isEmpty() && block.limit().equals(Query.Limit.NONE) && block.equals(statement);
     }
 
     private BlockPlanner.Context context(
@@ -203,7 +217,8 @@ public final class AlternativePlans {
                 options(block.filtered(), by -> countsDistinct(block.names(), by))
                         .forEach(option -> areWhole.putIfAbsent(option, false));
             } else if (!block.result().facts().groups
-                    && block.result().facts().sources.size() < 2) {
+                    && block.result().facts().sources.size() < 2
+                    && !(costs.isStored() && mayBeResult(query))) {
                 return Optional.empty();
             }
             for (Split.Option option : costs.rank(List.copyOf(areWhole.keySet()))) {
@@ -226,7 +241,11 @@ public final class AlternativePlans {
                         choice.by(),
                         "source_parts_" + splitCount.incrementAndGet(),
                         context(sources, Set.of(), arguments, deadline));
-                return Optional.of(choice.isWhole() ? planner.whole() : planner.partial());
+                SplitPlanner.Planned planned = choice.isWhole() ? planner.whole() : planner.partial();
+                return Optional.of(
+                        choice.isWhole() && mayBeResult(block.names().block())
+                                ? new SplitPlanner.Planned(planned.split().asResult(), planned.source(), planned.rest())
+                                : planned);
             } catch (NotPushable _) {
                 return Optional.empty();
             }

@@ -165,7 +165,7 @@ final class SplitPlanner {
         List<Read.Scan> scans = reads.stream().map(Read.Scan.class::cast).toList();
         NotPushable.unless(scans.stream()
                 .anyMatch(scan -> scan.input().equals(by.getFirst().input())));
-        return new Planned(new Split(BlockPlanner.input(source), sql, columns, scans, by), source, rest);
+        return new Planned(new Split(BlockPlanner.input(source), sql, columns, scans, by, false), source, rest);
     }
 
     private List<Order> sortKeys(int columnCount) {

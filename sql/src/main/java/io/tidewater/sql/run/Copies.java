@@ -9,12 +9,15 @@ import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Identifiers;
+import io.tidewater.scan.split.SpreadRows;
 import io.tidewater.spi.lake.TableEdits;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.AuditLog;
 import io.tidewater.spi.sql.SqlResult;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.bulk.BulkServices;
+import io.tidewater.sql.bulk.Destination;
+import io.tidewater.sql.bulk.ExportFiles;
 import io.tidewater.sql.bulk.ExportFolder;
 import io.tidewater.sql.bulk.Import;
 import io.tidewater.sql.bulk.ImportOptions;
@@ -44,6 +47,9 @@ final class Copies implements AutoCloseable {
 
     /** A PARTIAL import goes on for this many times as long as it took to find its files, which the next will do again. */
     private static final int WORK_PER_SURVEY = 10;
+
+    /** A smaller export is not worth a file from each node. */
+    private static final long ONE_FILE_BYTES = 8 << 20;
 
     private final BulkServices services;
     private final Imports imports;
@@ -105,21 +111,34 @@ final class Copies implements AutoCloseable {
         Selects.Planned select = selects.planStored(command.select(), command.start(), query);
         List<ResultColumn> columns = select.plan().columns();
         requireDistinctNames(columns);
-        AtomicLong files = new AtomicLong();
+        ExportFiles export = folder.files(columns);
+        SpreadRows parts = new SpreadRows();
+        parts.leaveRoom(ONE_FILE_BYTES);
+        new Destination(null, List.of(), export).tell(parts);
+        AtomicLong ownFiles = new AtomicLong();
         AuditLog.run(query.access(), "export a query's rows to " + command.address(), () -> {
             folder.claim();
             try {
-                query.addRows(folder.files(columns)
-                        .write(select.start(), files::getAndIncrement, services, query.deadline()));
+                query.addRows(export.write(
+                        select.startWithin(sql -> sql, parts),
+                        () -> parts.count() + ownFiles.getAndIncrement(),
+                        () -> parts.count() == 0,
+                        services,
+                        query.deadline()));
+                query.addRows(Destination.Report.sumOf(parts).rows());
                 check(query);
                 folder.finish();
             } catch (RuntimeException e) {
-                folder.abandon();
+                folder.abandon(!parts.mayStartOver());
                 throw e;
             }
         });
         return finished(
-                "COPY TO", EXPORT_COLUMNS, select.snapshot().token(), List.of(query.rows(), files.get()), query);
+                "COPY TO",
+                EXPORT_COLUMNS,
+                select.snapshot().token(),
+                List.of(query.rows(), parts.count() + ownFiles.get()),
+                query);
     }
 
     @Override

@@ -18,6 +18,7 @@ import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.StagingTables;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.bulk.ConvertedRows;
 import io.tidewater.sql.statement.ParsedCommand;
 import io.tidewater.sql.statement.TableDefinitions;
 import java.util.List;
@@ -56,6 +57,7 @@ final class CreateTableAs {
     private final ParsedCommand.CreateTableAs command;
     private final RunningQuery query;
     private final long tableId;
+    private final SpreadWrite spread = new SpreadWrite(SpreadWrite.ONE_FILE_BYTES);
     private CompletableFuture<?> creation = CompletableFuture.completedFuture(null);
     private boolean mayBeNamed;
     private Deletes.@Nullable Done done;
@@ -104,12 +106,10 @@ final class CreateTableAs {
             query.addTables(List.of(table));
         }
         List<Column> columns = table.schema().columns();
-        return new Source(
-                table, new ConvertedRows(planned.startWithin(inner -> Inserts.converting(inner, columns)), columns));
+        return new Source(table, spread.start(planned, columns));
     }
 
     private void create() {
-        query.holdMemory(services.pool).growTo(EditStore.RowFiles.BUFFER_BYTES);
         ddl.edits().watchErasures(query);
         Source source = open();
         long nowMillis = services.catalog().nowMillis().orElseGet(System::currentTimeMillis);
@@ -120,7 +120,10 @@ final class CreateTableAs {
                 new TableDefinition.Dropped(query.access().who(), nowMillis, untilMillis, false));
         try {
             persist(() -> stage(staging));
-            long rows = ddl.edits().fill(staging, ddl.edits().streamed(_ -> source.rows::next, query), query);
+            if (!spread.partsWrite(query)) {
+                query.holdMemory(services.pool).growTo(EditStore.RowFiles.BUFFER_BYTES);
+            }
+            long rows = ddl.edits().fill(staging, ddl.edits().streamed(_ -> source.rows::next, spread, query), query);
             ddl.edits().requireNoErasure(query);
             persist(() -> name(source.table()));
             if (!exists) {

@@ -35,6 +35,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out the statements that are edits: it gives each its turn, its retries and its true outcome. Calls block. */
@@ -230,23 +231,32 @@ final class Edits {
 
     /** @param source opens the rows for the table, once. This node writes them all */
     RowWriting streamed(Function<TableDefinition, Supplier<@Nullable ColumnBatch>> source, RunningQuery query) {
+        return streamed(source, new SpreadWrite(0), query);
+    }
+
+    /** The same for the rows that a query's parts leave to this node. */
+    RowWriting streamed(
+            Function<TableDefinition, Supplier<@Nullable ColumnBatch>> source, SpreadWrite spread, RunningQuery query) {
         AtomicBoolean isRead = new AtomicBoolean();
         return (table, turn) -> {
             if (isRead.getAndSet(true)) {
                 throw overtaken();
             }
             Supplier<@Nullable ColumnBatch> rows = source.apply(table);
+            spread.aim(table, turn);
             long count = 0;
             try (EditStore.RowFiles files = turn.writeRows(table)) {
                 for (ColumnBatch batch = rows.get(); batch != null; batch = rows.get()) {
                     BatchCheck.verify(batch, table.schemas());
-                    files.add(batch, count);
+                    files.add(batch, spread.rowCount() + count);
                     count += batch.rowCount();
                     query.addRows(batch.rowCount());
                     requireNoErasure(query);
                     requireTime(query);
                 }
-                return files.finish();
+                query.addRows(spread.rowCount());
+                return Stream.concat(spread.files().stream(), files.finish().stream())
+                        .toList();
             }
         };
     }

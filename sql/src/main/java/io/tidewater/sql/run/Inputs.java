@@ -14,6 +14,7 @@ import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.split.Splits;
+import io.tidewater.scan.split.SpreadRows;
 import io.tidewater.scan.task.Part;
 import io.tidewater.scan.task.TableRead;
 import io.tidewater.scan.worker.LocalInputs;
@@ -44,6 +45,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -123,8 +125,9 @@ final class Inputs {
      * The plan that suits the sizes of a long query's tables at these cuts.
      *
      * @param mayRead whether the small sides of joins are read for that
+     * @param isStored whether parts could write the rows
      */
-    Plan adapt(Plan plan, long smallRows, boolean mayRead) {
+    Plan adapt(Plan plan, long smallRows, boolean mayRead, boolean isStored) {
         AlternativePlans alternatives = plan.alternatives();
         Splits runner = readers.splits();
         if (alternatives == null
@@ -148,6 +151,7 @@ final class Inputs {
                 scan -> tableRead(scan, null, null),
                 table -> livenessOf(table) instanceof Liveness.Listed,
                 smallRows,
+                isStored,
                 query.deadline().atMostMillis(SIZING_MILLIS));
         try {
             if (mayRead) {
@@ -266,17 +270,43 @@ final class Inputs {
         return unerased.of(read, query.deadline());
     }
 
-    private BatchStream run(Parts planned) {
-        Split split = planned.split();
+    /**
+     * Has the parts write the plan's rows, if they give the result. The stream has those that they send here instead.
+     *
+     * @param enclose puts their SQL inside more
+     */
+    Optional<BatchStream> spread(Plan plan, UnaryOperator<String> enclose, SpreadRows spread) {
+        return plan.splits().stream().filter(Split::isResult).findFirst().map(split -> {
+            split.reads().forEach(scan -> requireUnexpired(scan, filters(scan)));
+            EngineStatement overRows = new EngineStatement(
+                    enclose.apply("FROM result"),
+                    List.of(),
+                    Map.of("result", new Input.Batches(split.columns(), List.of())));
+            return Objects.requireNonNull(readers.splits())
+                    .write(
+                            new EngineStatement(enclose.apply(split.sql()), arguments.values(), Map.of()),
+                            readsOf(split),
+                            engine.describe(overRows, query.deadline()).columns(),
+                            Objects.requireNonNull(splits.get(split.input())).parts(),
+                            spread,
+                            query.deadline());
+        });
+    }
+
+    private Map<String, TableRead> readsOf(Split split) {
         Map<String, Column> keys =
                 split.by().stream().collect(Collectors.toMap(ColumnOrigin::input, ColumnOrigin::column));
-        Map<String, TableRead> reads = split.reads().stream()
+        return split.reads().stream()
                 .collect(Collectors.toMap(
                         Read::input, scan -> tableRead(scan, keys.get(scan.input()), query.deadline())));
+    }
+
+    private BatchStream run(Parts planned) {
+        Split split = planned.split();
         return Objects.requireNonNull(readers.splits())
                 .run(
                         new EngineStatement(split.sql(), arguments.values(), Map.of()),
-                        reads,
+                        readsOf(split),
                         split.columns(),
                         planned.parts(),
                         query.deadline());

@@ -21,6 +21,7 @@ import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.RowWriter;
 import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.bulk.ConvertedRows;
 import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.statement.ParsedCommand;
 import io.tidewater.sql.statement.PlainValues;
@@ -80,6 +81,10 @@ final class Inserts {
         ConvertedRows start() {
             return new ConvertedRows(planned.startWithin(sql -> isValues ? sql : converting(sql, columns)), columns);
         }
+
+        ConvertedRows start(SpreadWrite spread) {
+            return isValues ? start() : spread.start(planned, columns);
+        }
     }
 
     /** An INSERT whose rows are on their way holds a place among the running queries, which the edit before it may need. */
@@ -102,11 +107,12 @@ final class Inserts {
     /** Empty if it fits one batch, and is left to {@link #run}. */
     Optional<Deletes.Done> runAsEdit(ParsedCommand.Insert insert, Edits edits, RunningQuery query) {
         edits.watchErasures(query);
+        SpreadWrite spread = spreadOf(query);
         if (query.request().sequence() != null) {
             return Optional.of(edits.insert(
                     insert.table(),
                     null,
-                    edits.streamed(table -> batchesFor(table, read(insert, query)), query),
+                    edits.streamed(table -> batchesFor(table, read(insert, query)), spread, query),
                     query));
         }
         Rows rows = query.once(Rows.class, () -> read(insert, query));
@@ -119,8 +125,16 @@ final class Inserts {
         return Optional.of(edits.insert(
                 insert.table(),
                 Deadline.afterMillis(TURN_PATIENCE_MILLIS),
-                edits.streamed(table -> batchesFor(table, rows), query),
+                edits.streamed(table -> batchesFor(table, rows), spread, query),
                 query));
+    }
+
+    /** Rows that may be one batch must all come here. */
+    private static SpreadWrite spreadOf(RunningQuery query) {
+        return query.once(
+                SpreadWrite.class,
+                () -> new SpreadWrite(
+                        query.request().sequence() == null ? ColumnBatch.MAX_WRITE_BYTES : SpreadWrite.ONE_FILE_BYTES));
     }
 
     private static Supplier<@Nullable ColumnBatch> batchesFor(TableDefinition table, Rows rows) {
@@ -253,8 +267,9 @@ final class Inserts {
         if (!source.isValues) {
             requireSameLayout(insert, written, table, planned.snapshot().token(), query.deadline());
         }
-        ConvertedRows rows = source.start();
-        ColumnBatch first = rows.firstBatch(memory);
+        ConvertedRows rows = source.start(spreadOf(query));
+        ColumnBatch first =
+                spreadOf(query).partsWrite(query) ? new BatchBuilder(columns).build() : rows.firstBatch(memory);
         return new Rows(
                 table, first, planned.snapshot().token(), planned.snapshot().behind(), rows.hasMore() ? rows : null);
     }

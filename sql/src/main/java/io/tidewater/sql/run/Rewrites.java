@@ -21,6 +21,7 @@ import io.tidewater.spi.sql.AuditLog;
 import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.spi.stage.HeldKeys;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.bulk.ConvertedRows;
 import io.tidewater.sql.plan.ClosedCondition;
 import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.statement.ParsedCommand;
@@ -262,7 +263,8 @@ final class Rewrites {
     private List<TableEdits.AddedFile> write(
             Inserts.Source source, TableDefinition table, EditTurn turn, RunningQuery part, RunningQuery whole) {
         whole.addTables(part.tables());
-        ConvertedRows rows = source.start();
+        SpreadWrite spread = new SpreadWrite(SpreadWrite.ONE_FILE_BYTES);
+        ConvertedRows rows = source.start(spread);
         RequestMemory memory = part.holdMemory(pool);
         long[] bytes = {0};
         Supplier<@Nullable ColumnBatch> counted = () -> {
@@ -271,7 +273,7 @@ final class Rewrites {
             memory.growTo(Math.min(bytes[0], EditStore.RowFiles.BUFFER_BYTES));
             return batch;
         };
-        return edits.streamed(_ -> counted, whole).write(table, turn);
+        return edits.streamed(_ -> counted, spread, whole).write(table, turn);
     }
 
     List<ResultColumn> describeParameters(

@@ -15,6 +15,8 @@ import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.scan.split.Splits;
+import io.tidewater.scan.split.SpreadRows;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.node.HeapBudget;
@@ -299,7 +301,7 @@ final class Selects {
             Plan chosen = plan;
             query.noteLookup(() -> BatchedReads.isLookup(chosen));
             Supplier<BatchStream> first = () -> {
-                prepare();
+                prepare(false);
                 return open();
             };
             return unerased.guard(new SecondTry(first, failure -> openAfter(failure, this::run)));
@@ -337,18 +339,30 @@ final class Selects {
 
         /** Like {@link #start}, but for a write. {@code enclose} may put the coordinator's SQL inside more. */
         BatchStream startWithin(UnaryOperator<String> enclose) {
+            return startWithin(enclose, null);
+        }
+
+        /** @param spread if given, parts may write rows themselves, which the stream then lacks */
+        BatchStream startWithin(UnaryOperator<String> enclose, @Nullable SpreadRows spread) {
+            Splits splits = readers.splits();
+            SpreadRows parts = splits != null && splits.canWrite() ? spread : null;
             BiFunction<String, Map<String, Input>, BatchStream> run = (sql, named) -> query.hold(
                     engine.runForWrite(
                             new EngineStatement(enclose.apply(sql), arguments.values(), named), query.deadline()),
                     BatchStream::close);
             Supplier<BatchStream> first = () -> {
-                prepare();
-                return run.apply(plan.sql(), inputs.of(plan, statement.hasJoins()));
+                prepare(parts != null);
+                return Optional.ofNullable(parts)
+                        .flatMap(written -> inputs.spread(plan, enclose, written))
+                        .map(sent -> query.hold(sent, BatchStream::close))
+                        .orElseGet(() -> run.apply(plan.sql(), inputs.of(plan, statement.hasJoins())));
             };
-            return unerased.guard(new SecondTry(first, failure -> openAfter(failure, run)));
+            return unerased.guard(new SecondTry(
+                    first,
+                    failure -> parts == null || parts.mayStartOver() ? openAfter(failure, run) : Optional.empty()));
         }
 
-        private void prepare() {
+        private void prepare(boolean isStored) {
             boolean isLong = isLong();
             awaitTurn(isLong);
             if (mayReadLittle()) {
@@ -359,10 +373,10 @@ final class Selects {
             snapshot.renewIfOld();
             query.beginStep(QueryWait.Cause.OTHER);
             boolean adapts = isLong && canReadInPlace();
-            plan = adapts ? inputs.adapt(plan, smallRows, true) : plan;
+            plan = adapts ? inputs.adapt(plan, smallRows, true, isStored) : plan;
             if (!inputs.collectBroadcast(plan)) {
                 plan = planner.plan(statement, sources, Set.of(), arguments, query.deadline());
-                plan = adapts ? inputs.adapt(plan, smallRows, false) : plan;
+                plan = adapts ? inputs.adapt(plan, smallRows, false, isStored) : plan;
             }
         }
 
@@ -387,7 +401,7 @@ final class Selects {
 
         /** For EXPLAIN: takes the plan that a run would, as far as that can be told without reading rows. */
         void adaptUnread() {
-            plan = !query.isLong() && isLong() && canReadInPlace() ? inputs.adapt(plan, smallRows, false) : plan;
+            plan = !query.isLong() && isLong() && canReadInPlace() ? inputs.adapt(plan, smallRows, false, false) : plan;
         }
 
         private BatchStream run(String sql, Map<String, Input> named) {

@@ -64,6 +64,7 @@ final class SplitCosts implements AlternativePlans.Costs {
     private final Function<Read.Scan, TableRead> reads;
     private final Predicate<TableDefinition> hasLists;
     private final long smallRows;
+    private final boolean isStored;
     private final Deadline deadline;
     private final int nodeCount;
     private final Map<String, LocalTables.Size> sizes = new HashMap<>();
@@ -77,7 +78,9 @@ final class SplitCosts implements AlternativePlans.Costs {
             Function<Read.Scan, TableRead> reads,
             Predicate<TableDefinition> hasLists,
             long smallRows,
+            boolean isStored,
             Deadline deadline) {
+        this.isStored = isStored;
         this.splits = splits;
         this.scans = scans;
         this.reads = reads;
@@ -114,6 +117,11 @@ final class SplitCosts implements AlternativePlans.Costs {
     }
 
     @Override
+    public boolean isStored() {
+        return isStored;
+    }
+
+    @Override
     public boolean readsInPlace(String input) {
         Read.Scan scan = scans.get(input);
         return scan != null
@@ -135,6 +143,13 @@ final class SplitCosts implements AlternativePlans.Costs {
         }
         ColumnOrigin largest = Collections.max(option.by(), Comparator.comparingLong(by -> rowsOf(by.input())));
         boolean isRanged = isSortedBy(largest) && sizeOf(largest.input()).fileRows() > 0;
+        if (!isRanged
+                && !option.groups()
+                && !option.holdsRows()
+                && option.inputs().size() == 1) {
+            // Each part would read all the rows, which only pass through.
+            return Optional.empty();
+        }
         double shared = 0;
         double repeated = option.inputs().stream().mapToLong(this::rowsOf).sum();
         double bytes = 0;

@@ -23,6 +23,7 @@ import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.table.DeletedPositions;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.bulk.ConvertedRows;
 import io.tidewater.sql.plan.ClosedCondition;
 import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.resolve.LiveScans;

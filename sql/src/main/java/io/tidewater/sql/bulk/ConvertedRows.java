@@ -1,4 +1,4 @@
-package io.tidewater.sql.run;
+package io.tidewater.sql.bulk;
 
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.BatchCheck;
@@ -10,8 +10,8 @@ import io.tidewater.spi.node.RequestMemory;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads rows that a statement has {@linkplain Inserts#converting converted} for a table's columns, and fails on a value that did not fit. */
-final class ConvertedRows {
+/** Reads rows that a statement has converted for a table's columns, and fails on a value that did not fit. */
+public final class ConvertedRows {
     /** Many small batches would each cost the writer more than their rows. */
     private static final int BATCH_BYTES = 1 << 20;
 
@@ -21,13 +21,13 @@ final class ConvertedRows {
     private long count;
     private boolean hasEnded;
 
-    ConvertedRows(BatchStream pairs, List<Column> columns) {
+    public ConvertedRows(BatchStream pairs, List<Column> columns) {
         this.pairs = pairs;
         this.columns = columns;
     }
 
     /** As many rows as one write takes. */
-    ColumnBatch firstBatch(RequestMemory memory) {
+    public ColumnBatch firstBatch(RequestMemory memory) {
         BatchBuilder rows = BatchBuilder.forWrite(columns, memory::growTo);
         for (ColumnBatch batch = take(); batch != null; batch = take()) {
             int before = rows.rowCount();
@@ -43,13 +43,12 @@ final class ConvertedRows {
     }
 
     /** Whether rows may be left. */
-    boolean hasMore() {
+    public boolean hasMore() {
         return !hasEnded;
     }
 
     /** Null at the end. */
-    @Nullable
-    ColumnBatch next() {
+    public @Nullable ColumnBatch next() {
         BatchBuilder rows = new BatchBuilder(columns);
         for (ColumnBatch batch = take(); batch != null; batch = rows.sizeBytes() < BATCH_BYTES ? take() : null) {
             add(batch, rows);
