@@ -43,6 +43,11 @@ public record Cut(
         return new Cut(tableId, others, schemaVersion, floors, edits);
     }
 
+    /** Without the rows that edits have added, in a table of so many partitions. */
+    public Cut ofLogs(int count) {
+        return positions.length > count ? withPositions(Arrays.copyOf(positions, count)) : this;
+    }
+
     public Cut withFloors(Floors others) {
         return new Cut(tableId, positions, schemaVersion, others, edits);
     }

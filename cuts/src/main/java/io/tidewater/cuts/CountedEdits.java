@@ -60,9 +60,13 @@ final class CountedEdits {
                 : announced.including(cut, count, deadline);
     }
 
-    /** Whether the cut of a short read, which has the edits that its node knew of, is a fresh one. */
-    CompletableFuture<Boolean> isFresh(Cut cut, Deadline deadline) {
+    /**
+     * The cut of a short read with all its edits' added rows, if that is a fresh one. The read has the edits that its node knew of, and
+     * may lack added rows that it cannot meet.
+     */
+    CompletableFuture<Optional<Cut>> ifFresh(Cut cut, Deadline deadline) {
         long tableId = cut.tableId();
+        int logs = cluster.state().table(tableId).definition().partitionCount();
         Problem late = Problem.of(ErrorCode.UNAVAILABLE, "The count of the table's edits did not come in time");
         return rounds.computeIfAbsent(tableId, _ -> new SharedRounds<>())
                 .join(
@@ -70,9 +74,15 @@ final class CountedEdits {
                         deadline,
                         timer)
                 .thenCompose(count -> count != cut.edits()
-                        ? CompletableFuture.completedFuture(false)
-                        : announced.including(cut, count, deadline).thenApply(cut::equals))
-                .exceptionally(_ -> false);
+                        ? CompletableFuture.completedFuture(Optional.<Cut>empty())
+                        : announced
+                                .including(cut, count, deadline)
+                                .thenCombine(
+                                        announced.extend(
+                                                tableId, cut.ofLogs(logs).positions(), count, deadline),
+                                        (whole, positions) ->
+                                                Optional.of(whole).filter(cut.withPositions(positions)::equals)))
+                .exceptionally(_ -> Optional.empty());
     }
 
     /** The same figures, each stage with the rows that its edits have added. Views and indexes have those at once, since a read computes what no piece covers. */

@@ -198,9 +198,9 @@ public final class Stages implements Cuts {
     public ShortReads forClients(ShortReads reads) {
         ShortReads completed = reads.mapCuts(cut -> isEdited(cut)
                 ? countedEdits
-                        .isFresh(cut.cuts().getFirst(), Deadline.afterMillis(SHORT_READ_MILLIS))
-                        .thenCompose(isFresh ->
-                                isFresh ? withLastRows(cut) : CompletableFuture.completedFuture(Optional.empty()))
+                        .ifFresh(cut.cuts().getFirst(), Deadline.afterMillis(SHORT_READ_MILLIS))
+                        .thenCompose(fresh -> fresh.map(whole -> withLastRows(cut.mapCuts(_ -> whole)))
+                                .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())))
                 : withLastRows(cut));
         return reads.answeringBy(
                 (request, access) -> check().passes(request.after()) && countedEdits.knowsAll(request.after())

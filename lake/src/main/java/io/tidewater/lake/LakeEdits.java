@@ -10,8 +10,10 @@ import io.tidewater.lake.commit.EditTurns;
 import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.commit.Uploader;
 import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.CopyNote;
 import io.tidewater.spi.lake.EditStore;
 import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.lake.SortedFileWriter;
@@ -130,6 +132,17 @@ record LakeEdits(
                 writer.close();
             }
         };
+    }
+
+    @Override
+    public void put(CopyNote note, Deadline deadline) {
+        versions.store().objects().put(ObjectKeys.of(note), new byte[0], deadline);
+    }
+
+    @Override
+    public void forget(CopyNote note) {
+        var _ = threads.supply(() ->
+                versions.store().objects().delete(List.of(ObjectKeys.of(note)), Deadline.afterMillis(CHANGE_MILLIS)));
     }
 
     @Override

@@ -7,10 +7,13 @@ import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.VersionTracker;
 import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.upkeep.MergeWorker;
+import io.tidewater.spi.lake.CopyNote;
 import io.tidewater.spi.lake.Scrubbing;
 import io.tidewater.spi.objects.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -33,6 +36,30 @@ record LakeScrubbing(Path nodeDirectory, NodeCatalog versions, TableRoles roles,
     @Override
     public Supplier<String> newStoreScrub(long tableId) {
         return roles.maintenance(tableId).newScrub();
+    }
+
+    @Override
+    public List<CopyNote> copiesBefore(long tableId, int erasure) {
+        List<CopyNote> notes = new ArrayList<>();
+        versions.store()
+                .forEachPage(
+                        ObjectKeys.copies(tableId),
+                        TIMEOUT_MILLIS,
+                        keys -> keys.stream()
+                                .flatMap(key -> ObjectKeys.asCopyNote(key).stream())
+                                .filter(note -> note.erasure() < erasure)
+                                .forEach(notes::add));
+        return notes;
+    }
+
+    @Override
+    public void deleteNotes(List<CopyNote> notes) {
+        if (!notes.isEmpty()) {
+            versions.store()
+                    .objects()
+                    .delete(notes.stream().map(ObjectKeys::of).toList(), Deadline.afterMillis(TIMEOUT_MILLIS))
+                    .requireNone();
+        }
     }
 
     @Override

@@ -14,7 +14,9 @@ import io.tidewater.spi.task.Threads;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -226,6 +228,52 @@ class EditsTest {
         assertThat(numbers(Query.of("FROM shared"))).hasSize(15).startsWith(25L);
         assertThat(client.query("FROM shared").cut().cuts().getFirst().schemaVersion())
                 .isEqualTo(version);
+    }
+
+    @Test
+    void mirrorsAndBatchesGoOnBesideAnImport() {
+        cluster.createTable(0, "imported (id INT, ts TIMESTAMP, n BIGINT) WITH (partitions = 3, key = id, time = ts)");
+        client.query(
+                "CREATE MATERIALIZED VIEW imported_hours AS SELECT date_trunc('hour', ts) AS hour, id, sum(n) AS n FROM imported GROUP BY 1, 2");
+        LocalDateTime hour = LocalDateTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.HOURS);
+        client.query("INSERT INTO imported VALUES (1, $1, 1)", hour.plusMinutes(1));
+        String add = "INSERT INTO imported VALUES (1, $1, $2)";
+        client.query(Query.of(add, hour.minusDays(400), 10).once("import", 0));
+        Query ofKey = Query.of("SELECT n FROM imported WHERE id = $1 AND ts >= $2", 1, hour);
+        Query ofView = Query.of("SELECT n FROM imported_hours WHERE id = $1 AND hour >= $2", 1, hour);
+        Query rollup = Query.of("SELECT count(*) FROM imported WHERE ts >= $1", hour);
+        Query history = Query.of("SELECT n FROM imported WHERE id = $1", 1);
+
+        awaitAnswersBy("short_reads_total", ofKey, "[1]");
+        awaitAnswersBy("short_reads_total", ofView, "[1]");
+        awaitAnswersBy("trip_reads_total", rollup, "[1]");
+        awaitAnswersBy("trip_reads_total", history, "[1, 10]");
+        assertThat(numbers(Query.of("SELECT n FROM imported")
+                        .at(client.query(ofKey).cut())))
+                .containsExactly(1L, 10L);
+
+        client.query(Query.of(add, hour.plusMinutes(2), 100).once("import", 1));
+        awaitAnswersBy("trip_reads_total", ofKey, "[1, 100]");
+        assertThat(client.query(ofView).toList().getFirst().get(0)).hasToString("101");
+        awaitAnswersBy("trip_reads_total", rollup, "[2]");
+    }
+
+    /** Every answer on the way must be right too. */
+    private static void awaitAnswersBy(String counter, Query query, String expected) {
+        LongSupplier count = () -> IntStream.range(0, InProcessCluster.NODES)
+                .mapToLong(node -> cluster.metric(node, counter))
+                .sum();
+        long before = count.getAsLong();
+        InProcessCluster.eventually(() -> {
+            for (int run = 0; run < 20; run++) {
+                assertThat(client.query(query).toList().stream()
+                                .map(row -> row.get(0).toString())
+                                .sorted()
+                                .toList())
+                        .hasToString(expected);
+            }
+            return count.getAsLong() > before;
+        });
     }
 
     @Test

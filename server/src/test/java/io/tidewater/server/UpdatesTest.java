@@ -3,6 +3,10 @@ package io.tidewater.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.core.Deadline;
+import io.tidewater.objects.s3.StoreClient;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.task.Threads;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,6 +20,7 @@ import java.sql.Types;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,7 +40,7 @@ class UpdatesTest {
 
     @BeforeAll
     static void start() throws IOException {
-        cluster = new InProcessCluster(directory, Map.of());
+        cluster = new InProcessCluster(directory, Map.of("gc.grace", "300ms", "gc.sweep_interval", "1h"));
     }
 
     @AfterAll
@@ -146,6 +151,53 @@ class UpdatesTest {
         }
         erased.join();
         assertThat(rows("SELECT id, n FROM " + table)).isEqualTo("[[0,%s]]".formatted(count));
+    }
+
+    @Test
+    void erasedWaitsForTheFilesOfAFailedCopy() throws IOException {
+        createCustomers("people");
+        cluster.createTable(0, "failed (id INT) WITH (partitions = 1)");
+        cluster.sql(0, "CREATE TABLE kept AS FROM people");
+        assertRefused("INSERT INTO failed REPLACE WHERE false SELECT id FROM people", "INVALID_ROW", "4 of the 4");
+        long id = cluster.send(cluster.request(0, "/v1/tables/failed"))
+                .ok()
+                .get("table_id")
+                .asLong();
+        try (StoreClient client = new StoreClient(
+                new Settings(Map.of(
+                        "store.url", cluster.storeUrl(), "store.access_key", "access", "store.secret_key", "secret")),
+                new Metrics())) {
+            Supplier<List<?>> files =
+                    () -> client.store().list("tables/%016x/data/".formatted(id), "", Deadline.afterMillis(60_000));
+            assertThat(files.get()).hasSize(1);
+
+            String token = cluster.sql(0, "ERASE FROM people WHERE id = 1")
+                    .get("token")
+                    .asText();
+            cluster.post(0, "/v1/wait", Map.of("tokens", List.of(token), "stage", "erased", "timeout_ms", 120_000))
+                    .ok();
+
+            assertThat(files.get()).isEmpty();
+        }
+    }
+
+    @Test
+    void anEditIsRefusedWhileTheStoreIsDown() {
+        createCustomers("waiting");
+        cluster.setStoreFaults("{\"down\": true}");
+        try {
+            cluster.sql(0, "INSERT INTO waiting (id) VALUES (9)");
+            assertThat(send("DELETE FROM waiting WHERE id = 9")
+                            .error(503, "UNAVAILABLE")
+                            .toString())
+                    .contains("object store", "not_written");
+        } finally {
+            cluster.setStoreFaults("{}");
+        }
+        InProcessCluster.eventually(() -> IntStream.range(0, InProcessCluster.NODES)
+                .allMatch(node -> cluster.post(node, "/v1/sql", Map.of("sql", "DELETE FROM waiting"))
+                                .status()
+                        == 200));
     }
 
     private static Connection connect() throws SQLException {

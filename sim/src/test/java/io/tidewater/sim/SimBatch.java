@@ -70,7 +70,8 @@ final class SimBatch {
         this.chooseCut = chooseCut;
         this.answered = answered;
         this.declined = declined;
-        this.progress = new BatchProgress<>(new Cut(TABLE, new long[0], 1, Floors.NONE), version.boundary());
+        this.progress = new BatchProgress<>(
+                new Cut(TABLE, new long[0], 1, Floors.NONE), version.boundary(), version.boundary().length);
         this.read = progress.add(lake.files(version, null));
     }
 

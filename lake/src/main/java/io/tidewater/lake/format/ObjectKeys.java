@@ -1,9 +1,12 @@
 package io.tidewater.lake.format;
 
 import io.tidewater.spi.lake.ColumnBounds;
+import io.tidewater.spi.lake.CopyNote;
 import io.tidewater.spi.lake.DataFile;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,9 @@ public final class ObjectKeys {
     private static final Pattern OF_DEFINITION =
             Pattern.compile("tables/\\p{XDigit}{16}/(erasures|deletions)/\\p{XDigit}{12}-\\p{XDigit}{16}");
 
+    private static final Pattern COPY_NOTE = Pattern.compile(
+            "tables/(\\p{XDigit}{16})/copies/(\\p{XDigit}{12})-(\\p{XDigit}{16})-(new|into)-(\\p{XDigit}{16})");
+
     private ObjectKeys() {}
 
     public static String table(long tableId) {
@@ -55,6 +61,31 @@ public final class ObjectKeys {
     /** The folder with the {@link KeyDirectory} of each day, which is named by the day's number. */
     public static String keyDirectories(long tableId) {
         return table(tableId) + "keys/";
+    }
+
+    /** The folder with the {@link CopyNote}s of a table's rows. */
+    public static String copies(long tableId) {
+        return table(tableId) + "copies/";
+    }
+
+    public static String of(CopyNote note) {
+        return copies(note.sourceId())
+                + stem(note.erasure(), note.nonce())
+                + (note.isNewTable() ? "-new-" : "-into-")
+                + HEX.toHexDigits(note.targetId());
+    }
+
+    /** Empty for a key of another form. */
+    public static Optional<CopyNote> asCopyNote(String key) {
+        Matcher parts = COPY_NOTE.matcher(key);
+        return !parts.matches()
+                ? Optional.empty()
+                : Optional.of(new CopyNote(
+                        HexFormat.fromHexDigitsToLong(parts.group(1)),
+                        (int) HexFormat.fromHexDigitsToLong(parts.group(2)),
+                        HexFormat.fromHexDigitsToLong(parts.group(5)),
+                        parts.group(4).equals("new"),
+                        HexFormat.fromHexDigitsToLong(parts.group(3))));
     }
 
     /** The folder with the conditions of a table's ERASEs. */

@@ -169,6 +169,7 @@ public final class DroppedTableCleaner implements AutoCloseable {
             List<String> objects = keys.stream()
                     .filter(key -> ObjectKeys.isVersioned(key)
                             || ObjectKeys.isOfDefinition(key)
+                            || ObjectKeys.asCopyNote(key).isPresent()
                             || PublishedKeys.matches(key)
                             || key.startsWith(ObjectKeys.keyDirectories(tableId)))
                     .toList();

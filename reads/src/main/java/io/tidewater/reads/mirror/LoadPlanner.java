@@ -127,11 +127,17 @@ final class LoadPlanner {
                 .choose(subject.tableId(), List.of(), List.of(), false, Deadline.afterMillis(CUT_MILLIS))
                 .thenApply(chosen -> {
                     scans.increment();
+                    Cut cut = chosen.cut()
+                            .ofLogs(sources.cluster()
+                                    .state()
+                                    .table(subject.tableId())
+                                    .definition()
+                                    .partitionCount());
                     return new Plan(
                             ThreadLocalRandom.current().nextLong(),
-                            Token.of(List.of(chosen.cut())).bytes(),
+                            Token.of(List.of(cut)).bytes(),
                             subject.earlier(since, SLACK_MICROS),
-                            divide(chosen.cut(), nodesByShard));
+                            divide(cut, nodesByShard));
                 });
     }
 

@@ -11,14 +11,15 @@ import io.tidewater.sql.resolve.Winners;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
 /**
  * How a lookup leaves out dead rows. A mirror has every row that was written. The primary key includes the table's key and time, so the
- * rows that it finds come with all their rivals. It knows nothing of DELETEs, and answers only for times that none of them reaches.
+ * rows that it finds come with all their rivals. It follows the logs and knows nothing of edits, so it answers only for times that none of them reaches.
  *
  * @param key where the mirror has the columns of the primary key, if there is one, and likewise {@code rank}
- * @param undeletedFrom no DELETE has hidden a row of this time or later
+ * @param undeletedFrom no DELETE has hidden, and no edit added, a row of this time or later
  */
 record LiveRows(List<Integer> key, List<Integer> rank, long undeletedFrom) {
     /** @param columns those of the mirror. It adds the ones that it needs */
@@ -39,9 +40,15 @@ record LiveRows(List<Integer> key, List<Integer> rank, long undeletedFrom) {
                         undeletedFrom);
     }
 
-    /** The same, for a cut that has these edits too. */
-    LiveRows with(EditLog edits) {
-        return edits.count() == 0 ? this : new LiveRows(key, rank, Math.max(undeletedFrom, after(edits.lastTime())));
+    /**
+     * The same, for a cut that has these edits too.
+     *
+     * @param inMirror gives a time of the table as the mirror's
+     */
+    LiveRows with(EditLog edits, LongUnaryOperator inMirror) {
+        return edits.count() == 0
+                ? this
+                : new LiveRows(key, rank, Math.max(undeletedFrom, inMirror.applyAsLong(after(edits.lastTime()))));
     }
 
     private static long after(OptionalLong lastTime) {

@@ -4,6 +4,7 @@ import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.reads.mirror.EncodedSubject;
 import io.tidewater.reads.mirror.LookupKeys;
 import io.tidewater.reads.mirror.LookupResult;
@@ -37,6 +38,8 @@ public final class MirrorStatement {
 
     /** A statement that wants a key's latest rows looks this far back first. */
     private static final long LATEST_MICROS = TimeUnit.MINUTES.toMicros(5);
+
+    private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
 
     private final Plan plan;
 
@@ -106,7 +109,7 @@ public final class MirrorStatement {
                                 live));
             }
             case Read.View read
-            when table.isAppendOnly() ->
+            when table.primaryKey() == null && table.deletions().isEmpty() && !table.isErasing() ->
                 read.view().plan().rollup().map(rollup -> {
                     List<Column> columns = read.view().plan().partialColumns();
                     int time = indexOf(rollup.keys(), key -> key.column().fieldId() == table.timeFieldId());
@@ -146,9 +149,8 @@ public final class MirrorStatement {
     /** Null if a value is in any doubt. It throws if the values do not fit the statement. */
     public @Nullable Bound bind(List<@Nullable Object> params, Arguments arguments, Catalog catalog) {
         EditLog edits = table.isEdited() ? catalog.edits().known(table.id()).log() : EditLog.EMPTY;
-        LiveRows live = this.live.with(edits);
-        // A mirror follows the logs alone.
-        if (!live.areKnown() || edits.addedThrough() > 0 || (edits.count() > 0 && subject.timeIndex() < 0)) {
+        LiveRows live = this.live.with(edits, this::asInSubject);
+        if (!live.areKnown() || (edits.count() > 0 && subject.timeIndex() < 0)) {
             return null;
         }
         Pruning pruning = Pruning.inJava(arguments);
@@ -183,6 +185,19 @@ public final class MirrorStatement {
                 arguments,
                 live,
                 edits.count());
+    }
+
+    /** A view's groups of this time or later have no row from before the table's given one. */
+    private long asInSubject(long time) {
+        if (subject.viewId() == 0) {
+            return time;
+        }
+        boolean isDate = table.timeColumn()
+                .filter(column -> column.type().equals(ColumnType.DATE))
+                .isPresent();
+        // Years before 1 round toward zero.
+        long limit = isDate ? Long.MAX_VALUE / MICROS_PER_DAY : Long.MAX_VALUE;
+        return time >= limit ? Long.MAX_VALUE : subject.timeOf(Math.max(0, time) * (isDate ? MICROS_PER_DAY : 1));
     }
 
     /** The statement with its values, for one run. */

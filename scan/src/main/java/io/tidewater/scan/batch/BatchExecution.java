@@ -105,6 +105,12 @@ final class BatchExecution<S, P> {
     private String lastNode = "";
     private boolean hasEnded;
 
+    /** A table that has just been erased fails the first round. */
+    private int logsOf(Cut open, BaseSnapshot<P> base) {
+        TablePlacement table = dependencies.cluster().state().tables().get(open.tableId());
+        return table == null ? base.positions().length : table.definition().partitionCount();
+    }
+
     /** It owns the snapshot. */
     BatchExecution(
             Dependencies dependencies,
@@ -117,7 +123,7 @@ final class BatchExecution<S, P> {
         this.first = batch.reads.getFirst().request;
         this.snapshot = snapshot;
         this.hedgeDelay = hedgeDelay;
-        this.progress = new BatchProgress<>(first.open(), snapshot.positions());
+        this.progress = new BatchProgress<>(first.open(), snapshot.positions(), logsOf(first.open(), snapshot));
         Map<ReadParameters, List<PendingRead<S, P>>> byParameters = new LinkedHashMap<>();
         long untilMillis = Long.MIN_VALUE;
         for (PendingRead<S, P> read : batch.reads) {

@@ -88,12 +88,13 @@ public final class BatchProgress<P> {
     /**
      * @param open the cut without its positions
      * @param base the positions of the base snapshot
+     * @param logs the table's count of partitions. The rows that edits have added stay at the snapshot's position
      */
-    public BatchProgress(Cut open, long[] base) {
+    public BatchProgress(Cut open, long[] base, int logs) {
         this.open = open;
         this.base = base;
         this.positions = base.clone();
-        unproved.set(0, base.length);
+        unproved.set(0, logs);
     }
 
     /** Before any round. */

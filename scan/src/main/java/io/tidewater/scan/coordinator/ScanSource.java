@@ -238,7 +238,10 @@ public final class ScanSource implements ReadSource<ScanSpec, DataFile> {
         EarlierAnswer(RollupCacheKey question, RollupCacheKey.Answer earlier, int partitionCount) {
             this.question = question;
             this.earlier = earlier;
-            this.positions = new long[partitionCount];
+            boolean hasAddedRows = !earlier.ranges()
+                    .onlyPartitions(partition -> partition == partitionCount)
+                    .isEmpty();
+            this.positions = new long[partitionCount + (hasAddedRows ? 1 : 0)];
             earlier.ranges().advance(positions);
         }
 

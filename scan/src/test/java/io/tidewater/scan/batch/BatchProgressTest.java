@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class BatchProgressTest {
     private static final Map<String, int[]> LEADERS = Map.of("a", new int[] {0}, "b", new int[] {1});
 
-    private final BatchProgress<String> progress = new BatchProgress<>(cut(3), new long[] {10, 20});
+    private final BatchProgress<String> progress = new BatchProgress<>(cut(3), new long[] {10, 20}, 2);
     private final Read<String> first = progress.add(List.of("old file"));
     private final Read<String> second = progress.add(List.of("new file"));
     private final Round<String> round = begin(LEADERS, "a", List.of(first, second));

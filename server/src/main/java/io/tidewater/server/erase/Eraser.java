@@ -41,6 +41,9 @@ final class Eraser implements AutoCloseable {
         @Nullable
         Supplier<String> store;
 
+        @Nullable
+        StrayCopies copies;
+
         boolean isStoreClean;
 
         Pass(int erasure) {
@@ -183,6 +186,7 @@ final class Eraser implements AutoCloseable {
         if (pass.store == null || pass.settled.size() > settledBefore) {
             // Until now, that node could have uploaded rows or lent a copy of them.
             pass.store = parts.lake().scrubbing().newStoreScrub(tableId);
+            pass.copies = null;
             pass.isStoreClean = false;
             pass.scrubbed.clear();
             pass.uncached.clear();
@@ -201,13 +205,17 @@ final class Eraser implements AutoCloseable {
             parts.lake().scrubbing().deleteConditions(tableId, pass.erasure);
             pass.isStoreClean = true;
         }
+        StrayCopies copies =
+                pass.copies = pass.copies != null ? pass.copies : new StrayCopies(parts, tableId, pass.erasure);
+        String inCopies = copies.get();
         waiting.putAll(askTheRest(ScrubProtocol.Step.SCRUB, pass.scrubbed, pass.settled::contains));
         if (pass.settled.stream().noneMatch(waiting::containsKey)) {
             waiting.putAll(askTheRest(ScrubProtocol.Step.UNCACHE, pass.uncached, pass.settled::contains));
         }
-        if (!waiting.isEmpty()) {
-            return ScrubProtocol.describe(waiting);
+        if (!waiting.isEmpty() || !inCopies.isEmpty()) {
+            return waiting.isEmpty() ? inCopies : ScrubProtocol.describe(waiting);
         }
+        copies.forget();
         alter(latest -> latest.withErasures(latest.erasures()
                 .scrubbedThrough(Math.max(pass.erasure, latest.erasures().scrubbed()))));
         return "every node to hear that it is done";

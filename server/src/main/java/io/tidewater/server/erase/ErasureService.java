@@ -8,7 +8,6 @@ import io.tidewater.core.Token;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.cuts.Stages;
 import io.tidewater.spi.cluster.ClusterState;
-import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.stage.Cuts;
@@ -22,7 +21,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.function.Predicate;
 
 /** A node's share of the work on ERASEs and purged tables, and the stage {@code erased}. Any thread may call, and no call blocks. */
 public final class ErasureService implements AutoCloseable {
@@ -152,7 +150,9 @@ public final class ErasureService implements AutoCloseable {
             }
             Threads.backOff(POLL_MILLIS);
         }
-        for (String waitingFor = purgeWaitsFor(tableId); !waitingFor.isEmpty(); waitingFor = purgeWaitsFor(tableId)) {
+        for (String waitingFor = PurgedTables.waitingFor(parts, tableId);
+                !waitingFor.isEmpty();
+                waitingFor = PurgedTables.waitingFor(parts, tableId)) {
             if (end.hasPassed()) {
                 throw timeout("a purged table", waitingFor);
             }
@@ -169,27 +169,6 @@ public final class ErasureService implements AutoCloseable {
                         failure == null && !reply.waitingFor().isEmpty()
                                 ? reply.waitingFor()
                                 : "its committer, node " + committer));
-    }
-
-    private String purgeWaitsFor(long tableId) {
-        boolean isGone = parts.lake().scrubbing().isGone(tableId);
-        // Those that run are asked only at the end.
-        String nodes = askAboutPurge(
-                ScrubProtocol.Step.SCRUB,
-                tableId,
-                member -> isGone || !member.state().isRunning());
-        if (!nodes.isEmpty() || !isGone) {
-            return nodes.isEmpty() ? "its objects to be deleted" : nodes;
-        }
-        parts.query().derivedStages().deleteFormerPieces(tableId);
-        return askAboutPurge(ScrubProtocol.Step.UNCACHE, tableId, _ -> true);
-    }
-
-    private String askAboutPurge(ScrubProtocol.Step step, long tableId, Predicate<Member> whom) {
-        return ScrubProtocol.describe(ScrubProtocol.ask(
-                parts.node().peers(),
-                ScrubProtocol.holders(parts.cluster().state()).filter(whom),
-                new ScrubProtocol.Request(step, tableId, ScrubProtocol.PURGE)));
     }
 
     private static TidewaterException timeout(String subject, String waitingFor) {

@@ -29,7 +29,9 @@ final class ScrubProtocol {
         /** No file has them. */
         SCRUB,
         /** Nor has a second copy that it took of another node's cached file, before that one was scrubbed. */
-        UNCACHE
+        UNCACHE,
+        /** From feature level 7 on: the table's committer has deleted the objects that no version needs. The request's number only tells passes apart. */
+        STRAYS
     }
 
     /** @param erasure the schema version that the latest of the ERASEs made */

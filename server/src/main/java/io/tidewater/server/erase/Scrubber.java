@@ -1,5 +1,7 @@
 package io.tidewater.server.erase;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.task.Background;
@@ -7,11 +9,13 @@ import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Scrubber implements AutoCloseable {
     private static final long POLL_MILLIS = 250;
+    private static final int MAX_STORE_SCRUBS = 64;
     private static final int MAX_PURGES = 10_000;
 
     private final NodeParts parts;
@@ -32,6 +37,13 @@ final class Scrubber implements AutoCloseable {
 
     /** The latest tables that this run has scrubbed away. Of any other it cannot tell, and scrubs again if asked. Guarded by this. */
     private final SequencedSet<Long> purged = new LinkedHashSet<>();
+
+    /** Those that the ERASEs of other tables have asked for. */
+    private final Cache<ScrubProtocol.Request, Supplier<String>> storeScrubs = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(MAX_STORE_SCRUBS)
+            .expireAfterAccess(Duration.ofMinutes(1))
+            .build();
 
     /** Null until the task has read them. */
     private volatile @Nullable ScrubMarks marks;
@@ -60,6 +72,9 @@ final class Scrubber implements AutoCloseable {
         if (request.step() == ScrubProtocol.Step.UNCACHE) {
             return NodeScrub.uncache(parts, tableId, erasure);
         }
+        if (request.step() == ScrubProtocol.Step.STRAYS) {
+            return scrubStore(request);
+        }
         ScrubMarks known = marks;
         if (known == null) {
             return "start";
@@ -72,6 +87,21 @@ final class Scrubber implements AutoCloseable {
             return request.step() == ScrubProtocol.Step.SETTLE ? scrub.settle() : finish(tableId, scrub, known);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** One that fails, as when its term has ended, starts again. */
+    private String scrubStore(ScrubProtocol.Request request) {
+        Supplier<String> scrub =
+                storeScrubs.get(request, _ -> parts.lake().scrubbing().newStoreScrub(request.tableId()));
+        synchronized (scrub) {
+            try {
+                String waiting = scrub.get();
+                return waiting.isEmpty() ? "" : "wait for " + waiting;
+            } catch (RuntimeException e) {
+                storeScrubs.invalidate(request);
+                throw e;
+            }
         }
     }
 

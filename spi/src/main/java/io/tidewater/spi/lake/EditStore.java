@@ -81,6 +81,12 @@ public interface EditStore {
     /** For an edit whose turn began at this version. Its rows get the positions that {@linkplain io.tidewater.spi.table.AddedRows#advance follow} the given one. */
     RowFiles writeRows(TableDefinition table, long version, long after);
 
+    /** Call it before any file is written. */
+    void put(CopyNote note, Deadline deadline);
+
+    /** It never blocks. A note that stays costs the next ERASE some work. */
+    void forget(CopyNote note);
+
     /** Like {@link #storePositions}, for a page. */
     StoredObject storePage(long tableId, long version, EditLog page, Deadline deadline);
 

@@ -1,6 +1,7 @@
 package io.tidewater.spi.lake;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -17,6 +18,11 @@ public interface Scrubbing {
      * and says what it waits for. That is empty once all are gone.
      */
     Supplier<String> newStoreScrub(long tableId);
+
+    /** The notes of the statements that copied the table's rows, and had not heard of this ERASE. */
+    List<CopyNote> copiesBefore(long tableId, int erasure);
+
+    void deleteNotes(List<CopyNote> notes);
 
     /** Deletes the conditions of the ERASEs up to this one. */
     void deleteConditions(long tableId, int erasure);

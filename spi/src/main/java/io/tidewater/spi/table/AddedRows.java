@@ -3,7 +3,6 @@ package io.tidewater.spi.table;
 import io.tidewater.core.Position;
 import io.tidewater.core.Since;
 import io.tidewater.core.Token;
-import io.tidewater.spi.cluster.History;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -46,23 +45,19 @@ public record AddedRows(long through, long lastTime, long historyId, List<Leap> 
      * Where the next rows go on. A restore may have lost some, so they leap as far as the logs' epochs have. The epochs that they have
      * used up come on top, or a large table would still be ahead of its logs.
      *
+     * @param isRestored whether the table is older than the history
      * @param logEpoch that of any of the table's partitions now
      */
-    public AddedRows resumedIn(History history, long tableId, int logEpoch) {
-        boolean mayHaveLostRows = through == Position.NONE
-                ? history.ancestors().stream()
-                        .anyMatch(ancestor -> ancestor.id() == Token.NO_HISTORY
-                                || ancestor.schemaVersions().containsKey(tableId))
-                : historyId != history.id();
-        if (!mayHaveLostRows) {
-            return new AddedRows(through, lastTime, history.id(), leaps);
+    public AddedRows resumedIn(long history, boolean isRestored, int logEpoch) {
+        if (through == Position.NONE ? !isRestored : historyId == history) {
+            return new AddedRows(through, lastTime, history, leaps);
         }
         long epoch = Math.max(Position.epoch(through) + 1, logEpoch + count(Position.NONE, through) / ROWS_PER_EPOCH);
         long start = Position.of(Math.toIntExact(epoch), 0);
         return new AddedRows(
                 start,
                 lastTime,
-                history.id(),
+                history,
                 Stream.concat(leaps.stream(), Stream.of(new Leap(through, start)))
                         .toList());
     }

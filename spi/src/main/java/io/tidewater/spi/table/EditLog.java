@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,8 +65,8 @@ public record EditLog(List<Run> runs, List<Edit> recent) {
         return !recent.isEmpty() ? recent.getLast().number() : runs.isEmpty() ? 0 : runs.getLast().last;
     }
 
-    public long addedThrough() {
-        return added().through();
+    public boolean hasAddedRows() {
+        return added().through() > 0;
     }
 
     public AddedRows added() {
@@ -201,8 +202,11 @@ public record EditLog(List<Run> runs, List<Edit> recent) {
         }
     }
 
-    /** No row that it has removed has a later value in the time column. Empty if it has removed none. */
+    /** No row that it has removed or added has a later value in the time column. Empty if there is no such row. */
     public OptionalLong lastTime() {
-        return removed().mapToLong(Deletion::lastTime).max();
+        return LongStream.concat(
+                        removed().mapToLong(Deletion::lastTime),
+                        LongStream.of(added().lastTime()).filter(_ -> hasAddedRows()))
+                .max();
     }
 }

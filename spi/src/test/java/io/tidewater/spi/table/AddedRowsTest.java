@@ -3,22 +3,19 @@ package io.tidewater.spi.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Position;
-import io.tidewater.spi.cluster.History;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class AddedRowsTest {
-    private static final long TABLE = 7;
     private static final long FULL_EPOCH = 0xFFFF_FFFFL;
-    private static final History FIRST = new History(1, List.of());
-    private static final History RESTORED = new History(2, List.of(new History.Ancestor(1, 2_000, Map.of(TABLE, 1))));
+    private static final long FIRST = 1;
+    private static final long RESTORED = 2;
 
     @Test
     void trillionsOfRowsPassEveryStartOfAnEpoch() {
@@ -26,7 +23,7 @@ class AddedRowsTest {
         assertThat(AddedRows.advance(Position.NONE, FULL_EPOCH + 1)).isEqualTo(Position.of(1, 1));
         assertThat(AddedRows.roomFrom(Position.of(3, FULL_EPOCH))).isEqualTo(1);
 
-        AddedRows rows = AddedRows.NONE.resumedIn(FIRST, TABLE, 5).plus(3_000_000_000_000L, 0);
+        AddedRows rows = AddedRows.NONE.resumedIn(FIRST, false, 5).plus(3_000_000_000_000L, 0);
         assertThat(rows.count(Position.NONE, Long.MAX_VALUE)).isEqualTo(3_000_000_000_000L);
         assertThat(rows.count(Position.of(0, FULL_EPOCH - 1), Position.of(1, 2)))
                 .isEqualTo(3);
@@ -34,13 +31,13 @@ class AddedRowsTest {
 
     @Test
     void aRestoreLeapsOnceAndPastAllThatALargeTableCanHaveLost() {
-        AddedRows kept = AddedRows.NONE.resumedIn(FIRST, TABLE, 5).plus(5_000 * FULL_EPOCH + 10, 0);
+        AddedRows kept = AddedRows.NONE.resumedIn(FIRST, false, 5).plus(5_000 * FULL_EPOCH + 10, 0);
         long lost = kept.plus(1_000 * FULL_EPOCH, 0).through();
 
-        AddedRows resumed = kept.resumedIn(RESTORED, TABLE, 2_001).plus(4, 0);
+        AddedRows resumed = kept.resumedIn(RESTORED, true, 2_001).plus(4, 0);
 
         assertThat(resumed.through() - 4).isGreaterThan(lost);
-        assertThat(resumed.resumedIn(RESTORED, TABLE, 2_050)).isEqualTo(resumed);
+        assertThat(resumed.resumedIn(RESTORED, true, 2_050)).isEqualTo(resumed);
         assertThat(resumed.count(kept.through() - 1, resumed.through())).isEqualTo(5);
         assertThat(LongStream.of(kept.through(), kept.through() + 1, lost, resumed.through(), resumed.through() + 1)
                         .mapToObj(resumed::has))
@@ -49,9 +46,8 @@ class AddedRowsTest {
 
     @Test
     void aTablesFirstRowsLeapOnlyIfItIsOlderThanTheRestore() {
-        assertThat(AddedRows.NONE.resumedIn(RESTORED, TABLE, 2_001).through()).isEqualTo(Position.of(2_001, 0));
-        assertThat(AddedRows.NONE.resumedIn(RESTORED, TABLE + 1, 2_001).through())
-                .isEqualTo(Position.NONE);
+        assertThat(AddedRows.NONE.resumedIn(RESTORED, true, 2_001).through()).isEqualTo(Position.of(2_001, 0));
+        assertThat(AddedRows.NONE.resumedIn(RESTORED, false, 2_001).through()).isEqualTo(Position.NONE);
     }
 
     @Test

@@ -139,12 +139,21 @@ public final class DeadRows {
                 .anyMatch(deletion -> mayHide(table, deletion, filters));
     }
 
+    /** Likewise, whether they may have added one. */
+    public static boolean mayBeAdded(TableDefinition table, EditLog edits, List<ColumnFilter> filters) {
+        return edits.hasAddedRows()
+                && mayHaveTimes(table, Long.MIN_VALUE, edits.added().lastTime(), filters);
+    }
+
     private static boolean mayHide(TableDefinition table, Deletion deletion, List<ColumnFilter> filters) {
+        return mayHaveTimes(table, deletion.leastTime(), deletion.lastTime(), filters);
+    }
+
+    private static boolean mayHaveTimes(TableDefinition table, long first, long last, List<ColumnFilter> filters) {
         return filters.stream()
                 .filter(filter -> filter.fieldId() == table.timeFieldId())
-                .noneMatch(filter ->
-                        (deletion.lastTime() < Long.MAX_VALUE && CutExpiry.startsAt(filter, deletion.lastTime() + 1))
-                                || (filter.upper() instanceof Long upper && upper < deletion.leastTime()));
+                .noneMatch(filter -> (last < Long.MAX_VALUE && CutExpiry.startsAt(filter, last + 1))
+                        || (filter.upper() instanceof Long upper && upper < first));
     }
 
     /** The columns of the primary key, if there is one. Those by which files are ordered come first. */

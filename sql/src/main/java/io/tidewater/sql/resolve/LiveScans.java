@@ -99,7 +99,9 @@ public final class LiveScans implements Scans {
     }
 
     private ResolveTools.Edited editsAt(Cut cut, @Nullable Deadline deadline) {
-        return cut.edits() == 0 && !DeadRows.needsRanks(startOf(cut).table, cut) ? ResolveTools.Edited.NONE : deadline == null ? tools.roughEditsOf(cut.tableId()) : tools.editsOf(cut.tableId(), deadline);
+        return cut.edits() == 0 && !DeadRows.needsRanks(startOf(cut).table, cut)
+                ? ResolveTools.Edited.NONE
+                : deadline == null ? tools.roughEditsOf(cut.tableId()) : tools.editsOf(cut.tableId(), deadline);
     }
 
     /** Without a primary key, the dead rows are just those that edits have marked. Null if they are many, or other DELETEs count too. */

@@ -3,6 +3,7 @@ package io.tidewater.sql.run;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
+import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
@@ -13,6 +14,7 @@ import io.tidewater.scan.batch.BatchScheduler;
 import io.tidewater.scan.batch.ReadRequest;
 import io.tidewater.scan.batch.ReadResult;
 import io.tidewater.scan.coordinator.ScanSource;
+import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.TableDefinition;
@@ -41,7 +43,7 @@ public final class BatchedReads implements ShortReadPath {
     private static final long TRUST_MILLIS = 3_000;
 
     /** @param lookup if given, it leaves out the dead among the rows that are read */
-    private record Batched(ReadRequest<?, ?> read, @Nullable KeyLookup lookup, int edits) {}
+    private record Batched(ReadRequest<?, ?> read, @Nullable KeyLookup lookup, int edits, long added) {}
 
     private final QueryReaders readers;
     private final ScanSource scans;
@@ -170,18 +172,23 @@ public final class BatchedReads implements ShortReadPath {
             EditLog edits = table.isEdited()
                     ? readers.catalog().edits().known(table.id()).log()
                     : EditLog.EMPTY;
+            List<ColumnFilter> onRows = read instanceof Read.View view
+                    ? Pruning.rowFilters(view.view().plan(), pruned.filters())
+                    : pruned.filters();
             // A batch gives rows as they were written, also those that have since been replaced or deleted.
-            if (!table.isAppendOnly()) {
-                if (!(read instanceof Read.Scan scan)
-                        || edits.addedThrough() > 0
-                        || DeadRows.mayBeDeleted(table, edits, pruned.filters())) {
-                    return null;
-                }
-                if (table.primaryKey() != null) {
-                    KeyLookup lookup = KeyLookup.of(table, requests.scan(scan, pruned, Map.of(), open, null));
-                    ReadRequest<?, ?> stored = lookup == null ? null : scans.request(table, lookup.stored());
-                    return stored == null ? null : new Batched(stored, lookup, edits.count());
-                }
+            if (table.isErasing()
+                    || (table.isEdited() && !(read instanceof Read.Scan))
+                    || DeadRows.mayBeDeleted(table, edits, onRows)) {
+                return null;
+            }
+            long added =
+                    DeadRows.mayBeAdded(table, edits, onRows) ? edits.added().through() : Position.NONE;
+            if (table.primaryKey() != null) {
+                KeyLookup lookup = read instanceof Read.Scan scan && added == Position.NONE
+                        ? KeyLookup.of(table, requests.scan(scan, pruned, Map.of(), open, null))
+                        : null;
+                ReadRequest<?, ?> stored = lookup == null ? null : scans.request(table, lookup.stored());
+                return stored == null ? null : new Batched(stored, lookup, edits.count(), added);
             }
             ReadRequest<?, ?> request = switch (read) {
                 case Read.Scan scan -> scans.request(table, requests.scan(scan, pruned, Map.of(), open, null));
@@ -193,7 +200,7 @@ public final class BatchedReads implements ShortReadPath {
                             .orElse(null);
                 default -> null;
             };
-            return request == null ? null : new Batched(request, null, edits.count());
+            return request == null ? null : new Batched(request, null, edits.count(), added);
         }
 
         /** @param steps null if DuckDB must finish it */
@@ -203,6 +210,9 @@ public final class BatchedReads implements ShortReadPath {
                 @Nullable BoundSteps steps,
                 Arguments arguments,
                 int timeoutMillis) {
+            if (result.cut().cuts().getFirst().position(table.partitionCount()) < request.added()) {
+                return DECLINED;
+            }
             KeyLookup lookup = request.lookup();
             long bytes = 0;
             for (ColumnBatch batch : result.rows()) {

@@ -5,6 +5,7 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.Level;
+import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
@@ -15,6 +16,7 @@ import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.ErasureCondition;
+import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.sql.Conversions;
@@ -30,6 +32,8 @@ import io.tidewater.sql.tree.SqlErrors;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -40,6 +44,9 @@ import org.jspecify.annotations.Nullable;
 /** Works out what a DELETE or an ERASE stands for. Its queries are statements of their own, all at one cut. */
 final class Deletes {
     private static final int MAX_DELETIONS = 200;
+
+    /** A wait for durable rows asks the store itself this often, and gives it as long to answer. */
+    private static final long STORE_PATIENCE_MILLIS = 2_000;
 
     /** Counting more rows where they lie is much quicker than bringing their positions here. */
     private static final long MAX_ROWS_BY_TIME = 16 << 20;
@@ -329,9 +336,27 @@ final class Deletes {
     }
 
     Cut awaitDurable(Cut cut, RunningQuery query) {
-        query.await(cuts.get()
-                .await(List.of(Token.of(List.of(cut))), Level.DURABLE.label(), query.access(), query.deadline()));
+        CompletableFuture<Boolean> durable = cuts.get()
+                .await(List.of(Token.of(List.of(cut))), Level.DURABLE.label(), query.access(), query.deadline())
+                .thenApply(_ -> true);
+        if (catalog.isStoreDown()) {
+            requireStore(cut.tableId(), query);
+        }
+        while (!query.await(durable.copy().completeOnTimeout(false, STORE_PATIENCE_MILLIS, TimeUnit.MILLISECONDS))) {
+            requireStore(cut.tableId(), query);
+        }
         return cut;
+    }
+
+    /** A store that is only slow passes. */
+    private void requireStore(long tableId, RunningQuery query) {
+        if (!query.await(catalog.pinCurrent(tableId, query.deadline().atMostMillis(STORE_PATIENCE_MILLIS))
+                .thenAccept(TableVersion::close)
+                .handle((_, failure) -> failure == null || !catalog.isStoreDown()))) {
+            throw Problem.of(ErrorCode.UNAVAILABLE, "The object store cannot be reached, and this statement needs it")
+                    .withRetryHint()
+                    .toException();
+        }
     }
 
     Token tokenOf(Cut cut, RunningQuery query) {

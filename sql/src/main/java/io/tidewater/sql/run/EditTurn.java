@@ -5,11 +5,13 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.lake.ColumnBounds;
+import io.tidewater.spi.lake.CopyNote;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.EditStore;
 import io.tidewater.spi.lake.TableEdits;
@@ -19,8 +21,10 @@ import io.tidewater.spi.table.DeletedPositions;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.Edit;
 import io.tidewater.spi.table.EditLog;
+import io.tidewater.spi.table.StagingTables;
 import io.tidewater.spi.table.StoredObject;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Threads;
 import io.tidewater.sql.resolve.ResolveTools;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,6 +33,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One statement's turn at editing a table, in which it makes any number of attempts. One thread uses it, and its calls block. */
@@ -67,6 +72,8 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
     private AddedRows added = AddedRows.NONE;
     private @Nullable DeletedPositions imported;
     private @Nullable Written written;
+    private List<CopyNote> notes = List.of();
+    private boolean hasNoted;
     private long pauseMillis = FIRST_PAUSE_MILLIS;
 
     /** The number under which it last proposed its edit, or 0. */
@@ -123,13 +130,17 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
                 .mapToInt(Assignment::epoch)
                 .findFirst()
                 .orElse(0);
+        boolean isRestored = state.history().ancestors().stream()
+                .anyMatch(ancestor -> ancestor.id() == Token.NO_HISTORY
+                        || ancestor.schemaVersions().containsKey(tableId));
         // A failover must not move the positions of rows that are written already.
         added = written != null
                         && added.leaps().size() > log.added().leaps().size()
                         && added.leaps().getLast().from() == log.added().through()
                 ? added
-                : log.added().resumedIn(state.history(), tableId, logEpoch);
+                : log.added().resumedIn(state.history().id(), isRestored, logEpoch);
         uploads.clear();
+        hasNoted = false;
         return proposed == 0 || proposed > log.count()
                 ? Optional.empty()
                 : Optional.of(log.get(proposed, store.pages(deadline))).filter(edit -> edit.id() == id);
@@ -156,7 +167,7 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
     }
 
     EditStore.RowFiles writeRows(TableDefinition now) {
-        return store.writeRows(now, version, rowsAfter());
+        return store.writeRows(now, version(), rowsAfter());
     }
 
     /** Has the rows written, unless those of an earlier attempt still fit. */
@@ -168,8 +179,29 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
         return written;
     }
 
-    /** That of the catalog when the turn began, after which other nodes name this attempt's files. */
+    /** That of the catalog when the turn began, after which this attempt's files are named. The statement must know its tables by now. */
     long version() {
+        if (!hasNoted) {
+            hasNoted = true;
+            // An earlier attempt's files may have other rows, so its notes stay.
+            notes = query.tables().stream()
+                    .filter(source -> source.id() != tableId)
+                    .collect(Collectors.toMap(
+                            TableDefinition::id, source -> source.erasures().latest(), Math::min))
+                    .entrySet()
+                    .stream()
+                    .map(source -> new CopyNote(
+                            source.getKey(),
+                            source.getValue(),
+                            tableId,
+                            StagingTables.isStaging(table),
+                            ThreadLocalRandom.current().nextLong()))
+                    .toList();
+            Threads.inParallel(notes, note -> {
+                store.put(note, deadline);
+                return note;
+            });
+        }
         return version;
     }
 
@@ -223,6 +255,8 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
                 deadline);
         if (made.isEmpty()) {
             afterRefusal();
+        } else {
+            notes.stream().filter(note -> !note.isNewTable()).forEach(store::forget);
         }
         return made;
     }

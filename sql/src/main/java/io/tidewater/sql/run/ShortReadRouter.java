@@ -183,7 +183,9 @@ public final class ShortReadRouter implements ShortReads {
                     return running.whenComplete((answer, failure) ->
                                     noteEnd(plan, route, answer != null && answer.isPresent(), failure))
                             .thenCompose(answer -> {
-                                if (answer.isPresent() && mayHaveTokens(cutOf(answer.get()), request.after())) {
+                                if (answer.isPresent()
+                                        && mayHaveTokens(
+                                                cutOf(answer.get(), plan.table), ofLogs(request.after(), plan.table))) {
                                     return finish(route, plan.table, answer.get());
                                 }
                                 if (offeredMillis - leftMillis() >= offeredMillis / 4 && admission.isOverloaded()) {
@@ -235,7 +237,7 @@ public final class ShortReadRouter implements ShortReads {
 
         /** Only a leader can tell whether a token of an earlier epoch survived. If it did, the rows that were read have it. */
         private CompletableFuture<Optional<QueryPage>> finish(Route route, TableDefinition table, Answer answer) {
-            if (cutOf(answer).provesAll(request.after())) {
+            if (cutOf(answer, table).provesAll(ofLogs(request.after(), table))) {
                 return CompletableFuture.completedFuture(logged(route, table, answer));
             }
             Deadline deadline = Deadline.afterMillis(leftMillis() / 2);
@@ -314,8 +316,22 @@ public final class ShortReadRouter implements ShortReads {
         }
     }
 
-    private static Cut cutOf(Answer answer) {
-        return Objects.requireNonNull(answer.page().head()).cut().cuts().getFirst();
+    private static Cut cutOf(Answer answer, TableDefinition table) {
+        return Objects.requireNonNull(answer.page().head())
+                .cut()
+                .cuts()
+                .getFirst()
+                .ofLogs(table.partitionCount());
+    }
+
+    /** An answer stands only if it has all the table's edits, and so the rows that a token's have added. */
+    private static List<Token> ofLogs(List<Token> tokens, TableDefinition table) {
+        return !table.isEdited()
+                ? tokens
+                : tokens.stream()
+                        .map(token -> token.mapCuts(
+                                cut -> cut.tableId() == table.id() ? cut.ofLogs(table.partitionCount()) : cut))
+                        .toList();
     }
 
     /** Whether the cut has the tokens' rows and versions of its table, unless those were lost. */
