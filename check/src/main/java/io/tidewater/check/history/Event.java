@@ -376,6 +376,14 @@ public sealed interface Event {
     record Removal(Call call, String table, boolean erases, String condition, List<String> selected, long count)
             implements Exchange {}
 
+    /**
+     * An UPDATE or REPLACE WHERE on that table.
+     *
+     * @param old what a SELECT with its condition gave just before, and likewise its new {@code rows}
+     */
+    record Rewrite(Call call, String table, String sql, List<String> old, List<String> rows, long count)
+            implements Exchange {}
+
     /** @param behind whether the answer admitted that some partitions are stale */
     record TrialRead(Call call, String table, boolean behind, List<String> rows) implements Exchange {}
 

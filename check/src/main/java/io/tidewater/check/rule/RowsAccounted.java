@@ -2,6 +2,7 @@ package io.tidewater.check.rule;
 
 import io.tidewater.check.history.Entry;
 import io.tidewater.check.history.Event.Removal;
+import io.tidewater.check.history.Event.Rewrite;
 import io.tidewater.check.history.Event.TrialRead;
 import io.tidewater.check.history.Event.TrialWrite;
 import java.util.ArrayList;
@@ -13,7 +14,7 @@ import java.util.Set;
 
 /**
  * A trial's table has the rows that were written, with each value under the name that its writer gave, less exactly
- * those that a SELECT gave for the condition of each DELETE and ERASE. A stale read may lack rows, but has no others.
+ * those that a SELECT gave for the condition of each DELETE and ERASE, and with each UPDATE and REPLACE WHERE applied once. A stale read may lack rows, but has no others.
  */
 final class RowsAccounted implements Rule {
     private final Map<String, Set<String>> tables = new HashMap<>();
@@ -29,6 +30,14 @@ final class RowsAccounted implements Rule {
                 long surplus = removal.count() - removal.selected().size();
                 // An ERASE counts deleted rows too.
                 if (surplus < 0 || (surplus > 0 && !removal.erases())) {
+                    violations.add("It counts other rows than a SELECT gave");
+                }
+            }
+            case Rewrite rewrite
+            when rewrite.call().succeeded() -> {
+                rewrite.old().forEach(rowsOf(rewrite.table())::remove);
+                rowsOf(rewrite.table()).addAll(rewrite.rows());
+                if (rewrite.count() != rewrite.rows().size()) {
                     violations.add("It counts other rows than a SELECT gave");
                 }
             }
