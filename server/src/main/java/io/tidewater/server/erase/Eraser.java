@@ -205,8 +205,8 @@ final class Eraser implements AutoCloseable {
             parts.lake().scrubbing().deleteConditions(tableId, pass.erasure);
             pass.isStoreClean = true;
         }
-        StrayCopies copies =
-                pass.copies = pass.copies != null ? pass.copies : new StrayCopies(parts, tableId, pass.erasure);
+        StrayCopies copies = pass.copies != null ? pass.copies : new StrayCopies(parts, tableId, pass.erasure);
+        pass.copies = copies;
         String inCopies = copies.get();
         waiting.putAll(askTheRest(ScrubProtocol.Step.SCRUB, pass.scrubbed, pass.settled::contains));
         if (pass.settled.stream().noneMatch(waiting::containsKey)) {

@@ -121,6 +121,9 @@ final class Rewrites {
                 .require(ParsedCommand.ObjectKind.TABLE)
                 .table();
         access.require(Access.Right.DELETE, table);
+        if (command instanceof ParsedCommand.Update) {
+            UpdateSource.requireKey(table);
+        }
         return table;
     }
 

@@ -39,11 +39,7 @@ record UpdateSource(
         @Nullable Expr where) {
     /** @param written the tree of {@link ParsedCommand.Update#select} */
     static UpdateSource of(ParsedCommand.Update update, Query written, SqlDialect dialect, TableDefinition table) {
-        if (table.primaryKey() == null) {
-            throw SqlErrors.invalid(
-                    "UPDATE needs a primary key, and %1$s has none. Write INSERT INTO %1$s REPLACE WHERE condition SELECT ...",
-                    table.name());
-        }
+        requireKey(table);
         if (!(written.body() instanceof Select select)
                 || !written.equals(Query.of(Select.of(select.items(), select.from(), select.where())))
                 || select.items().size() != update.columns().size()
@@ -59,6 +55,14 @@ record UpdateSource(
         }
         return new UpdateSource(
                 table, Relation.Table.of(update.table(), update.alias()), values, select.from(), select.where());
+    }
+
+    static void requireKey(TableDefinition table) {
+        if (table.primaryKey() == null) {
+            throw SqlErrors.invalid(
+                    "UPDATE needs a primary key, and %1$s has none. Write INSERT INTO %1$s REPLACE WHERE condition SELECT ...",
+                    table.name());
+        }
     }
 
     /** In PostgreSQL's dialect every item has been given a name. */
