@@ -34,7 +34,7 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
     public MirroredReads(MirrorDependencies sources, ReadAdmission admission, Finishers finishers) {
         this.finishers = finishers;
         this.admission = admission;
-        this.mirrors = new MirrorService(sources);
+        this.mirrors = new MirrorService(sources, admission::areBatchesSlow);
         this.catalog = sources.readers().catalog();
         Metrics metrics = sources.node().metrics();
         this.counters = new Counters(

@@ -23,6 +23,7 @@ public final class ReadAdmission {
     private static final long STEP_BYTES = 64L * READ_BYTES;
 
     private static final long MEMORY_MILLIS = 5_000;
+ private static final long SLOW_MEMORY_MILLIS = 1_000;
 
     private final LongPredicate resizeClaim;
     private final LongSupplier clockMillis;
@@ -31,6 +32,7 @@ public final class ReadAdmission {
     private final AtomicLong usedBytes = new AtomicLong();
     private volatile long claimedBytes;
     private volatile long shedMillis;
+ private volatile long slowMillis;
 
     public ReadAdmission(NodeContext node) {
         this(claimOn(node), Deadline::nowMillis);
@@ -41,6 +43,7 @@ public final class ReadAdmission {
         this.resizeClaim = resizeClaim;
         this.clockMillis = clockMillis;
         this.shedMillis = clockMillis.getAsLong() - MEMORY_MILLIS;
+ this.slowMillis = shedMillis;
     }
 
     /**
@@ -55,6 +58,15 @@ public final class ReadAdmission {
     /** Whether any queue has shed a read in the last few seconds. */
     public boolean isOverloaded() {
         return clockMillis.getAsLong() - shedMillis < MEMORY_MILLIS;
+    }
+
+    /** Whether a read has just found others standing in line for a batch. One that could wait for a mirror should then not join them. */
+    public boolean areBatchesSlow() {
+        return clockMillis.getAsLong() - slowMillis < SLOW_MEMORY_MILLIS;
+    }
+
+    public void noteSlowBatches() {
+        slowMillis = clockMillis.getAsLong();
     }
 
     void noteShedding(long nowMillis) {

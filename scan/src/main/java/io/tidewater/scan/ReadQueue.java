@@ -155,6 +155,10 @@ public final class ReadQueue {
         return isShedding;
     }
 
+    public synchronized boolean isStanding() {
+        return isStanding(clockMillis.getAsLong());
+    }
+
     public synchronized int size() {
         return size;
     }

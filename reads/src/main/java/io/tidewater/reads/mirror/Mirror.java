@@ -50,7 +50,8 @@ final class Mirror implements MirrorMemory {
     private static final double ASSUMED_SPAN_MILLIS = 300_000;
 
     private static final int SAMPLE_BYTES = 256 << 10;
-    private static final long MAX_WEIGHED_MILLIS = 40_000;
+    private static final long QUIET_MILLIS = 3_000;
+ private static final long MAX_WEIGHED_MILLIS = 40_000;
     private static final long LEAST_REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -282,6 +283,11 @@ final class Mirror implements MirrorMemory {
                         .whenCompleteAsync((answer, problem) -> hear(ask, answer, problem), puller.loop);
             }
         }
+    }
+
+    /** Whether it has been there for some seconds, and has too few reads to be worth its node's own pulls. */
+    boolean isQuiet() {
+        return weighedMillis() >= QUIET_MILLIS && readRate.perSecond(System.nanoTime()) < BUSY_READS_PER_SECOND / 2;
     }
 
     private boolean isBusy(long nowNanos) {

@@ -1,5 +1,6 @@
 package io.tidewater.reads.mirror;
 
+import java.util.function.BooleanSupplier;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -43,11 +44,12 @@ public final class MirrorService implements AutoCloseable {
     private ClusterState placedIn = ClusterState.UNKNOWN;
     private boolean reporting;
 
-    public MirrorService(MirrorDependencies sources) {
+    /** @param isGeneralPathSlow while it is, no read leaves a mirror that is late or being made */
+ public MirrorService(MirrorDependencies sources, BooleanSupplier isGeneralPathSlow) {
         this.sources = sources;
         this.loop = sources.node().peers().loopOf(Method.Lane.READS);
         this.mirrors = new Mirrors(sources, new Puller(sources, loop, gapLoader), loaders);
-        this.forwarder = new ReadForwarder(sources, loop, this::route);
+        this.forwarder = new ReadForwarder(sources, loop, isGeneralPathSlow, this::route);
         sources.cluster().prepareForQueriesBy(new MirrorHandover(sources, loop, mirrors)::copyAll);
         sources.node().peers().serve(MirrorProtocol.FIND, (wanted, _) -> findAsOwner(wanted));
         sources.node()
@@ -152,7 +154,10 @@ public final class MirrorService implements AutoCloseable {
                     && MirrorOwners.listed(state, encodedSubject.subject).isEmpty()) {
                 hashed.accept(bytes);
             }
-            if (isWhole || isOwned) {
+            if (isWhole && isOwned && mirror != null && isDivided(state, encodedSubject.subject) && mirror.isQuiet()) {
+                // It would take all rows for another minute, and have the leaders read them twice.
+                mirror.end(new TidewaterException(ErrorCode.NOT_FOUND, "Its shards have taken over"));
+            } else if (isWhole || isOwned) {
                 needed.put(encodedSubject, bytes);
             } else if (mirror != null) {
                 mirror.end(new TidewaterException(ErrorCode.NOT_FOUND, "Its shard has other owners"));
@@ -170,6 +175,10 @@ public final class MirrorService implements AutoCloseable {
         if (!tables.isEmpty()) {
             keepReporting();
         }
+    }
+
+    private static boolean isDivided(ClusterState state, Subject whole) {
+        return MirrorOwners.shardCount(state, whole) > 1 && MirrorOwners.formerShardCount(state, whole) == 0;
     }
 
     private CompletableFuture<MirrorProtocol.Reply> findAsOwner(LookupKeys wanted) {

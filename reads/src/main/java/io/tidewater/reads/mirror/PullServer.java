@@ -26,13 +26,18 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Gives hubs the new rows of the partitions that this node leads, or follows for a leader that is late. */
 final class PullServer {
-    /** Reading this much holds up the thread's other work for a millisecond or two. */
-    private static final long STEP_BYTES = 2 << 20;
+    /**
+     * Of the log, and of entries, for one part. An answer that is cut short proves nothing, so these hold a few seconds of a full leader's
+     * rows: with less, it could never prove its positions once its calls were slow. Reading so much takes some tens of milliseconds.
+     */
+    private static final long STEP_LOG_BYTES = 16 << 20;
+
+    private static final long STEP_BYTES = 4 << 20;
 
     /** Once a reply has this much, its other parts get no entries. */
     private static final long MAX_REPLY_BYTES = 8 << 20;
 
-    private static final int MAX_STEPS_FOR_SHARD = 8;
+    
     private static final long SURVIVAL_MILLIS = 1_000;
     private static final byte[] NO_ENTRIES = new byte[0];
 
@@ -94,12 +99,9 @@ final class PullServer {
             return answer(span.after(), proof, wanted.isEmpty(), Collections.nCopies(part.shardCount(), NO_ENTRIES));
         }
         EncodedSubject encodedSubject = part.pull().encodedSubject();
-        // Most rows are of other shards and cost little, and a shard that is seldom read should not need several round
-        // trips.
-        long stepBytes =
-                STEP_BYTES * Math.min(encodedSubject.subject.shardCount() * part.shardCount(), MAX_STEPS_FOR_SHARD);
+        
         entries.at = 0;
-        try (HotRows rows = sources.hotTier().pin(encodedSubject.subject.tableId(), wanted, stepBytes)) {
+        try (HotRows rows = sources.hotTier().pin(encodedSubject.subject.tableId(), wanted, STEP_LOG_BYTES)) {
             PositionRanges covered = new EntryExtractor(encodedSubject.layout, buffers)
                     .addHot(rows, part.pull().since(), entries, STEP_BYTES);
             int range = 0;

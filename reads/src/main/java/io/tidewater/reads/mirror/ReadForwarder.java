@@ -1,5 +1,6 @@
 package io.tidewater.reads.mirror;
 
+import java.util.function.BooleanSupplier;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.reads.mirror.MirrorProtocol.Prospect;
 import io.tidewater.reads.rows.Subject;
@@ -84,12 +85,14 @@ final class ReadForwarder {
     private final Peers peers;
     private final EventExecutor loop;
     private final FallbackLimiter fallbackLimiter;
+ private final BooleanSupplier isGeneralPathSlow;
     private final Consumer<WaitingReads.Read> startAgain;
 
     /** After this the shard's other owner is asked too. */
     private final HedgeDelay hedgeDelay = new HedgeDelay(SILENT_MILLIS);
 
-    ReadForwarder(MirrorDependencies sources, EventExecutor loop, Consumer<WaitingReads.Read> startAgain) {
+    ReadForwarder(MirrorDependencies sources, EventExecutor loop, BooleanSupplier isGeneralPathSlow, Consumer<WaitingReads.Read> startAgain) {
+ this.isGeneralPathSlow = isGeneralPathSlow;
         this.startAgain = startAgain;
         this.fallbackLimiter = new FallbackLimiter(
                 () -> sources.cluster().state().readers().size(),
@@ -112,9 +115,9 @@ final class ReadForwarder {
         dispatch(shard, read, false);
     }
 
-    /** Whether one more read may leave a mirror that is late. */
+    /** Whether one more read may leave a mirror that is late or being made. */
     boolean mayFallBack() {
-        return fallbackLimiter.tryPass(System.nanoTime());
+        return !isGeneralPathSlow.getAsBoolean() && fallbackLimiter.tryPass(System.nanoTime());
     }
 
     private void dispatch(Shard shard, WaitingReads.Read read, boolean isProbe) {
@@ -133,7 +136,7 @@ final class ReadForwarder {
         long now = System.nanoTime();
         return prospect == Prospect.NONE
                 || now - read.untilNanos() >= 0
-                || (prospect == Prospect.BUILDING && fallbackLimiter.tryPass(now));
+                || (prospect == Prospect.BUILDING && mayFallBack());
     }
 
     private void park(Shard shard, WaitingReads.Read read) {

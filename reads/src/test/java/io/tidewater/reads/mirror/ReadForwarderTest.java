@@ -45,7 +45,7 @@ class ReadForwarderTest {
         EmbeddedChannel clock = new EmbeddedChannel();
         clock.freezeTime();
         ReadForwarder forwarder = new ReadForwarder(
-                new MirrorDependencies(node, null, null, null, null, null), clock.eventLoop(), _ -> {});
+                new MirrorDependencies(node, null, null, null, null, null), clock.eventLoop(), () -> false, _ -> {});
         CompletableFuture<LookupResult> found = new CompletableFuture<>();
 
         forwarder.run(
@@ -76,7 +76,7 @@ class ReadForwarderTest {
         EmbeddedChannel clock = new EmbeddedChannel();
         clock.freezeTime();
         ReadForwarder forwarder = new ReadForwarder(
-                new MirrorDependencies(node, null, null, null, null, null), clock.eventLoop(), _ -> {});
+                new MirrorDependencies(node, null, null, null, null, null), clock.eventLoop(), () -> false, _ -> {});
         List<LookupResult> found = new ArrayList<>();
         for (int shard = 0; shard < 64; shard++) {
             forwarder.run(
