@@ -168,6 +168,12 @@ public final class DerivationState {
         return byNode;
     }
 
+    /** Whether a former leader has the pieces of some of these rows. */
+    public synchronized boolean isHandedOff(PositionRanges ranges) {
+        return taken.stream()
+                .anyMatch(handoff -> !handoff.ranges().intersect(ranges).isEmpty());
+    }
+
     synchronized List<Handoff> taken() {
         return taken;
     }

@@ -119,7 +119,10 @@ public final class PieceRoute implements ReadSource<PieceRoute.Shape, Manifest.E
             Request<Shape> request, ReadParameters parameters, Work<Manifest.Entry> work, Deadline deadline) {
         Shape shape = request.shape();
         Derivation stage = stages.apply(shape.stage());
-        if (stage == null) {
+        // A batch would test a former leader's notes one by one, at each search. By itself, a read learns who has their
+        // pieces.
+        if (stage == null
+                || (shape.selection().search() != null && stage.state().isHandedOff(work.hot()))) {
             return Skipped.DECLINED;
         }
         ReadProtocol.Plan plan = new ReadProtocol.Plan(
