@@ -23,7 +23,7 @@ public final class ReadAdmission {
     private static final long STEP_BYTES = 64L * READ_BYTES;
 
     private static final long MEMORY_MILLIS = 5_000;
- private static final long SLOW_MEMORY_MILLIS = 1_000;
+    private static final long SLOW_MEMORY_MILLIS = 1_000;
 
     private final LongPredicate resizeClaim;
     private final LongSupplier clockMillis;
@@ -32,7 +32,7 @@ public final class ReadAdmission {
     private final AtomicLong usedBytes = new AtomicLong();
     private volatile long claimedBytes;
     private volatile long shedMillis;
- private volatile long slowMillis;
+    private volatile long slowMillis;
 
     public ReadAdmission(NodeContext node) {
         this(claimOn(node), Deadline::nowMillis);
@@ -43,7 +43,7 @@ public final class ReadAdmission {
         this.resizeClaim = resizeClaim;
         this.clockMillis = clockMillis;
         this.shedMillis = clockMillis.getAsLong() - MEMORY_MILLIS;
- this.slowMillis = shedMillis;
+        this.slowMillis = shedMillis;
     }
 
     /**

@@ -8,6 +8,8 @@ import io.tidewater.columns.vector.ValueRange;
 import io.tidewater.core.Floors;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.core.batch.Packing;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.ColumnFilter;
@@ -40,6 +42,9 @@ public final class RowFilter {
     private static final int ROW_BYTES = 256;
     /** Loading one row by itself costs about as much as this many in a run. */
     private static final int SPARSE_ROWS = 64;
+
+    /** Fewer rows are read as quickly as their bounds are. */
+    private static final int LEAST_SKIPPED_ROWS = 32;
 
     private static final int FEW_GROUPS = 1024;
 
@@ -278,6 +283,30 @@ public final class RowFilter {
         return threshold == null ? null : threshold.top();
     }
 
+    /** A packed batch has bounds, so a query of recent time passes over a backlog or a backfill without decoding it. */
+    public List<HotBatch> thatMayMatch(List<HotBatch> batches) {
+        if (conditions.isEmpty()) {
+            return batches;
+        }
+        List<HotBatch> kept = new ArrayList<>(batches.size());
+        for (HotBatch rows : batches) {
+            if (rows.rowCount() < LEAST_SKIPPED_ROWS
+                    || mayMatch(fieldId -> extentOf(rows.batch(), fieldId), _ -> true)) {
+                kept.add(rows);
+            }
+        }
+        return kept;
+    }
+
+    private static ValueRange extentOf(ColumnBatch batch, int fieldId) {
+        int index = batch.indexOf(fieldId);
+        ColumnVector column = index < 0 ? null : batch.column(index);
+        Packing packing = column != null && ColumnValues.isIntegral(column.type()) ? column.packing() : null;
+        return packing == null
+                ? ValueRange.Special.UNKNOWN
+                : new ValueRange.Numbers(packing.least(), packing.greatest());
+    }
+
     /** Tiny batches are taken several at a time, and large ones in parts. {@code check} runs now and then, and throws to stop. */
     public void addAll(List<HotBatch> hot, Runnable check) {
         addAll(hot, check, false);
@@ -380,7 +409,7 @@ public final class RowFilter {
         return columnsRead(byPosition).stream().map(Column::fieldId).distinct().toList();
     }
 
-    private List<Column> columnsRead(boolean byPosition) {
+    public List<Column> columnsRead(boolean byPosition) {
         List<Column> read = new ArrayList<>(columns);
         conditions.forEach(condition -> read.add(condition.column()));
         if (removal != null) {

@@ -51,7 +51,7 @@ final class Mirror implements MirrorMemory {
 
     private static final int SAMPLE_BYTES = 256 << 10;
     private static final long QUIET_MILLIS = 3_000;
- private static final long MAX_WEIGHED_MILLIS = 40_000;
+    private static final long MAX_WEIGHED_MILLIS = 40_000;
     private static final long LEAST_REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -30,7 +30,7 @@ final class MirrorBuilder implements MirrorMemory {
     private static final long TRIAL_MILLIS = 300;
 
     /** A round that has not ended lacks rows, so the mirror would seem to fit. */
- private static final long WEIGHING_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long WEIGHING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** A load may pass over this many times the budget, in rows of other shards and partial rows that merge. */
     private static final int MAX_READ_BUDGETS = 4;

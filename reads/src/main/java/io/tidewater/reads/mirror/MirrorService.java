@@ -1,6 +1,5 @@
 package io.tidewater.reads.mirror;
 
-import java.util.function.BooleanSupplier;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -45,7 +45,7 @@ public final class MirrorService implements AutoCloseable {
     private boolean reporting;
 
     /** @param isGeneralPathSlow while it is, no read leaves a mirror that is late or being made */
- public MirrorService(MirrorDependencies sources, BooleanSupplier isGeneralPathSlow) {
+    public MirrorService(MirrorDependencies sources, BooleanSupplier isGeneralPathSlow) {
         this.sources = sources;
         this.loop = sources.node().peers().loopOf(Method.Lane.READS);
         this.mirrors = new Mirrors(sources, new Puller(sources, loop, gapLoader), loaders);

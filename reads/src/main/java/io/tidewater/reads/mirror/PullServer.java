@@ -37,7 +37,6 @@ final class PullServer {
     /** Once a reply has this much, its other parts get no entries. */
     private static final long MAX_REPLY_BYTES = 8 << 20;
 
-    
     private static final long SURVIVAL_MILLIS = 1_000;
     private static final byte[] NO_ENTRIES = new byte[0];
 
@@ -99,7 +98,7 @@ final class PullServer {
             return answer(span.after(), proof, wanted.isEmpty(), Collections.nCopies(part.shardCount(), NO_ENTRIES));
         }
         EncodedSubject encodedSubject = part.pull().encodedSubject();
-        
+
         entries.at = 0;
         try (HotRows rows = sources.hotTier().pin(encodedSubject.subject.tableId(), wanted, STEP_LOG_BYTES)) {
             PositionRanges covered = new EntryExtractor(encodedSubject.layout, buffers)

@@ -1,6 +1,5 @@
 package io.tidewater.reads.mirror;
 
-import java.util.function.BooleanSupplier;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.reads.mirror.MirrorProtocol.Prospect;
 import io.tidewater.reads.rows.Subject;
@@ -17,6 +16,7 @@ import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -85,14 +85,18 @@ final class ReadForwarder {
     private final Peers peers;
     private final EventExecutor loop;
     private final FallbackLimiter fallbackLimiter;
- private final BooleanSupplier isGeneralPathSlow;
+    private final BooleanSupplier isGeneralPathSlow;
     private final Consumer<WaitingReads.Read> startAgain;
 
     /** After this the shard's other owner is asked too. */
     private final HedgeDelay hedgeDelay = new HedgeDelay(SILENT_MILLIS);
 
-    ReadForwarder(MirrorDependencies sources, EventExecutor loop, BooleanSupplier isGeneralPathSlow, Consumer<WaitingReads.Read> startAgain) {
- this.isGeneralPathSlow = isGeneralPathSlow;
+    ReadForwarder(
+            MirrorDependencies sources,
+            EventExecutor loop,
+            BooleanSupplier isGeneralPathSlow,
+            Consumer<WaitingReads.Read> startAgain) {
+        this.isGeneralPathSlow = isGeneralPathSlow;
         this.startAgain = startAgain;
         this.fallbackLimiter = new FallbackLimiter(
                 () -> sources.cluster().state().readers().size(),

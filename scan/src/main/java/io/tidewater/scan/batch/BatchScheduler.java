@@ -102,9 +102,9 @@ public final class BatchScheduler implements AutoCloseable {
     public CompletableFuture<Optional<ReadResult>> submit(
             ReadRequest<?, ?> request, ReadQueue queue, Object caller, int timeoutMillis) {
         if (queue.isStanding()) {
- admission.noteSlowBatches();
- }
- PendingRead<?, ?> read = new PendingRead<>(request, queue, caller, timeoutMillis);
+            admission.noteSlowBatches();
+        }
+        PendingRead<?, ?> read = new PendingRead<>(request, queue, caller, timeoutMillis);
         Object queueKey = request.queueKey();
         long tableId = request.open().tableId();
         loop.execute(() -> {

@@ -122,6 +122,7 @@ public final class ScanWorker implements AutoCloseable {
                 sorted,
                 files,
                 rollups,
+                new RecentColumns(node.bytesFor(MemoryShare.RECENT_COLUMNS)),
                 new DeletionVectors(node.bytesFor(MemoryShare.DELETION_VECTORS)),
                 maxRollupRows,
                 new Semaphore(Math.max(2, node.cores())),

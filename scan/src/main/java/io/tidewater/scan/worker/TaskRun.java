@@ -5,15 +5,11 @@ import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.filter.TopN;
 import io.tidewater.columns.parquet.FileRead;
 import io.tidewater.columns.parquet.FileStatistics;
-import io.tidewater.columns.vector.ColumnValues;
-import io.tidewater.columns.vector.ValueRange;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.core.batch.ColumnVector;
-import io.tidewater.core.batch.Packing;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.OpenLists;
 import io.tidewater.scan.RowMask;
@@ -64,8 +60,6 @@ final class TaskRun {
 
     private static final long FEW_BYTES = 64 << 10;
 
-    /** Fewer rows are read as quickly as their bounds are. */
-    private static final int LEAST_SKIPPED_ROWS = 32;
     /** A lookup decodes little but the keys of its pages, and must not wait among long tasks for having met a few more. */
     private static final int LOOKUP_DISCOUNT = 32;
 
@@ -87,6 +81,7 @@ final class TaskRun {
             SortedCopies sorted,
             OpenFiles.Shared files,
             RollupCache rollups,
+            RecentColumns recent,
             DeletionVectors vectors,
             long maxRollupRows,
             Semaphore pinning,
@@ -293,13 +288,21 @@ final class TaskRun {
         }
         exchange.bePatientFor(MAX_PINNED_WAIT_MILLIS);
         long namedBefore = filter.namedRows();
-        PositionRanges unread = wanted;
+        RecentColumns.Use recent = kept == null || job.mask() != null || sought != null
+                ? null
+                : dependencies.recent().useFor(job, filter);
+        PositionRanges unread = recent == null ? wanted : recent.read(wanted, task.hot());
+        hotRows += recent == null ? 0 : recent.rowCount();
         for (boolean found = true; found && !unread.isEmpty(); ) {
             try (HotRows rows = pinInTurn(unread)) {
                 new RangeCoverage(unread).cover(rows.covered());
                 unread = unread.minus(rows.covered());
                 found = !rows.covered().isEmpty();
-                readHot(thatMayMatch(rows.batches()), wantedRows);
+                if (recent != null && recent.copy(rows, exchange::check)) {
+                    countHot(rows.batches());
+                } else {
+                    readHot(filter.thatMayMatch(rows.batches()), wantedRows);
+                }
             }
         }
         if (!isIndexed) {
@@ -381,28 +384,11 @@ final class TaskRun {
         exchange.add(batch);
     }
 
-    /** A packed batch has bounds, so a query of recent time passes over a backlog or a backfill without decoding it. */
-    private List<HotBatch> thatMayMatch(List<HotBatch> batches) {
-        if (job.filters().isEmpty()) {
-            return batches;
+    private void countHot(List<HotBatch> batches) {
+        for (HotBatch batch : batches) {
+            hotRows += batch.rowCount();
+            hotBytes += batch.batch().sizeBytes();
         }
-        List<HotBatch> kept = new ArrayList<>(batches.size());
-        for (HotBatch rows : batches) {
-            if (rows.rowCount() < LEAST_SKIPPED_ROWS
-                    || filter.mayMatch(fieldId -> extentOf(rows.batch(), fieldId), _ -> true)) {
-                kept.add(rows);
-            }
-        }
-        return kept;
-    }
-
-    private static ValueRange extentOf(ColumnBatch batch, int fieldId) {
-        int index = batch.indexOf(fieldId);
-        ColumnVector column = index < 0 ? null : batch.column(index);
-        Packing packing = column != null && ColumnValues.isIntegral(column.type()) ? column.packing() : null;
-        return packing == null
-                ? ValueRange.Special.UNKNOWN
-                : new ValueRange.Numbers(packing.least(), packing.greatest());
     }
 
     private void readHot(List<HotBatch> batches, long wantedRows) {
@@ -415,10 +401,7 @@ final class TaskRun {
         if (steps > 1 || largestBytes > FEW_BYTES) {
             awaitMemory(wantedRows, largestBytes);
         }
-        for (HotBatch batch : batches) {
-            hotRows += batch.rowCount();
-            hotBytes += batch.batch().sizeBytes();
-        }
+        countHot(batches);
         if (picksRows) {
             filter.addAll(batches, exchange::check);
         } else if (!batches.isEmpty()) {

@@ -61,6 +61,7 @@ public enum MemoryShare {
     /** Rows that mirrors have found, on their way into answers. */
     MIRRORED_ROWS(192, Place.HEAP),
     KEPT_ROLLUPS(256, Place.SOFT),
+    RECENT_COLUMNS(64, Place.SOFT),
     REPEATED_ROLLUPS(512, Place.SOFT),
     UNSAVED_PIECES(10, Place.NATIVE),
     RESOLVERS(16, Place.HEAP),
