@@ -5,6 +5,7 @@ import io
 import uuid
 from decimal import Decimal
 
+import pandas
 import polars
 import psycopg
 import pyarrow as pa
@@ -111,6 +112,9 @@ def test_values_keep_their_meaning(client, table, folder, options):
         ("DECIMAL(5,2)", Decimal("1.250"), Decimal("1.255")),
         ("DECIMAL(5,2)", 1.25, float("nan")),
         ("BIGINT", "1", "1.5"),
+        ("DOUBLE", "0.1", str(2**53 + 1)),
+        ("DATE", "2026-12-25", "25/12/26"),
+        ("TIMESTAMP", "2027/01/05 10:00", "05/01/27 10:00:00"),
         ("BOOLEAN", 1, 2),
         ("DATE", dt.datetime(2024, 1, 1), NOON),
         ("TIMESTAMP", pa.scalar(1000, pa.timestamp("ns")), pa.scalar(1001, pa.timestamp("ns"))),
@@ -131,6 +135,22 @@ def test_a_value_that_would_change_is_refused_with_its_place(client, table, fold
 
     assert error.value.outcome == "not_written"
     assert values(client, f"FROM {table}") == []
+
+
+def test_a_column_whose_values_the_engine_would_change_is_refused(client, table, folder):
+    client.query(f"CREATE TABLE {table} (n BIGINT, v TEXT) WITH (partitions = 1)")
+    wide = pa.decimal256(50, 0)
+    for name, content in {
+        "wide": {"n": [1], "v": pa.array([Decimal(2**53 + 1)], wide)},
+        "nested": {"v": pa.array([[Decimal(2**53 + 1)]], pa.list_(wide)), "n": [1]},
+        "duration": {"n": [1], "v": [dt.timedelta(seconds=5)]},
+        "index": pa.Table.from_pandas(pandas.DataFrame({"n": [1]}).rename_axis("v")),
+    }.items():
+        folder.put(name, content)
+        with pytest.raises(TidewaterError, match=f"INVALID_ROW: {folder.address}{name}: .*(column|index) v"):
+            client.query(f"COPY {table} FROM '{folder.address}{name}'")
+
+    assert client.query(f"COPY {table} FROM '{folder.address}' (SKIP v)").to_dicts()[0]["rows"] == 4
 
 
 def test_folders_give_columns_and_hidden_files_are_left_out(client, table, folder):

@@ -2,6 +2,7 @@ package io.tidewater.cli.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.columns.parquet.FrameMetadata;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;

@@ -1,5 +1,6 @@
 package io.tidewater.cli.load;
 
+import io.tidewater.columns.parquet.FrameMetadata;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;

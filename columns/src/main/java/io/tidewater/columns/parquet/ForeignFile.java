@@ -1,5 +1,7 @@
 package io.tidewater.columns.parquet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.task.Threads;
@@ -16,8 +18,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Enumeration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -30,6 +34,7 @@ import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Parquet file that another program has written. Java reads only its footer, as a stream, and cuts out row groups for DuckDB to decode.
@@ -46,6 +51,10 @@ public final class ForeignFile {
     /** Early releases of parquet-mr left a dictionary's header out of its chunk's size. */
     private static final int SLACK_BYTES = 256;
 
+    private static final int MAX_DECIMAL_DIGITS = 38;
+    private static final String ARROW_KEY = "ARROW:schema";
+    private static final String PANDAS_KEY = "pandas";
+
     /** Reads exactly these bytes of the file. */
     public interface Ranges {
         byte[] read(long offset, int length);
@@ -53,6 +62,16 @@ public final class ForeignFile {
 
     /** A row group, by what it takes in the file. */
     public record Group(long rows, long sizeBytes) {}
+
+    /**
+     * A column at the top of the file's schema.
+     *
+     * @param fault why the engine would not give its values as they were written, or null
+     */
+    public record Field(String name, @Nullable String fault) {}
+
+    /** @param lostIndex the name of a pandas index for which no column was written, or null */
+    public record Fields(List<Field> stored, @Nullable String lostIndex) {}
 
     private final String name;
     private final long sizeBytes;
@@ -83,8 +102,8 @@ public final class ForeignFile {
         return groups;
     }
 
-    /** Writes some row groups as a file of their own, and returns the names of its columns. */
-    public List<String> copyGroups(int first, int count, Path to) throws IOException {
+    /** Writes some row groups as a file of their own, and returns its columns. */
+    public Fields copyGroups(int first, int count, Path to) throws IOException {
         List<RowGroup> groups = new ArrayList<>();
         AtomicInteger place = new AtomicInteger(-first);
         FileMetaData footer = readFooter(group -> {
@@ -93,6 +112,8 @@ public final class ForeignFile {
                 groups.add(group);
             }
         });
+        Fields fields = fieldsOf(footer);
+        footer.unsetKey_value_metadata();
         long start = groups.stream().mapToLong(this::startOf).min().orElse(0);
         long end = Math.min(
                 footerStart, groups.stream().mapToLong(this::endOf).max().orElse(0) + SLACK_BYTES);
@@ -122,7 +143,7 @@ public final class ForeignFile {
             out.write(littleEndian(footerBytes.size()));
             out.write(littleEndian(Footer.MAGIC));
         }
-        return namesIn(footer.schema);
+        return fields;
     }
 
     /** Leaves out all that lies outside the chunks, and the statistics, on which the engine would act without checking them. */
@@ -147,18 +168,43 @@ public final class ForeignFile {
         return new RowGroup(chunks, group.total_byte_size, group.num_rows);
     }
 
-    private List<String> namesIn(List<SchemaElement> schema) {
-        List<String> names = new ArrayList<>();
+    private Fields fieldsOf(FileMetaData footer) {
+        Set<String> counts = new HashSet<>();
+        String index = null;
+        try {
+            for (KeyValue entry : Objects.requireNonNullElse(footer.key_value_metadata, List.<KeyValue>of())) {
+                byte[] value = entry.value.getBytes(UTF_8);
+                if (entry.key.equals(ARROW_KEY)) {
+                    counts.addAll(FrameMetadata.countsOfUnits(value));
+                } else {
+                    counts.addAll(FrameMetadata.durations(value));
+                    index = FrameMetadata.rangeIndex(value)
+                            .map(FrameMetadata.RangeIndex::name)
+                            .orElse(null);
+                }
+            }
+        } catch (IOException e) {
+            throw invalid("has damaged metadata of Arrow or pandas");
+        }
+        List<Field> fields = new ArrayList<>();
         long nested = 0;
-        for (SchemaElement element : schema.subList(1, schema.size())) {
+        for (SchemaElement element : footer.schema.subList(1, footer.schema.size())) {
             if (nested == 0) {
-                names.add(element.name);
+                fields.add(new Field(
+                        element.name,
+                        counts.contains(element.name) ? "a period or duration would lose its unit" : null));
             } else {
                 nested--;
             }
             nested += element.num_children;
+            if (element.precision > MAX_DECIMAL_DIGITS
+                    || (element.isSetLogicalType()
+                            && element.logicalType.isSetDECIMAL()
+                            && element.logicalType.getDECIMAL().precision > MAX_DECIMAL_DIGITS)) {
+                fields.add(new Field(fields.removeLast().name, "a decimal of over 38 digits would be rounded"));
+            }
         }
-        return names;
+        return new Fields(fields, index);
     }
 
     /** The result has no row groups. */
@@ -298,7 +344,11 @@ public final class ForeignFile {
         public void setNumRows(long rows) {}
 
         @Override
-        public void addKeyValueMetaData(KeyValue entry) {}
+        public void addKeyValueMetaData(KeyValue entry) {
+            if (entry.value != null && (ARROW_KEY.equals(entry.key) || PANDAS_KEY.equals(entry.key))) {
+                footer.addToKey_value_metadata(entry);
+            }
+        }
 
         @Override
         public void setFooterSigningKeyMetadata(byte[] key) {}

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes some of an export's rows as Parquet files, on any node. DuckDB encodes them, since it has all the types that a query can give.
  *
- * @param id begins the name of each file
+ * @param id is in the name of each file
  */
 public record ExportFiles(StoreAddress folder, String id, List<ResultColumn> columns) {
     /** Of rows as they are in memory. The file is mostly a few times smaller. */
@@ -56,15 +56,21 @@ public record ExportFiles(StoreAddress folder, String id, List<ResultColumn> col
                 services.engine()
                         .materialize(services.engine().run(copy, deadline))
                         .close();
-                store.putFile(
-                        String.format(Locale.ROOT, "%s-%06d.parquet", id, numbers.getAsLong()),
-                        CheckedFile.of(path),
-                        deadline);
+                store.putFile(nameOf(id, numbers.getAsLong()), CheckedFile.of(path), deadline);
             } finally {
                 BulkServices.delete(path);
             }
         }
         return next.count;
+    }
+
+    static String nameOf(String id, long number) {
+        return String.format(Locale.ROOT, "%s%06d.parquet", prefixOf(id), number);
+    }
+
+    /** A listing has it after the mark of an unfinished export. */
+    static String prefixOf(String id) {
+        return "part-" + id + "-";
     }
 
     private String sqlFor(Path path, @Nullable ColumnBatch sample) {

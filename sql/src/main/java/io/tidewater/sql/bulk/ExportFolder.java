@@ -87,7 +87,7 @@ public final class ExportFolder {
     }
 
     private List<String> ownKeys() {
-        return store.list(id, "", Deadline.afterMillis(CALL_MILLIS)).stream()
+        return store.list(ExportFiles.prefixOf(id), "", Deadline.afterMillis(CALL_MILLIS)).stream()
                 .map(ObjectStore.Entry::key)
                 .toList();
     }

@@ -23,6 +23,8 @@ final class FilePattern {
     /** Writers keep their marks and unfinished files under such names. */
     private static final Pattern HIDDEN = Pattern.compile("(^|/)(\\.|_(?![^/]*=[^/]*/))|/$|^$|\\$folder\\$$");
 
+    private static final Pattern TABLE_LOG = Pattern.compile("(^|/)(_delta_log|\\.hoodie)/");
+
     private final StoreAddress address;
     private final StoreAddress folder;
     /** What all the keys in the folder begin with. */
@@ -70,14 +72,18 @@ final class FilePattern {
         if (key.equals(start)) {
             return keys.matcher(key).matches() && !key.isEmpty();
         }
-        if (key.equals(ExportFolder.UNFINISHED)
-                || (address.isFolder() && key.matches("(?s)(.*/)?(_delta_log|\\.hoodie)/.*"))) {
+        String inner = key.substring(0, key.lastIndexOf('/') + 1);
+        if (key.equals(inner + ExportFolder.UNFINISHED)
+                && (inner.isEmpty() || matches(inner + ExportFiles.nameOf("0", 0)))) {
             throw new TidewaterException(
                     ErrorCode.INVALID_REQUEST,
-                    key.equals(ExportFolder.UNFINISHED)
-                            ? "%s holds an export that has not finished".formatted(folder)
-                            : "%s holds a Delta or Hudi table, whose files may have dead rows; export it as plain Parquet"
-                                    .formatted(folder));
+                    "%s holds an export that has not finished".formatted(folder.resolve(inner)));
+        }
+        if (address.isFolder() && TABLE_LOG.matcher(key).find()) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_REQUEST,
+                    "%s holds a Delta or Hudi table, whose files may have dead rows; export it as plain Parquet"
+                            .formatted(folder));
         }
         return keys.matcher(key).matches() && !HIDDEN.matcher(key).find();
     }

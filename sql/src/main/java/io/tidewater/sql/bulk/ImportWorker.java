@@ -1,5 +1,6 @@
 package io.tidewater.sql.bulk;
 
+import io.tidewater.columns.parquet.ForeignFile;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -52,7 +53,7 @@ final class ImportWorker implements Jobs.Work<ImportJob, ImportJob.Result> {
                 job.pieces().stream().map(_ -> services.cache().scratchFile()).toList();
         try {
             // Small files wait mostly for their requests' round trips.
-            List<PieceReader> readers = IntStream.range(0, copies.size())
+            List<RowGroupReader> readers = IntStream.range(0, copies.size())
                     .boxed()
                     .gather(Gatherers.mapConcurrent(
                             Math.ceilDiv(copies.size(), 16), index -> fetch(job, index, copies.get(index), check)))
@@ -69,13 +70,13 @@ final class ImportWorker implements Jobs.Work<ImportJob, ImportJob.Result> {
         }
     }
 
-    private PieceReader fetch(ImportJob job, int index, Path copy, Runnable check) {
+    private RowGroupReader fetch(ImportJob job, int index, Path copy, Runnable check) {
         ImportJob.Piece piece = job.pieces().get(index);
         try {
-            List<String> names = piece.file()
+            ForeignFile.Fields fields = piece.file()
                     .open(services.external(), check)
                     .copyGroups(piece.firstGroup(), piece.groupCount(), copy);
-            return new PieceReader(services.engine(), job, piece, copy, names);
+            return new RowGroupReader(services.engine(), job, piece, copy, fields);
         } catch (IOException e) {
             throw new TidewaterException(
                     ErrorCode.UNAVAILABLE,
@@ -84,11 +85,11 @@ final class ImportWorker implements Jobs.Work<ImportJob, ImportJob.Result> {
         }
     }
 
-    private ImportJob.Result write(ImportJob job, List<PieceReader> readers, Runnable check) {
+    private ImportJob.Result write(ImportJob job, List<RowGroupReader> readers, Runnable check) {
         try (EditStore.RowFiles files = job.target().open(services.catalog())) {
             AtomicLong offset = new AtomicLong(job.offset());
             AtomicLong restedNanos = new AtomicLong(System.nanoTime());
-            for (PieceReader reader : readers) {
+            for (RowGroupReader reader : readers) {
                 reader.read(batch -> {
                     check.run();
                     files.add(batch, offset.getAndAdd(batch.rowCount()));

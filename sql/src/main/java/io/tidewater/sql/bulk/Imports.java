@@ -11,7 +11,7 @@ public final class Imports implements AutoCloseable {
     public static final Setting<Long> STEP_TIME = Setting.millis(
             "external.step_time",
             "10s",
-            "For how long each edit of a load takes on more files. The table's other edits wait about that long");
+            "For how long each edit of a load takes on more files. The table's other statements that add rows wait about that long");
 
     @Since(7)
     static final Method<Jobs.Ask, Jobs.Answer> JOB = Jobs.method(460, "import.job");

@@ -73,6 +73,8 @@ record ValueCast(String converted, @Nullable String isKept) {
             return new ValueCast("encode(%s::TEXT)".formatted(value), null);
         }
         String text = value + "::TEXT";
+        // DuckDB would take 25/12/26 for a day of the year 25.
+        String hasYear = "regexp_matches(%s, '^\\s*\\d{4}\\D')".formatted(text);
         String converted = cast(text, isTime ? "TIMESTAMPTZ" : type.toString());
         return checked(
                 value,
@@ -81,10 +83,14 @@ record ValueCast(String converted, @Nullable String isKept) {
                     case INTEGER, BIGINT -> "regexp_full_match(%s, '\\s*[-+]?\\d+(\\.0*)?\\s*')".formatted(text);
                     case DECIMAL ->
                         "regexp_full_match(%s, '\\s*[-+]?\\d*(\\.\\d{0,%s}0*)?\\s*')".formatted(text, type.scale());
-                    case DATE -> "%s::TIMESTAMPTZ = %s".formatted(converted, cast(text, "TIMESTAMPTZ"));
+                    case DATE -> "%s AND %s::TIMESTAMPTZ = %s".formatted(hasYear, converted, cast(text, "TIMESTAMPTZ"));
                     case TIMESTAMP, TIMESTAMPTZ ->
-                        cutsNanoseconds ? "true" : "NOT regexp_matches(%s, '\\.\\d{6}0*[1-9]')".formatted(text);
-                    case REAL, DOUBLE -> "isfinite(%s) OR NOT regexp_matches(%s, '\\d')".formatted(converted, text);
+                        cutsNanoseconds
+                                ? hasYear
+                                : "%s AND NOT regexp_matches(%s, '\\.\\d{6}0*[1-9]')".formatted(hasYear, text);
+                    case REAL, DOUBLE ->
+                        "CASE WHEN regexp_full_match(%s, '\\s*[-+]?\\d+\\s*') THEN %s = %s ELSE isfinite(%s) OR NOT regexp_matches(%1$s, '\\d') END"
+                                .formatted(text, cast(converted, "HUGEINT"), cast(text, "HUGEINT"), converted);
                     case BOOLEAN, UUID, TEXT, BLOB -> "true";
                 });
     }

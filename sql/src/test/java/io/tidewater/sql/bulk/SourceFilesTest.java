@@ -47,7 +47,11 @@ class SourceFilesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"_UNFINISHED, has not finished", "t/_delta_log/0.json, dead rows"})
+    @CsvSource({
+        "_UNFINISHED, has not finished",
+        "a/b/_UNFINISHED, top/a/b/ holds an export",
+        "t/_delta_log/0.json, dead rows"
+    })
     void aFolderWhoseFilesAreNotItsRowsIsRefused(String key, String message) {
         assertThatThrownBy(() -> new FilePattern(StoreAddress.parse("s3://bucket/top/")).matches(key))
                 .hasMessageContaining(message);

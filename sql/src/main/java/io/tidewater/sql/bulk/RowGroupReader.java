@@ -1,5 +1,6 @@
 package io.tidewater.sql.bulk;
 
+import io.tidewater.columns.parquet.ForeignFile;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -30,7 +31,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the local copy of some row groups as a table's rows. Its errors name the file, the row and the column. */
-final class PieceReader {
+final class RowGroupReader {
     /** Many small batches would each cost the writer more than their rows. */
     private static final int BATCH_BYTES = 1 << 20;
 
@@ -45,18 +46,19 @@ final class PieceReader {
     private final TableDefinition table;
     private final ImportOptions options;
     private final Path copy;
+    private final ForeignFile.Fields fields;
     private final List<String> names;
     private final List<@Nullable Object> folderValues = new ArrayList<>();
     private final Deadline deadline = Deadline.afterMillis(NO_LIMIT_MILLIS);
 
-    /** @param names those of the copy's columns, as its writer gave them */
-    PieceReader(Engine engine, ImportJob job, ImportJob.Piece piece, Path copy, List<String> names) {
+    RowGroupReader(Engine engine, ImportJob job, ImportJob.Piece piece, Path copy, ForeignFile.Fields fields) {
         this.engine = engine;
         this.piece = piece;
         this.table = job.target().table();
         this.options = job.options();
         this.copy = copy;
-        this.names = names;
+        this.fields = fields;
+        names = fields.stored().stream().map(ForeignFile.Field::name).toList();
     }
 
     /** The batches have passed {@link BatchCheck}. */
@@ -123,10 +125,20 @@ final class PieceReader {
             List<@Nullable String> inFolders =
                     options.reads(column.name()) ? piece.file().folderValuesOf(column.name()) : List.of();
             if (place != null) {
+                String fault = fields.stored().get(place).fault();
+                if (fault != null) {
+                    throw invalid("in column %s, %s. Write it as another type, or leave it out with SKIP or --skip"
+                            .formatted(column.name(), fault));
+                }
                 sources.add(sourceOf("c" + place, types.get(place).sqlType(), column));
             } else if (!inFolders.isEmpty()) {
                 folderValues.add(inFolders.getLast());
                 sources.add(sourceOf("CAST($%s AS TEXT)".formatted(folderValues.size()), "VARCHAR", column));
+            } else if (options.reads(column.name())
+                    && fields.lostIndex() != null
+                    && Identifiers.same(fields.lostIndex(), column.name())) {
+                throw invalid("pandas has written no column for its index %s. Write it after reset_index()"
+                        .formatted(column.name()));
             } else if (!column.nullable() || options.lists(column.name())) {
                 throw invalid("it has no column " + column.name());
             }
