@@ -8,7 +8,7 @@ import time
 
 import pytest
 import urllib3
-from conftest import Cluster, free_ports
+from conftest import ROOT, Cluster, free_ports
 from pyarrow.fs import S3FileSystem
 from pyiceberg.catalog import load_catalog
 
@@ -70,6 +70,7 @@ def cluster(minio, tmp_path):
         "store.prefix": "utility/meters",
         "store.access_key": ACCESS_KEY,
         "store.secret_key": SECRET_KEY,
+        "external.locations": "s3://lake/outside",
         "auth.admin_key": ADMIN_KEY,
         "cluster.secret": secrets.token_hex(16),
     }
@@ -151,3 +152,33 @@ def test_durable_rows_keys_and_sequences_outlive_every_node(cluster, minio):
         **{f"s3.{name}": value for name, value in store.items()},
     )
     assert sorted(catalog.load_table("default.readings").scan().to_arrow()["id"].to_pylist()) == ids
+
+
+def test_rows_are_exported_loaded_and_restored_at_addresses(cluster):
+    def transfer(command: str, *settings: str) -> str:
+        config = cluster.directory / "conf/n1.properties"
+        arguments = [ROOT / "bin/tidewater", command, "s3://lake/outside/backup", "--config", config, *settings]
+        return subprocess.run(arguments, stdout=subprocess.PIPE, text=True, check=True).stdout
+
+    address = "s3://lake/outside/a b+c/"
+    with Client(cluster.urls, key=ADMIN_KEY, timeout=120) as admin:
+        admin.query("CREATE TABLE loaded (n BIGINT) WITH (partitions = 1)")
+        admin.query(f"COPY (FROM range(1000) t(n)) TO '{address}'")
+    assert "Loaded 1,000 rows" in cluster.run("load", "loaded", address)
+    writer = cluster.run("key create", "writer", "--write", "*", "--read", "*").strip()
+    with Client(cluster.urls, key=writer, timeout=120) as client:
+        for statement in (f"COPY loaded FROM '{address}'", "COPY loaded TO 's3://lake/outside/leak/'"):
+            with pytest.raises(TidewaterError, match="FORBIDDEN: This key has no admin right"):
+                client.query(statement)
+
+    transfer("backup")
+    cluster.run("down")
+    assert "of which 0 were new" in (transfer("backup") and transfer("backup"))
+    transfer("restore", "--set", "store.prefix=restored")
+    for node in NODES:
+        shutil.rmtree(cluster.directory / node)
+    cluster.run("up", "--set", "store.prefix=restored")
+
+    assert "Loaded 0 rows" in cluster.run("load", "loaded", address)
+    with Client(cluster.urls, key=ADMIN_KEY, timeout=120) as admin:
+        assert admin.query("SELECT count(*) AS n, max(n) AS last FROM loaded").to_dicts() == [{"n": 1000, "last": 999}]

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
@@ -36,6 +37,16 @@ final class LoadCommand extends Subcommand {
     private static final Set<String> FOR_STORE = Set.of("--skip", "--cut-nanoseconds", "--level");
     private static final long DESCRIBE_MILLIS = 30_000;
 
+    /** Refuses any other kind of address. */
+    static final class Sources implements ITypeConverter<String> {
+        @Override
+        public String convert(String text) {
+            return StoreAddress.looksLike(text)
+                    ? text
+                    : Tidewater.localPath(text).toString();
+        }
+    }
+
     @Parameters(index = "0", paramLabel = "TABLE")
     private String table;
 
@@ -44,7 +55,8 @@ final class LoadCommand extends Subcommand {
             arity = "1..*",
             paramLabel = "FILE",
             description =
-                    "Named .parquet, .json, .jsonl or .ndjson; any other is CSV. Or s3:// addresses of Parquet files, which the nodes read.")
+                    "Named .parquet, .json, .jsonl or .ndjson; any other is CSV. Or s3:// addresses of Parquet files, which the nodes read.",
+            converter = Sources.class)
     private List<String> sources;
 
     @Option(names = "--create", description = "Makes the table from the first file, if it does not exist.")

@@ -154,7 +154,7 @@ public final class Tidewater {
         return parser;
     }
 
-    private static Path localPath(String text) {
+    static Path localPath(String text) {
         try {
             return LocalPaths.parse(text);
         } catch (IllegalArgumentException e) {

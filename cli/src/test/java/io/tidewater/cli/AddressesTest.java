@@ -13,7 +13,6 @@ class AddressesTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "backup s3://bucket/copy",
                 "backup s3:bucket",
                 "backup s3:2027/copy",
                 "backup nas:copies",

@@ -1,11 +1,14 @@
 package io.tidewater.standin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.tidewater.standin.Faults.Fate;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.URLDecoder;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -104,12 +107,23 @@ final class S3Handler implements HttpHandler {
                     .forEach(name -> list.open("Bucket").add("Name", name).close());
             return () -> Reply.xml(200, list);
         }
-        S3Operations bucket = operations.get(request.bucket());
-        if (bucket == null) {
+        String source = request.header("x-amz-copy-source");
+        if (source == null) {
+            return operationsOf(request.bucket()).receive(request, payload);
+        }
+        String[] names = URLDecoder.decode(source.replace("+", "%2B"), UTF_8)
+                .replaceFirst("^/", "")
+                .split("/", 2);
+        return operationsOf(request.bucket()).copy(request, operationsOf(names[0]), names[names.length - 1]);
+    }
+
+    private S3Operations operationsOf(String bucket) {
+        S3Operations found = operations.get(bucket);
+        if (found == null) {
             throw new S3Error(
                     404, "NoSuchBucket", "This store's buckets are " + String.join(" and ", operations.keySet()));
         }
-        return bucket.receive(request, payload);
+        return found;
     }
 
     private static void applyLate(Action action) {

@@ -40,9 +40,6 @@ final class S3Operations {
 
     /** Reads the body, and returns what the request asks to have done. */
     Action receive(Request request, Payload payload) throws IOException {
-        if (request.header("x-amz-copy-source") != null) {
-            throw S3Error.notImplemented("copying");
-        }
         requireChecksum(request, payload);
         // The parameter x-id only repeats the name of the call.
         String call = request.query().keySet().stream()
@@ -51,6 +48,28 @@ final class S3Operations {
                 .map(name -> " " + name)
                 .collect(Collectors.joining("", request.method(), ""));
         return request.key().isEmpty() ? onBucket(call, request, payload) : onObject(call, request, payload);
+    }
+
+    /** For a request to copy a whole object of this or another bucket. */
+    Action copy(Request request, S3Operations source, String sourceKey) throws IOException {
+        if (!request.method().equals("PUT")
+                || request.key().isEmpty()
+                || request.query().containsKey("uploadId")) {
+            throw S3Error.notImplemented("copying parts");
+        }
+        Opened opened = source.bucket.open(sourceKey);
+        try (Reply content = slice(200, opened, 0, opened.object().sizeBytes())) {
+            Staged staged = bucket.stage(
+                    request.key(),
+                    null,
+                    out -> Streams.copy(content.body(), out, opened.object().sizeBytes()));
+            return Action.owning(staged, () -> {
+                bucket.publish(staged, conditionOf(request));
+                return Reply.xml(
+                        200,
+                        new Xml("CopyObjectResult").add("ETag", staged.object().etag()));
+            });
+        }
     }
 
     private Action onBucket(String call, Request request, Payload payload) throws IOException {

@@ -13,6 +13,7 @@ import io.tidewater.lake.commit.TableImages;
 import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.spi.node.LocalPaths;
+import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.ObjectStore;
 import java.io.CharConversionException;
 import java.io.Closeable;
@@ -27,6 +28,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.commons.io.FileUtils;
@@ -34,7 +36,7 @@ import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
 /** A backup on disk: {@code backup.json}, and under {@code tables/} the objects that it names. Any thread may fetch. */
-record BackupFolder(Path root) {
+record BackupFolder(Path root) implements BackupPlace {
     static final int FORMAT = 2;
 
     /**
@@ -53,14 +55,38 @@ record BackupFolder(Path root) {
     private static final ObjectMapper JSON = Records.configure(new ObjectMapper());
     private static final int RANGE_BYTES = 8 << 20;
     private static final long RANGE_MILLIS = 300_000;
+    private static final long UPLOAD_MILLIS = 3_600_000;
+    private static final int PARALLEL_FILES = 8;
 
-    /** @param checksums by key, each object's CRC-32C */
+    /** @param checksums by key, each object's CRC-32C, or in a {@link BackupBucket} its size */
     record Index(
             int format,
             String takenAt,
             ClusterRecord cluster,
             List<TableImages.Image> tables,
             Map<String, Long> checksums) {
+        static Index parse(byte[] bytes, BackupPlace place) throws IOException {
+            try {
+                JsonNode tree = JSON.readTree(bytes);
+                int format = tree.path("format").asInt();
+                if (format != UNCHECKED_FORMAT && !JsonSeal.holds(bytes)) {
+                    throw place.damagedIndex("its checksum does not match");
+                }
+                if (format > LAST_KNOWN_FORMAT) {
+                    throw new IOException("This release cannot read a backup of format " + format);
+                }
+                Build.THIS.requireLevel(
+                        tree.path("cluster").path("formatVersion").asInt(), "This backup");
+                return JSON.readValue(bytes, Index.class);
+            } catch (JacksonException | CharConversionException e) {
+                throw place.damagedIndex(e.getMessage());
+            }
+        }
+
+        byte[] toBytes() throws IOException {
+            return JsonSeal.add(JSON.writeValueAsBytes(this));
+        }
+
         /** The checksums of those that belong in a store. */
         List<Map.Entry<String, Long>> objects() {
             return checksums.entrySet().stream()
@@ -73,8 +99,9 @@ record BackupFolder(Path root) {
         void to(OutputStream out) throws IOException;
     }
 
-    /** Takes an empty folder or an earlier backup. The mark shows that all files in it are the backup's to delete. */
-    static BackupFolder claim(Path root) throws IOException {
+    /** The mark shows that all files in the folder are the backup's to delete. */
+    @Override
+    public Closeable openToWrite() throws IOException {
         Path mark = Files.createDirectories(root).resolve(MARK);
         if (!Files.exists(mark)) {
             if (!PathUtils.isEmptyDirectory(root)) {
@@ -83,11 +110,17 @@ record BackupFolder(Path root) {
             }
             Files.createFile(mark);
         }
-        return new BackupFolder(LocalPaths.createPrivate(root));
+        LocalPaths.createPrivate(root);
+        return lock(false);
+    }
+
+    @Override
+    public Closeable openToRead() throws IOException {
+        return lock(true);
     }
 
     /** Restores share the folder, and a backup has it alone. No backup writes to one that lacks the mark. */
-    Closeable lock(boolean isShared) throws IOException {
+    private Closeable lock(boolean isShared) throws IOException {
         Path mark = root.resolve(MARK);
         if (isShared && Files.notExists(mark)) {
             return () -> {};
@@ -101,46 +134,33 @@ record BackupFolder(Path root) {
         return file;
     }
 
-    /** Returns the checksum. */
-    long writeGuard() throws IOException {
+    @Override
+    public Map<String, Long> beginPass() throws IOException {
         write(fileOf(GUARD_KEY), _ -> {});
-        return new CRC32C().getValue();
+        return Map.of(GUARD_KEY, new CRC32C().getValue());
     }
 
-    /** An IllegalArgumentException says that it is damaged. */
-    Optional<Index> index() throws IOException {
+    @Override
+    public Optional<Index> index() throws IOException {
         if (!Files.exists(indexFile())) {
             return Optional.empty();
         }
-        byte[] bytes = Files.readAllBytes(indexFile());
-        try {
-            JsonNode tree = JSON.readTree(bytes);
-            int format = tree.path("format").asInt();
-            if (format != UNCHECKED_FORMAT && !JsonSeal.holds(bytes)) {
-                throw damagedIndex("its checksum does not match");
-            }
-            if (format > LAST_KNOWN_FORMAT) {
-                throw new IOException("This release cannot read a backup of format " + format);
-            }
-            Build.THIS.requireLevel(tree.path("cluster").path("formatVersion").asInt(), "This backup");
-            return Optional.of(JSON.readValue(bytes, Index.class));
-        } catch (JacksonException | CharConversionException e) {
-            throw damagedIndex(e.getMessage());
-        }
+        return Optional.of(Index.parse(Files.readAllBytes(indexFile()), this));
     }
 
-    IllegalArgumentException damagedIndex(@Nullable String sign) {
+    @Override
+    public IllegalArgumentException damagedIndex(@Nullable String sign) {
         return new IllegalArgumentException("The backup's file %s is damaged: %s".formatted(indexFile(), sign));
     }
 
-    /** The earlier backup stays whole until this one has replaced it. */
-    void commit(Index index) throws IOException {
+    @Override
+    public void commit(Index index) throws IOException {
         try (Stream<Path> paths = Files.walk(root.toRealPath())) {
             for (Path folder : paths.filter(Files::isDirectory).toList()) {
                 sync(folder);
             }
         }
-        write(indexFile(), out -> out.write(JsonSeal.add(JSON.writeValueAsBytes(index))));
+        write(indexFile(), out -> out.write(index.toBytes()));
         sync(root);
         try (Stream<Path> paths = Files.walk(Files.createDirectories(root.resolve("tables")))) {
             for (Path file : paths.filter(Files::isRegularFile).toList()) {
@@ -152,14 +172,19 @@ record BackupFolder(Path root) {
     }
 
     Path fileOf(String key) {
+        return root.resolve(checked(key));
+    }
+
+    /** A key from an index must not lead anywhere else. */
+    static String checked(String key) {
         if (!ObjectKeys.isVersioned(key) && !ObjectKeys.isOfDefinition(key)) {
             throw new IllegalArgumentException("A table has no object named " + key);
         }
-        return root.resolve(key);
+        return key;
     }
 
-    /** Empty if it is missing or damaged. */
-    Optional<Root> rootOf(TableImages.Image image) {
+    @Override
+    public Optional<Root> rootOf(TableImages.Image image) {
         String key = ObjectKeys.root(image.tableId(), image.pointer().commit());
         try {
             return Optional.of(Root.fromBytes(key, Files.readAllBytes(fileOf(key))));
@@ -168,10 +193,46 @@ record BackupFolder(Path root) {
         }
     }
 
+    @Override
+    public OptionalLong find(TableImages.Part part, @Nullable Long known) {
+        return known != null
+                        && holds(part.key(), known)
+                        && damageIn(part, fileOf(part.key())).isEmpty()
+                ? OptionalLong.of(known)
+                : OptionalLong.empty();
+    }
+
+    @Override
+    public long copyIn(TableImages.Part part, ObjectStore store) {
+        long checksum = fetch(part.key(), store);
+        damageIn(part, fileOf(part.key())).ifPresent(sign -> {
+            throw BackupPlace.damagedIn(store, part.key(), sign);
+        });
+        return checksum;
+    }
+
+    @Override
+    public void copyOut(String key, long listed, ObjectStore store) {
+        if (!holds(key, listed)) {
+            throw BackupPlace.missingIn(fileOf(key));
+        }
+        store.putFile(key, CheckedFile.read(fileOf(key), (int) listed), Deadline.afterMillis(UPLOAD_MILLIS));
+    }
+
+    @Override
+    public int width() {
+        return PARALLEL_FILES;
+    }
+
+    @Override
+    public String toString() {
+        return root.toString();
+    }
+
     /** What is wrong with the copy of an object, by the size and checksums that its writer gave it. */
-    Optional<String> damageIn(TableImages.Part part) {
+    static Optional<String> damageIn(TableImages.Part part, Path copy) {
         try {
-            part.check().requireIntact(fileOf(part.key()));
+            part.check().requireIntact(copy);
             return Optional.empty();
         } catch (IOException | TidewaterException e) {
             return Optional.of(String.valueOf(e.getMessage()));
@@ -188,7 +249,7 @@ record BackupFolder(Path root) {
     }
 
     /** Returns the checksum. */
-    long fetch(String key, ObjectStore store) {
+    private long fetch(String key, ObjectStore store) {
         CRC32C checksum = new CRC32C();
         try {
             write(fileOf(key), out -> {

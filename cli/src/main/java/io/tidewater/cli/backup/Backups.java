@@ -10,13 +10,13 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.commit.TableImages;
-import io.tidewater.lake.format.CorruptObjects;
 import io.tidewater.lake.format.Root;
 import io.tidewater.objects.s3.StoreClient;
+import io.tidewater.objects.s3.StoreSettings;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
-import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.objects.StoreAddress;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
 import java.io.Closeable;
@@ -38,8 +38,6 @@ import java.util.stream.Stream;
 /** Takes and restores backups through the store alone, so it works whether or not the cluster runs. */
 public final class Backups implements AutoCloseable {
     private static final int MAX_PASSES = 8;
-    private static final int PARALLEL_FILES = 8;
-    private static final long UPLOAD_MILLIS = 3_600_000;
     private static final long LIST_MILLIS = 60_000;
 
     /** In a restored store, it holds the time at which its backup was taken. */
@@ -52,6 +50,7 @@ public final class Backups implements AutoCloseable {
     private final ObjectStore store;
     private final RecordStore records;
     private final TableImages images;
+    private final boolean isSharded;
 
     public Backups(Settings settings) {
         this(settings, UnaryOperator.identity());
@@ -62,16 +61,39 @@ public final class Backups implements AutoCloseable {
         store = way.apply(client.store());
         records = new RecordStore(store);
         images = new TableImages(store, settings);
+        isSharded = settings.get(StoreSettings.URL).size() > 1;
+    }
+
+    public Summary take(Path directory) throws IOException {
+        return take(new BackupFolder(directory));
+    }
+
+    public Summary take(StoreAddress address) throws IOException {
+        return take(bucketAt(address));
+    }
+
+    public Summary restore(Path directory) throws IOException {
+        return restore(new BackupFolder(directory));
+    }
+
+    public Summary restore(StoreAddress address) throws IOException {
+        return restore(bucketAt(address));
+    }
+
+    private BackupPlace bucketAt(StoreAddress address) {
+        if (isSharded) {
+            throw new IllegalArgumentException("A backup to an address needs one store, and store.url has several");
+        }
+        return new BackupBucket(address.asFolder(), client.external().open(address.asFolder()));
     }
 
     /** Objects never change, so a pass that finds its version gone leaves the next one only what is new. */
-    public Summary take(Path directory) throws IOException {
-        BackupFolder folder = BackupFolder.claim(directory);
-        try (Closeable _ = folder.lock(false)) {
+    private Summary take(BackupPlace folder) throws IOException {
+        try (Closeable _ = folder.openToWrite()) {
             Map<String, Long> held = new ConcurrentHashMap<>();
             List<Root> replaced = new ArrayList<>();
             earlierIn(folder).ifPresent(earlier -> {
-                requireOwn(earlier, directory);
+                requireOwn(earlier, folder);
                 held.putAll(earlier.checksums());
                 earlier.tables().forEach(table -> folder.rootOf(table).ifPresent(replaced::add));
             });
@@ -90,11 +112,10 @@ public final class Backups implements AutoCloseable {
     }
 
     /** The cluster's record goes last, so no node can start from a part of the backup, and a failed restore can be run again. */
-    public Summary restore(Path directory) throws IOException {
-        BackupFolder folder = new BackupFolder(directory);
-        try (Closeable _ = folder.lock(true)) {
-            BackupFolder.Index index = folder.index()
-                    .orElseThrow(() -> new IllegalArgumentException("There is no backup in " + directory));
+    private Summary restore(BackupPlace folder) throws IOException {
+        try (Closeable _ = folder.openToRead()) {
+            BackupFolder.Index index =
+                    folder.index().orElseThrow(() -> new IllegalArgumentException("There is no backup in " + folder));
             RecordStore.requireFitForNewCluster(store.locationOf(""));
             if (!isRestored(index)) {
                 install(folder, index);
@@ -109,12 +130,14 @@ public final class Backups implements AutoCloseable {
                 && records.find().filter(ClusterRecord::isPlanted).isPresent();
     }
 
-    private void install(BackupFolder folder, BackupFolder.Index index) {
+    private void install(BackupPlace folder, BackupFolder.Index index) {
         requireUnused(index);
         claimFor(index);
         index.objects().stream()
-                .gather(Gatherers.mapConcurrent(
-                        PARALLEL_FILES, object -> upload(folder, object.getKey(), object.getValue())))
+                .gather(Gatherers.mapConcurrent(folder.width(), object -> {
+                    folder.copyOut(object.getKey(), object.getValue(), store);
+                    return object;
+                }))
                 .forEach(_ -> {});
         requireAgreement(folder, index);
         Instant takenAt = Instant.parse(index.takenAt());
@@ -129,7 +152,7 @@ public final class Backups implements AutoCloseable {
     }
 
     /** A backup with a damaged index is of no use, and must not keep the next from being taken. */
-    private static Optional<BackupFolder.Index> earlierIn(BackupFolder folder) throws IOException {
+    private static Optional<BackupFolder.Index> earlierIn(BackupPlace folder) throws IOException {
         try {
             return folder.index();
         } catch (IllegalArgumentException _) {
@@ -138,7 +161,7 @@ public final class Backups implements AutoCloseable {
     }
 
     /** A cluster replaces only its own backup, or the very one that it was restored from. Before 0.3.0 clusters had no ID. */
-    private void requireOwn(BackupFolder.Index earlier, Path directory) {
+    private void requireOwn(BackupFolder.Index earlier, BackupPlace directory) {
         ClusterRecord then = earlier.cluster();
         ClusterRecord now = record();
         boolean own = then.clusterId() != 0
@@ -154,7 +177,7 @@ public final class Backups implements AutoCloseable {
     }
 
     /** An earlier release's index has no checksum, but each table's version has one, and holds the definition too. */
-    private void requireAgreement(BackupFolder folder, BackupFolder.Index index) {
+    private void requireAgreement(BackupPlace folder, BackupFolder.Index index) {
         Map<Long, TableDefinition> stored = index.tables().stream()
                 .map(images::definitionIn)
                 .collect(Collectors.toMap(TableDefinition::id, table -> table));
@@ -167,7 +190,7 @@ public final class Backups implements AutoCloseable {
     }
 
     /** The earlier backup may be the only place left that has the rows, DELETEs or ERASEs which an old copy of the store lacks. */
-    private void requireNothingLost(BackupContents selection, List<Root> replaced, Path directory) {
+    private void requireNothingLost(BackupContents selection, List<Root> replaced, BackupPlace directory) {
         Map<Long, TableImages.Image> chosen =
                 selection.images().stream().collect(Collectors.toMap(TableImages.Image::tableId, image -> image));
         for (Root earlier : replaced) {
@@ -199,13 +222,13 @@ public final class Backups implements AutoCloseable {
                 || table.erasures().latest() < earlier.erasures().latest();
     }
 
-    private Summary copy(BackupFolder folder, Map<String, Long> held, List<Root> replaced) throws IOException {
+    private Summary copy(BackupPlace folder, Map<String, Long> held, List<Root> replaced) throws IOException {
         String takenAt = Instant.now().toString();
         BackupContents selection = BackupContents.of(this::recordOfExistingTables, images::lease);
-        requireNothingLost(selection, replaced, folder.root());
+        requireNothingLost(selection, replaced, folder);
         List<TableImages.Image> tables = selection.images();
         Set<String> copied = ConcurrentHashMap.newKeySet();
-        Map<String, Long> checksums = new TreeMap<>(Map.of(BackupFolder.GUARD_KEY, folder.writeGuard()));
+        Map<String, Long> checksums = new TreeMap<>(folder.beginPass());
         for (TableImages.Image table : tables) {
             Stream.concat(
                             TableImages.partsOf(Stream.concat(
@@ -213,15 +236,12 @@ public final class Backups implements AutoCloseable {
                                             .filter(defined -> defined.id() == table.tableId()),
                                     Stream.of(images.definitionIn(table)))),
                             images.partsOf(table, Footer::verifyWhole))
-                    .gather(Gatherers.mapConcurrent(PARALLEL_FILES, part -> {
+                    .gather(Gatherers.mapConcurrent(folder.width(), part -> {
                         String key = part.key();
-                        Long known = held.get(key);
-                        if (known == null
-                                || !folder.holds(key, known)
-                                || folder.damageIn(part).isPresent()) {
-                            held.put(key, fetchIntact(folder, part));
+                        held.put(key, folder.find(part, held.get(key)).orElseGet(() -> {
                             copied.add(key);
-                        }
+                            return folder.copyIn(part, store);
+                        }));
                         return key;
                     }))
                     .forEach(key -> checksums.put(key, held.get(key)));
@@ -230,17 +250,6 @@ public final class Backups implements AutoCloseable {
                 new BackupFolder.Index(BackupFolder.FORMAT, takenAt, selection.record(), tables, checksums);
         folder.commit(index);
         return summarize(index, copied.size());
-    }
-
-    /** Returns the checksum. A backup with a damaged file must not replace one without. */
-    private long fetchIntact(BackupFolder folder, TableImages.Part part) {
-        long checksum = folder.fetch(part.key(), store);
-        folder.damageIn(part).ifPresent(sign -> {
-            throw CorruptObjects.of(
-                    "The file %s is damaged (%s), so no backup was made. Put it back, or drop its table with PURGE"
-                            .formatted(store.locationOf(part.key()), sign));
-        });
-        return checksum;
     }
 
     private ClusterRecord record() {
@@ -290,16 +299,6 @@ public final class Backups implements AutoCloseable {
         return store.get(ORIGIN_KEY, Deadline.afterMillis(LIST_MILLIS))
                 .filter(origin -> new String(origin.bytes(), UTF_8).equals(index.takenAt()))
                 .isPresent();
-    }
-
-    private String upload(BackupFolder folder, String key, long checksum) {
-        if (!folder.holds(key, checksum)) {
-            throw new TidewaterException(
-                    ErrorCode.INVALID_REQUEST,
-                    "The backup's file %s is missing or damaged".formatted(folder.fileOf(key)));
-        }
-        store.putFile(key, CheckedFile.read(folder.fileOf(key), (int) checksum), Deadline.afterMillis(UPLOAD_MILLIS));
-        return key;
     }
 
     private static Summary summarize(BackupFolder.Index index, int copiedFiles) {

@@ -25,6 +25,7 @@ import io.tidewater.spi.lake.ErasureCondition;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.objects.StoreAddress;
 import io.tidewater.spi.table.DeletedPositions;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.Erasure;
@@ -58,6 +59,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups and restores with no cluster, starting from a backup of release 0.3.0. */
 class BackupsTest {
+    private static final StoreAddress ADDRESS = StoreAddress.parse("s3://files/nightly/");
+
     @TempDir
     Path directory;
 
@@ -560,6 +563,60 @@ class BackupsTest {
                         .orElseThrow();
     }
 
+    @Test
+    void aBackupInTheStoreCopiesOnlyWhatIsNewAndGivesTheSameFilesBack() throws IOException {
+        restore("first");
+        try (Backups backups = new Backups(settings("first"));
+                Backups second = new Backups(settings("second"));
+                StoreClient client = new StoreClient(settings("first"), new Metrics())) {
+            ObjectStore kept = client.external().open(ADDRESS);
+            Backups.Summary whole = backups.take(ADDRESS);
+            String lost = dataKeysIn(kept).getFirst();
+            kept.delete(List.of(lost), Deadline.afterMillis(60_000)).requireNone();
+            assertThatThrownBy(() -> second.restore(ADDRESS)).hasMessageContaining(lost + " is missing or damaged");
+            kept.put("tables/left-by-an-older-version.parquet", new byte[1], Deadline.afterMillis(60_000));
+
+            assertThat(whole.copiedFiles()).isEqualTo(whole.files());
+            assertThat(backups.take(ADDRESS).copiedFiles()).isEqualTo(1);
+            assertThat(dataKeysIn(kept)).isEqualTo(dataKeysIn(client.store()));
+        }
+        try (Backups third = new Backups(settings("third"))) {
+            third.restore(ADDRESS);
+            // A local backup verifies every byte.
+            assertThat(third.take(directory.resolve("verified")).tables()).isPositive();
+        }
+    }
+
+    @Test
+    void ofTwoBackupsToOneAddressTheLaterCounts() throws IOException {
+        restore("first");
+        try (StoreClient client = new StoreClient(settings("first"), new Metrics());
+                Backups later = new Backups(settings("first"));
+                Backups restoring = new Backups(settings("second"))) {
+            BackupPlace earlier = new BackupBucket(ADDRESS, client.external().open(ADDRESS));
+            earlier.openToWrite().close();
+            earlier.beginPass();
+            Backups.Summary counted = later.take(ADDRESS);
+            BackupFolder.Index old = new BackupFolder(folder).index().orElseThrow();
+
+            assertThatThrownBy(() -> earlier.commit(
+                            new BackupFolder.Index(old.format(), "", old.cluster(), List.of(), Map.of())))
+                    .hasMessageContaining("A later backup has taken");
+            assertThat(restoring.restore(ADDRESS).takenAt()).isEqualTo(counted.takenAt());
+            assertThatThrownBy(() -> later.take(StoreAddress.parse("s3://files")))
+                    .hasMessageContaining("holds other files");
+            assertThatThrownBy(() -> later.take(StoreAddress.parse("s3://tidewater/first/copy")))
+                    .hasMessageContaining("own objects");
+        }
+    }
+
+    private static List<String> dataKeysIn(ObjectStore objects) {
+        return objects.list("tables/", "", Deadline.afterMillis(60_000)).stream()
+                .map(ObjectStore.Entry::key)
+                .filter(key -> key.endsWith(".parquet"))
+                .toList();
+    }
+
     private Backups.Summary restore(String prefix) throws IOException {
         try (Backups backups = new Backups(settings(prefix))) {
             return backups.restore(folder);
@@ -580,6 +637,8 @@ class BackupsTest {
                 "access",
                 "store.secret_key",
                 "secret",
+                "external.locations",
+                "s3://files",
                 "store.prefix",
                 prefix));
     }

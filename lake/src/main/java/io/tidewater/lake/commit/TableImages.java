@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Picks one committed version of a table for a backup, and makes it current in another store. It needs no node. Calls block. */
 public final class TableImages {
@@ -97,7 +98,12 @@ public final class TableImages {
         void requireIntact(Path copy) throws IOException;
     }
 
-    public record Part(String key, Check check) {}
+    /** @param dataBytes the size of a data file that a manifest lists, or null for any other object */
+    public record Part(String key, Check check, @Nullable Long dataBytes) {
+        Part(String key, Check check) {
+            this(key, check, null);
+        }
+    }
 
     /**
      * Every object that the version needs. Manifests are read as the stream gets to them.
@@ -130,15 +136,18 @@ public final class TableImages {
                 keys.stream().map(key -> new Part(key, checks.getOrDefault(key, _ -> {}))),
                 root.manifests().stream()
                         .flatMap(ref -> entries(root, ref).stream())
-                        .map(entry -> new Part(entry.key(), copy -> {
-                            if (Files.size(copy) != entry.file().sizeBytes()) {
-                                throw CorruptObjects.of(String.format(
-                                        Locale.ROOT,
-                                        "It should have %,d bytes",
-                                        entry.file().sizeBytes()));
-                            }
-                            ofContent.requireIntact(copy);
-                        })));
+                        .map(entry -> new Part(
+                                entry.key(),
+                                copy -> {
+                                    if (Files.size(copy) != entry.file().sizeBytes()) {
+                                        throw CorruptObjects.of(String.format(
+                                                Locale.ROOT,
+                                                "It should have %,d bytes",
+                                                entry.file().sizeBytes()));
+                                    }
+                                    ofContent.requireIntact(copy);
+                                },
+                                entry.file().sizeBytes())));
     }
 
     /** The objects that a table's definitions need besides. A restore may have to fall back on that of the version. */

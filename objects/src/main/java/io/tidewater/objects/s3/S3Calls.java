@@ -152,6 +152,17 @@ final class S3Calls implements AutoCloseable {
         return call(() -> putObject(key, body, null, null));
     }
 
+    /** False if there is no such object. */
+    boolean copy(StoreAddress from, String key) {
+        return unless(
+                        Set.of("NoSuchKey"),
+                        () -> s3.copyObject(request -> request.sourceBucket(from.bucket())
+                                .sourceKey(from.path())
+                                .destinationBucket(bucket)
+                                .destinationKey(prefix + key)))
+                .isPresent();
+    }
+
     Optional<String> putIf(String key, RequestBody body, @Nullable String etag) {
         return unless(
                 CONDITION_UNMET,

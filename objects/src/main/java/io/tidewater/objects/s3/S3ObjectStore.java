@@ -77,6 +77,13 @@ record S3ObjectStore(
     }
 
     @Override
+    public void copy(StoreAddress from, String key, long sizeBytes, Deadline deadline) {
+        if (!perform(Mode.WRITE, "copy " + from, sizeBytes, () -> calls.copy(from, key), deadline)) {
+            throw new TidewaterException(ErrorCode.NOT_FOUND, "There is no object " + from);
+        }
+    }
+
+    @Override
     public void putFile(String key, CheckedFile file, Deadline deadline) {
         upload(Mode.UPLOAD, key, file, deadline);
     }

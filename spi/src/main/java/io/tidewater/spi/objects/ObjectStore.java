@@ -78,7 +78,15 @@ public interface ObjectStore {
      */
     void putFile(String key, CheckedFile file, Deadline deadline);
 
-    /** The same for a caller that can make smaller files. It fails with TOO_LARGE if this one is far above {@link #fittingFileBytes}. */
+    /**
+     * Has the store itself copy an object of up to 5 GiB, from any of its buckets, to a key that is only ever given that content. It fails with
+     * NOT_FOUND if there is none.
+     */
+    default void copy(StoreAddress from, String key, long sizeBytes, Deadline deadline) {
+        throw new UnsupportedOperationException();
+    }
+
+    /** As {@link #putFile}, for a caller that can make smaller files. It fails with TOO_LARGE if this one is far above {@link #fittingFileBytes}. */
     default void offerFile(String key, CheckedFile file, Deadline deadline) {
         putFile(key, file, deadline);
     }
