@@ -42,6 +42,7 @@ public final class FileRead {
     private final List<PageRun> runs;
     private final RowFilter filter;
     private final RowFilter.@Nullable Positions only;
+    private long unnamedRows;
 
     /**
      * Finds the pages and fetches them. This only reads the filter, so many files can be prepared at once.
@@ -54,6 +55,8 @@ public final class FileRead {
         this.filter = filter;
         this.only = only;
         this.rowBytes = footer.rowBytes();
+        Column namedColumn = filter.namedColumn();
+        int named = namedColumn == null ? -1 : footer.indexOf(namedColumn.fieldId());
         List<Footer.Group> groups = new ArrayList<>();
         List<Piece> indexes = new ArrayList<>();
         for (Footer.Group group : footer.mayHaveKeysOf(filter) ? footer.groups : List.<Footer.Group>of()) {
@@ -63,6 +66,8 @@ public final class FileRead {
                 if (group.pages == null) {
                     indexes.add(group.indexBytes());
                 }
+            } else if (named >= 0 && !filter.mayName(group.chunks.get(named).extent())) {
+                unnamedRows += group.rows;
             }
         }
         if (!indexes.isEmpty()) {
@@ -70,7 +75,7 @@ public final class FileRead {
         }
         List<PageRun> pages = new ArrayList<>();
         for (Footer.Group group : groups) {
-            addPages(new PageRun(file, footer, group, footer.pagesOf(group, file), 0, 0), pages);
+            addPages(new PageRun(file, footer, group, footer.pagesOf(group, file), 0, 0), named, pages);
         }
         runs = PageRun.joined(pages);
         List<Piece> pieces = file.isWhole() ? List.of() : piecesOf(footer);
@@ -86,6 +91,11 @@ public final class FileRead {
             rows += run.rowCount();
         }
         return rows;
+    }
+
+    /** The rows that were passed over because their bounds have none of the values of the filter's named column. */
+    public long unnamedRows() {
+        return unnamedRows;
     }
 
     /** See {@link Footer#rowBytes}. */
@@ -178,14 +188,13 @@ public final class FileRead {
         }
     }
 
-    private void addPages(PageRun group, List<PageRun> found) {
-        Column named = filter.namedColumn();
-        int key = named == null ? -1 : group.footer().indexOf(named.fieldId());
+    private void addPages(PageRun group, int key, List<PageRun> found) {
         for (int page = 0; page < group.pages().count(); page++) {
             int number = page;
             // The key alone rules out nearly every page, and for a fraction of the whole test's cost.
-            if ((key < 0 || filter.mayName(group.extentOf(key, page)))
-                    && group.footer().mayMatch(filter, group.group(), column -> group.extentOf(column, number))) {
+            if (key >= 0 && !filter.mayName(group.extentOf(key, page))) {
+                unnamedRows += group.pages().firstRows()[page + 1] - group.pages().firstRows()[page];
+            } else if (group.footer().mayMatch(filter, group.group(), column -> group.extentOf(column, number))) {
                 found.add(group.withPages(page, page + 1));
             }
         }

@@ -59,7 +59,11 @@ final class SoughtColumns {
     /** Whether the column has been seen to find few rows, so that an index or a sorted copy would pay. */
     boolean isSelective(long tableId, Column column) {
         Tally tally = tallyOf(tableId, column);
-        return tally.read() >= LEAST_ROWS && tally.share() * SELECTIVE_ROWS <= 1;
+        return tally.read() >= LEAST_ROWS && areFew(tally.found(), tally.read());
+    }
+
+    static boolean areFew(long found, long read) {
+        return found * SELECTIVE_ROWS <= read;
     }
 
     /** For rows that were read without the help of an index or a sorted copy. */

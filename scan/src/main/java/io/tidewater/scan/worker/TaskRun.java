@@ -331,10 +331,13 @@ final class TaskRun {
         }
     }
 
-    private void noteScan(StoredFile file, long readRows, long namedBefore) {
-        noteFound(readRows, namedBefore);
-        if (sought != null && dependencies.sought().isSelective(job.tableId(), sought)) {
-            long values = readRows * filter.fieldsRead(false).size();
+    /** A column that follows the key fills the few pages that are read. It finds few rows all the same, but needs no sorted copy. */
+    private void noteScan(StoredFile file, FileRead read, long namedBefore) {
+        noteFound(read.rowCount() + read.unnamedRows(), namedBefore);
+        if (sought != null
+                && SoughtColumns.areFew(filter.namedRows() - namedBefore, read.rowCount())
+                && dependencies.sought().isSelective(job.tableId(), sought)) {
+            long values = read.rowCount() * filter.fieldsRead(false).size();
             dependencies.sorted().noteScan(job.tableId(), file, sought.fieldId(), values);
         }
     }
@@ -499,7 +502,7 @@ final class TaskRun {
                 throw files.unreadable(index, e);
             }
             if (origin instanceof SortedCopies.Reading sorted && !sorted.isCopy(stored.get(index))) {
-                noteScan(stored.get(index), reads.get(index).rowCount(), namedBefore);
+                noteScan(stored.get(index), reads.get(index), namedBefore);
             }
             if (kept != null && isRepeatable) {
                 kept.keepFile(stored.get(index), effect, filter);

@@ -44,6 +44,15 @@ class SoughtScanTest extends ScanFixture {
     }
 
     @Test
+    void aColumnThatFollowsTheKeyIsSoughtThoughItFillsThePagesThatAreRead() {
+        writeSitesOfKeys(200, 1_000);
+        table.seal("n1");
+        assertFinds(7);
+        writeSitesOfKeys(12_000, 3);
+        assertThat(assertFinds(7).hot().rows()).isBetween(1L, 3_000L);
+    }
+
+    @Test
     void theFewRowsOfBothTiersShareOneStatement() {
         writeAmounts(10, 1_000, AMOUNTS);
         table.seal("n1");
@@ -127,6 +136,18 @@ class SoughtScanTest extends ScanFixture {
             for (int row = 0; row < rows; row++) {
                 Integer amount = random.nextInt(20) == 0 ? null : random.nextInt(amounts);
                 builder.addRow((long) random.nextInt(KEYS), Instant.EPOCH, amount, "");
+            }
+            table.append(random.nextInt(PARTITIONS), builder.buildForWrite());
+        }
+    }
+
+    /** A run of keys has each of 100 amounts. */
+    private void writeSitesOfKeys(int batches, int rows) {
+        BatchBuilder builder = new BatchBuilder(SCHEMA.columns());
+        for (int batch = 0; batch < batches; batch++) {
+            for (int row = 0; row < rows; row++) {
+                int key = random.nextInt(10_000);
+                builder.addRow((long) key, Instant.EPOCH, key / 100, "");
             }
             table.append(random.nextInt(PARTITIONS), builder.buildForWrite());
         }
