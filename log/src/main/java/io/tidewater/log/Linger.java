@@ -3,12 +3,13 @@ package io.tidewater.log;
 import io.tidewater.log.protocol.LogTiming;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how long clients' writes are held so that more share one round of replication, like Kafka's {@code linger.ms}
  * but on the server and by the rate of writes. A sender counts once in a round: one that has many writes in flight
- * waits for them before it sends more, so lingering would only cap its rate. It reads no clock, and the log's thread
- * owns it.
+ * waits for them before it sends more, so lingering would only cap its rate. At middling rates it lingers only if a
+ * {@link LingerTrial} shows that to slow nobody down. It reads no clock, and the log's thread owns it.
  */
 final class Linger {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(LogTiming.TICK_MILLIS);
@@ -38,11 +39,23 @@ final class Linger {
      */
     private static final long SELDOM_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
 
+    /** With under 200 writes a second, few would share a round. */
+    private static final long WORTHWHILE_GAP_NANOS = TimeUnit.MICROSECONDS.toNanos(5_000);
+
+    /** A trial itself can slow the writers below that, so it is given up only after so many judgments in a row. */
+    private static final int SPARSE_PERIODS = 4;
+
     private final long minNanos;
     private final long maxNanos;
     private final BitSet inRound = new BitSet();
     private final BitSet recent = new BitSet();
 
+    /** Null while the writes are too few to gain by lingering. */
+    private @Nullable LingerTrial trial;
+
+    private int sparsePeriods;
+    private int allWritesThisTick;
+    private long tickedNanos;
     private int writesThisTick;
     private long recentWrites;
     private int nodes = BASE_NODES;
@@ -53,6 +66,7 @@ final class Linger {
         minNanos = TimeUnit.MICROSECONDS.toNanos(minMicros);
         maxNanos = Math.min(TICK_NANOS, TimeUnit.MICROSECONDS.toNanos(maxMicros));
         countedNanos = nowNanos;
+        tickedNanos = nowNanos;
     }
 
     void setClusterSize(int nodes) {
@@ -60,6 +74,7 @@ final class Linger {
     }
 
     void noteWrite(int senderHash) {
+        allWritesThisTick++;
         inRound.set((senderHash * 0x9E3779B1) >>> (Integer.SIZE - SENDER_BITS));
     }
 
@@ -70,7 +85,7 @@ final class Linger {
     }
 
     /** Returns the nanoseconds to linger until the next tick. */
-    long tick(long nowNanos) {
+    long tick(long nowNanos, long timeOfDayMillis) {
         recentWrites += writesThisTick;
         if (nowNanos - countedNanos >= CROWD_NANOS) {
             judgeSenders(nowNanos - countedNanos);
@@ -80,6 +95,11 @@ final class Linger {
         writesThisTick = 0;
         long crowdNanos = (nodes > SMALL_CLUSTER_NODES ? 4 : 2) * maxNanos;
         long nanos = crowded ? crowdNanos : maxNanos * above / (MANY_WRITES_PER_TICK - FEW_WRITES_PER_TICK);
+        if (trial != null && trial.tick(allWritesThisTick, nowNanos - tickedNanos, timeOfDayMillis)) {
+            nanos = Math.max(nanos, maxNanos);
+        }
+        allWritesThisTick = 0;
+        tickedNanos = nowNanos;
         return Math.min(TICK_NANOS, Math.max(minNanos, nanos));
     }
 
@@ -90,6 +110,12 @@ final class Linger {
         crowded = (nodes > SMALL_CLUSTER_NODES && senders >= CROWD_SENDERS)
                 || (senderGapNanos >= SELDOM_NANOS
                         && writeGapNanos <= TICK_NANOS / MANY_WRITES_PER_TICK * nodes / BASE_NODES);
+        if (senders >= CROWD_SENDERS && writeGapNanos <= WORTHWHILE_GAP_NANOS) {
+            sparsePeriods = 0;
+            trial = trial == null ? new LingerTrial() : trial;
+        } else if (++sparsePeriods >= SPARSE_PERIODS) {
+            trial = null;
+        }
         recent.clear();
         recentWrites = 0;
     }

@@ -238,7 +238,7 @@ final class LogThread implements Executor {
         }
         if (now - tickAtNanos >= 0) {
             tickAtNanos = now + TICK_NANOS;
-            lingerNanos = linger.tick(now);
+            lingerNanos = linger.tick(now, System.currentTimeMillis());
             node.tick();
         }
         node.finishTurn(now - syncByNanos(now) < 0);
