@@ -68,7 +68,8 @@ class LingerTest {
         }
 
         Writers onClocks(int perSecond, int seconds) {
-            return run(seconds, () -> (int) random.ints(perSecond, 0, 50).filter(tick -> tick == 0).count());
+            return run(seconds, () -> (int)
+                    random.ints(perSecond, 0, 50).filter(tick -> tick == 0).count());
         }
 
         private Writers run(int seconds, IntSupplier writesInTick) {

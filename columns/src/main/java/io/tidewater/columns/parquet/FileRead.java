@@ -193,7 +193,8 @@ public final class FileRead {
             int number = page;
             // The key alone rules out nearly every page, and for a fraction of the whole test's cost.
             if (key >= 0 && !filter.mayName(group.extentOf(key, page))) {
-                unnamedRows += group.pages().firstRows()[page + 1] - group.pages().firstRows()[page];
+                unnamedRows +=
+                        group.pages().firstRows()[page + 1] - group.pages().firstRows()[page];
             } else if (group.footer().mayMatch(filter, group.group(), column -> group.extentOf(column, number))) {
                 found.add(group.withPages(page, page + 1));
             }

@@ -49,6 +49,7 @@ class SoughtScanTest extends ScanFixture {
         table.seal("n1");
         assertFinds(7);
         writeSitesOfKeys(12_000, 3);
+        assertFinds(7);
         assertThat(assertFinds(7).hot().rows()).isBetween(1L, 3_000L);
     }
 
