@@ -49,7 +49,7 @@ final class LingerTrial {
         long slot = timeOfDayMillis / SLOT_MILLIS;
         // The two kinds of trial never share a slot, or nodes of different minds would undo each other's.
         isTrying = usual.nanos > 0 && (isHarmless ? slot % CHECK_SLOTS == 2 : slot % trialSlots == 0);
-        if (wasTrying && !isTrying && Math.max(tried.writes, usual.rate() * tried.nanos) >= JUDGED_WRITES) {
+        if (wasTrying && !isTrying && Math.max((double) tried.writes, usual.rate() * tried.nanos) >= JUDGED_WRITES) {
             judge();
         }
         return isHarmless != isTrying;
