@@ -57,6 +57,18 @@ class SpreadWritesTest {
         assertThat(rows("SELECT count(*) FROM lines WHERE _partition = 0")).isEqualTo("[[225000]]");
     }
 
+    /** Its 31.8 MiB come from the parts with 3 MiB of flags. */
+    @Test
+    void anInsertJustUnderTheLimitIsOneBatch() {
+        cluster.createTable(
+                0, "brim (k BIGINT, a UUID, b UUID, c UUID, d UUID, e BOOLEAN, f BOOLEAN) WITH (partitions = 1)");
+        String id = "'00112233-4455-6677-8899-aabbccddeeff'::UUID, ";
+
+        assertThat(writtenBy("INSERT INTO brim SELECT k, %s true, false FROM readings".formatted(id.repeat(4))))
+                .containsOnly(0L);
+        assertThat(rows("SELECT count(*) FROM brim WHERE _partition = 0")).isEqualTo("[[450000]]");
+    }
+
     @Test
     void aPartsBadValueFailsTheStatement() {
         cluster.createTable(0, "strict (k BIGINT, wh BIGINT NOT NULL) WITH (partitions = 1)");

@@ -17,6 +17,9 @@ final class PartOutlet implements BatchStream {
     /** It tells the coordinator of its rows each time that it has so many more. */
     private static final long CLAIM_BYTES = 256 << 10;
 
+    /** At most what a column's head and padding take in each batch. One batch of all the rows has them only once. */
+    private static final int FRAME_BYTES = 32;
+
     private final Peers peers;
     private final String coordinator;
     private final long runId;
@@ -38,21 +41,26 @@ final class PartOutlet implements BatchStream {
         byte[] destination = null;
         while (destination == null && !hasEnded) {
             long bytes = 0;
-            for (ColumnBatch batch = read(); batch != null; batch = bytes < CLAIM_BYTES ? read() : null) {
+            long count = 0;
+            for (ColumnBatch batch = read();
+                    batch != null;
+                    batch = bytes < CLAIM_BYTES && count < CLAIM_BYTES ? read() : null) {
                 held.add(batch);
-                bytes += batch.sizeBytes();
+                bytes += Math.max(0, batch.sizeBytes() - (batch.columnCount() + 1L) * FRAME_BYTES);
+                count += batch.rowCount();
             }
-            destination =
-                    bytes == 0 ? null : ask(new Claim(runId, bytes, 0, null)).destination();
+            destination = count == 0
+                    ? null
+                    : ask(new Claim(runId, bytes, count, 0, null)).destination();
         }
         if (destination != null) {
             byte[] report = sink.write(
                     destination,
                     this,
-                    count -> ask(new Claim(runId, 0, count, null)).numbers(),
+                    count -> ask(new Claim(runId, 0, 0, count, null)).numbers(),
                     check,
                     deadline);
-            var _ = ask(new Claim(runId, 0, 0, report));
+            var _ = ask(new Claim(runId, 0, 0, 0, report));
         }
     }
 

@@ -37,8 +37,8 @@ final class PartProtocol {
             int timeoutMillis,
             @Since(7) @Nullable Boolean mayWrite) {}
 
-    /** A run says that it holds so many more bytes, or needs so many numbers, or has written all its rows. */
-    record Claim(long runId, long heldBytes, int count, byte @Nullable [] report) {}
+    /** A run says that it holds so many more bytes and rows, or needs so many numbers, or has written all its rows. */
+    record Claim(long runId, long heldBytes, long heldRows, int count, byte @Nullable [] report) {}
 
     /**
      * @param isNotYet whether the rows must be written, and the run must ask again where

@@ -11,11 +11,10 @@ import io.tidewater.scan.split.PartProtocol.Claim;
 import io.tidewater.scan.split.PartProtocol.Grant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -31,16 +30,23 @@ public final class SpreadRows {
     // Guarded by this.
     private final RowNumbers numbers = new RowNumbers();
     private final Map<Long, byte[]> unconfirmed = new HashMap<>();
-    private final Set<Long> running = new HashSet<>();
+    /** With the room that each has taken. */
+    private final Map<Long, Long> running = new HashMap<>();
+
     private final List<byte[]> reports = new ArrayList<>();
     private long roomBytes;
+    private int freeBytes;
     private boolean hasParts;
     private boolean isUndone;
     private boolean canUndo = true;
 
-    /** @param roomBytes how many the parts may send here in all */
-    public synchronized void leaveRoom(long roomBytes) {
+    /**
+     * @param roomBytes how many the parts may send here in all
+     * @param freeBytes what each row has beside its values, which takes no room
+     */
+    public synchronized void leaveRoom(long roomBytes, int freeBytes) {
         this.roomBytes = roomBytes;
+        this.freeBytes = freeBytes;
     }
 
     /**
@@ -110,11 +116,11 @@ public final class SpreadRows {
     }
 
     synchronized void begun(long runId) {
-        running.add(runId);
+        running.put(runId, 0L);
     }
 
     synchronized CompletableFuture<Grant> claim(Claim claim) {
-        if (!running.contains(claim.runId())) {
+        if (!running.containsKey(claim.runId())) {
             return CompletableFuture.failedFuture(PartProtocol.unwanted());
         }
         if (claim.report() != null) {
@@ -124,8 +130,10 @@ public final class SpreadRows {
             return CompletableFuture.completedFuture(
                     new Grant(false, null, numbers.draw(claim.runId(), claim.count())));
         }
-        roomBytes -= claim.heldBytes();
-        if (roomBytes >= 0 || claim.report() != null) {
+        long bytes = Math.max(0, claim.heldBytes() - claim.heldRows() * freeBytes);
+        running.merge(claim.runId(), bytes, Long::sum);
+        roomBytes -= bytes;
+        if ((roomBytes >= 0 && !isLarge.isDone()) || claim.report() != null) {
             return CompletableFuture.completedFuture(new Grant(false, null, List.of()));
         }
         isLarge.complete(true);
@@ -142,7 +150,7 @@ public final class SpreadRows {
 
     /** Returns whether its part may run again. */
     synchronized boolean lost(long runId) {
-        running.remove(runId);
+        roomBytes += Objects.requireNonNullElse(running.remove(runId), 0L);
         unconfirmed.remove(runId);
         return !numbers.takeBack(runId) || canUndo;
     }

@@ -113,7 +113,7 @@ final class Copies implements AutoCloseable {
         requireDistinctNames(columns);
         ExportFiles export = folder.files(columns);
         SpreadRows parts = new SpreadRows();
-        parts.leaveRoom(ONE_FILE_BYTES);
+        parts.leaveRoom(ONE_FILE_BYTES, 0);
         new Destination(null, List.of(), export).tell(parts);
         AtomicLong ownFiles = new AtomicLong();
         AuditLog.run(query.access(), "export a query's rows to " + command.address(), () -> {

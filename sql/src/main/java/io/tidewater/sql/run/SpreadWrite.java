@@ -15,16 +15,19 @@ final class SpreadWrite {
     static final long ONE_FILE_BYTES = 1 << 20;
 
     private final SpreadRows parts = new SpreadRows();
+    private final long roomBytes;
     private List<Column> columns = List.of();
 
     /** @param roomBytes parts write only once they have more rows than this between them */
     SpreadWrite(long roomBytes) {
-        parts.leaveRoom(roomBytes);
+        this.roomBytes = roomBytes;
     }
 
     /** Gives the rows that the parts do not write, which are all of them if the query has no such parts. */
     ConvertedRows start(Selects.Planned planned, List<Column> filled) {
         columns = filled;
+        // Each value comes with a flag.
+        parts.leaveRoom(roomBytes, filled.size());
         return new ConvertedRows(planned.startWithin(sql -> Inserts.converting(sql, filled), parts), filled);
     }
 
