@@ -1,6 +1,7 @@
 package io.tidewater.query;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
@@ -137,7 +138,11 @@ public final class QueryPart implements AutoCloseable {
                         scans),
                 views,
                 cuts);
-        RepeatedRollups remembering = new RepeatedRollups(scans, cluster, node.bytesFor(MemoryShare.REPEATED_ROLLUPS));
+        RepeatedRollups remembering = new RepeatedRollups(
+                scans,
+                cluster,
+                (token, deadline) -> cuts.get().await(List.of(token), Level.REPLICATED.label(), Access.ALL, deadline),
+                node.bytesFor(MemoryShare.REPEATED_ROLLUPS));
         BulkServices bulk = new BulkServices(node, engine, catalog, cache, external);
         Splits splits = new Splits(node, engine, cluster, catalog, cache, scans, new PartWriter(bulk));
         QueryReaders readers = new QueryReaders(

@@ -5,6 +5,8 @@ import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.scan.ScanRequest;
@@ -20,6 +22,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,14 +34,26 @@ public final class RepeatedRollups implements Scans {
     private static final int MAX_PARTIAL_ROWS = 1 << 14;
     private static final int MAX_GROUPS = 1 << 11;
 
-    /** After longer, the new rows have left the hot tier, and the workers' rollups of whole files are the cheaper way. */
-    private static final Duration MAX_IDLE = Duration.ofSeconds(3);
+    /**
+     * After longer, most new rows have left the hot tier, and the workers' rollups of whole files are the cheaper way. It outlasts a batch,
+     * so that slow answers do not make the next ones read the whole backlog.
+     */
+    private static final Duration MAX_IDLE = Duration.ofSeconds(12);
+
+    private static final long SURVIVAL_MILLIS = 2_000;
+
+    /** Completes if the leaders still have every row up to a token's positions. */
+    public interface Survival {
+        CompletableFuture<Void> confirm(Token token, Deadline deadline);
+    }
 
     private final Scans scans;
+    private final Survival survival;
     private final Cluster cluster;
     private final Cache<Shape, Answer> answers;
 
-    public RepeatedRollups(Scans scans, Cluster cluster, long maxBytes) {
+    public RepeatedRollups(Scans scans, Cluster cluster, Survival survival, long maxBytes) {
+        this.survival = survival;
         this.scans = scans;
         this.cluster = cluster;
         this.answers =
@@ -55,12 +71,36 @@ public final class RepeatedRollups implements Scans {
                 ScanSpec.of(cluster.state().table(cut.tableId()).definition(), request), rollup);
         PositionRanges all = PositionRanges.upTo(cut.positions());
         Answer earlier = earlier(question);
-        if (earlier == null || !earlier.isPartOf(all)) {
+        if (earlier == null || !holdsAt(earlier, cut.tableId(), all, deadline)) {
             return new Remembered(question, all, List.of(), scans.scan(request, deadline));
         }
         ScanRequest rest = new ScanRequest(
                 cut, all.minus(earlier.ranges()), request.columns(), request.filters(), request.fragment());
         return new Remembered(question, all, question.rowsFrom(earlier), scans.scan(rest, deadline));
+    }
+
+    /** In a large cluster some leader changes every few seconds, and to ask the new one costs far less than to scan again. */
+    private boolean holdsAt(Answer earlier, long tableId, PositionRanges all, Deadline deadline) {
+        if (!all.encloses(earlier.ranges())) {
+            return false;
+        }
+        PositionRanges doubted = earlier.endingInEarlierEpochsThan(all);
+        if (doubted.isEmpty()) {
+            return true;
+        }
+        List<Token.Mark> ends = IntStream.range(0, doubted.size())
+                .mapToObj(range -> new Token.Mark(tableId, doubted.partition(range), doubted.through(range)))
+                .toList();
+        Deadline limit = deadline.atMostMillis(Math.min(SURVIVAL_MILLIS, deadline.remainingMillis() / 4));
+        try {
+            limit.await(survival.confirm(
+                    new Token(ends, List.of())
+                            .inHistory(cluster.state().history().id()),
+                    limit));
+            return true;
+        } catch (TidewaterException _) {
+            return false;
+        }
     }
 
     @Override

@@ -64,19 +64,22 @@ public record RollupCacheKey(Shape shape, long lower) {
          * disks than a row survives. Its ranges then span the lost row, which must not live on here.
          */
         public boolean isPartOf(PositionRanges wanted) {
-            if (!wanted.encloses(ranges)) {
-                return false;
-            }
+            return wanted.encloses(ranges) && endingInEarlierEpochsThan(wanted).isEmpty();
+        }
+
+        /** @param wanted must enclose its ranges */
+        public PositionRanges endingInEarlierEpochsThan(PositionRanges wanted) {
+            PositionRanges.Builder earlier = new PositionRanges.Builder();
             for (int range = 0, outer = 0; range < ranges.size(); range++) {
                 while (wanted.partition(outer) < ranges.partition(range)
                         || wanted.through(outer) < ranges.through(range)) {
                     outer++;
                 }
                 if (Position.epoch(wanted.through(outer)) != Position.epoch(ranges.through(range))) {
-                    return false;
+                    earlier.add(ranges.partition(range), ranges.after(range), ranges.through(range));
                 }
             }
-            return true;
+            return earlier.build();
         }
 
         public int weightBytes() {

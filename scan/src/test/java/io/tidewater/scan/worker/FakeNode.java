@@ -70,7 +70,7 @@ final class FakeNode implements HotTier, Catalog, AutoCloseable {
         cache = new SparseCache(store, directory);
         worker = new ScanWorker(network.context(), engine, cluster, this, this, cache);
         scans = new ScanService(network.context(), engine, cluster, this, cache, worker);
-        remembering = new RepeatedRollups(scans, cluster, 1 << 20);
+        remembering = new RepeatedRollups(scans, cluster, (token, _) -> table.confirm(token), 1 << 20);
     }
 
     double metric(String name) {

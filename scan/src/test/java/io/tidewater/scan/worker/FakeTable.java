@@ -3,9 +3,12 @@ package io.tidewater.scan.worker;
 import io.tidewater.columns.parquet.SampleRows;
 import io.tidewater.columns.parquet.TableFiles;
 import io.tidewater.core.Cut;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.ParquetFiles;
@@ -16,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Every row ever written to one table, and its catalog versions over real files. */
@@ -53,6 +57,16 @@ final class FakeTable {
     synchronized void loseBacklog(int partition) {
         logs.get(partition).removeIf(batch -> batch.firstPosition() > version(0).boundary()[partition]);
         startEpoch(partition);
+    }
+
+    synchronized CompletableFuture<Void> confirm(Token token) {
+        boolean hasAll = token.marks().stream()
+                .allMatch(mark -> Position.index(mark.position()) == 0
+                        || !rowsIn(PositionRanges.of(mark.partition(), mark.position() - 1, mark.position()))
+                                .isEmpty());
+        return hasAll
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(new TidewaterException(ErrorCode.POSITION_LOST, "A row is lost"));
     }
 
     synchronized Cut cut() {

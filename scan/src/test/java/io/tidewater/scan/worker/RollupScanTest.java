@@ -98,7 +98,7 @@ class RollupScanTest extends ScanFixture {
     }
 
     @Test
-    void aRepeatedRollupReadsNothingAgainAfterCompactionButAllAfterANewEpoch() {
+    void aRepeatedRollupReadsNothingAgainAfterCompactionOrInANewEpoch() {
         write(60, 300);
         Rollup rollup = new Rollup(List.of(), List.of(new Rollup.Measure(Rollup.Function.COUNT, Column.POSITION)));
         ScanRequest.Fragment fragment =
@@ -106,11 +106,11 @@ class RollupScanTest extends ScanFixture {
         List<Long> counts = new ArrayList<>();
         List<Long> files = new ArrayList<>();
         for (int round = 0; round < 3; round++) {
+            IDS.forEach(table::seal);
+            table.compact(Floors.NO_TIME);
             if (round == 2) {
                 IntStream.range(0, PARTITIONS).forEach(table::startEpoch);
             }
-            IDS.forEach(table::seal);
-            table.compact(Floors.NO_TIME);
             Scans.Result result = scan(new ScanRequest(table.cut(), null, SCHEMA.columns(), List.of(), fragment));
             counts.add(Results.rowsOf(result.drain()).stream()
                     .mapToLong(row -> (Long) row.getFirst())
@@ -118,7 +118,7 @@ class RollupScanTest extends ScanFixture {
             files.add(result.statistics().cold().files());
         }
         assertThat(counts).containsOnly(counts.getFirst());
-        assertThat(files).map(count -> count > 0).containsExactly(true, false, true);
+        assertThat(files).map(count -> count > 0).containsExactly(true, false, false);
     }
 
     @Test
