@@ -15,7 +15,8 @@ final class FallbackLimiter {
     /** A read costs a smaller cluster less than one of this size, and it passes more in proportion. */
     private static final int LARGE_CLUSTER_NODES = 24;
 
-    private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** Two batches, which carry a dashboard's reads through the seconds that a mirror of few rows takes. */
+    private static final int BURST_READS = 128;
 
     private final IntSupplier readerCount;
     private final IntSupplier nodeCount;
@@ -29,12 +30,15 @@ final class FallbackLimiter {
 
     boolean tryPass(long nowNanos) {
         long aheadNanos = Math.max(0, dueNanos - nowNanos);
-        if (aheadNanos > BURST_NANOS) {
+        int nodes = nodeCount.getAsInt();
+        long gapNanos = TimeUnit.SECONDS.toNanos(readerCount.getAsInt())
+                / READS_PER_SECOND
+                * Math.min(nodes, LARGE_CLUSTER_NODES)
+                / LARGE_CLUSTER_NODES;
+        if (aheadNanos >= BURST_READS * gapNanos) {
             return false;
         }
-        int nodes = nodeCount.getAsInt();
-        long gapNanos = TimeUnit.SECONDS.toNanos(readerCount.getAsInt()) / READS_PER_SECOND;
-        dueNanos = nowNanos + aheadNanos + gapNanos * Math.min(nodes, LARGE_CLUSTER_NODES) / LARGE_CLUSTER_NODES;
+        dueNanos = nowNanos + aheadNanos + gapNanos;
         return true;
     }
 }

@@ -15,6 +15,8 @@ class FallbackLimiterTest {
     void aFloodOnEveryNodePassesAtARateThatTheWholeClusterCanCarry(int nodes, long perSecond) {
         FallbackLimiter fallbackLimiter = new FallbackLimiter(() -> nodes, () -> nodes, 0);
 
+        assertThat(LongStream.range(0, 1_000).filter(_ -> fallbackLimiter.tryPass(0)))
+                .hasSize(128);
         long passed = LongStream.range(0, 300_000)
                 .filter(millis -> fallbackLimiter.tryPass(millis * MILLI))
                 .count();
