@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * One round of moves toward the homes that {@link Homes} and {@link TargetPlacement} give. This one mechanism re-replicates, drains, fills new nodes and hands
@@ -23,12 +24,14 @@ final class Balancer {
 
     private final StateDraft draft;
     private final NodeEligibility nodes;
+    private final Predicate<String> isNew;
     private final Set<String> ring;
     private final Map<String, Integer> moves = new HashMap<>();
     private final SlowStart leaderships;
     private final SlowStart replicas;
 
-    Balancer(StateDraft draft, NodeEligibility nodes) {
+    Balancer(StateDraft draft, NodeEligibility nodes, Predicate<String> isNew) {
+        this.isNew = isNew;
         this.draft = draft;
         this.nodes = nodes;
         this.ring = new HashSet<>(draft.ring());
@@ -209,10 +212,15 @@ final class Balancer {
         return isFitToFollow(nodeId)
                 && nodes.isOnDuty(nodeId)
                 && nodes.hasCpuToTake(nodeId, assignment.leader())
-                && (nodes.isRobbed(assignment.leader())
-                        || (nodes.health().cpu(nodeId).isBusy()
-                                ? leaderships.allowsSmallStep(nodeId)
-                                : leaderships.allows(nodeId)));
+                && (nodes.isRobbed(assignment.leader()) || allowsOneMore(nodeId));
+    }
+
+    /** In a large cluster, a node that has led before and has room takes its leaderships back in one round. */
+    private boolean allowsOneMore(String nodeId) {
+        if (nodes.health().cpu(nodeId).isBusy()) {
+            return leaderships.allowsSmallStep(nodeId);
+        }
+        return (nodes.movesSparingly() && !isNew.test(nodeId)) || leaderships.allows(nodeId);
     }
 
     private boolean isFitToFollow(String nodeId) {

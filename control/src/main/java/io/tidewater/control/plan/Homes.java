@@ -42,6 +42,10 @@ public final class Homes {
         return homes;
     }
 
+    boolean isNewcomer(String nodeId) {
+        return newcomers.contains(nodeId);
+    }
+
     /** Returns whether some partition has a new home, or is on its way to one. */
     boolean review(NodeEligibility nodes, long nowMillis) {
         newcomers.note(nodes);

@@ -126,7 +126,7 @@ public final class PlacementPlanner {
             return Spread.EVEN;
         }
         boolean movesLight = !isResting && nodes.health().weights().areKnown(draft.ring(), nowMillis);
-        return new Balancer(draft, nodes).run(homes.decided(), movesLight);
+        return new Balancer(draft, nodes, homes::isNewcomer).run(homes.decided(), movesLight);
     }
 
     /** How long to collect leaderships that can return to their preferred node, so that their moves share one pause. */

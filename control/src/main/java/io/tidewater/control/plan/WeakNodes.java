@@ -16,10 +16,8 @@ import java.util.stream.Collectors;
  */
 public final class WeakNodes {
     private static final long SLOW_MILLIS = 4_000;
-    /** Longer than a cold node compiles at full speed, or a host takes the CPU in passing. */
-    private static final long STARVED_MILLIS = 12_000;
-    /** One that has room again without its leaderships is a good enough follower, and hosts seldom rob a machine for longer. */
-    private static final long RELIEVED_MILLIS = 90_000;
+    /** It has given up its leaderships long before. Hosts mostly rob a machine for 20 to 40 s, and to replace it stalls reads five times. */
+    private static final long STARVED_MILLIS = 50_000;
 
     private static final double USUAL_ROWS_RATIO = 1.25;
     /** What a row costs a follower, beside what it costs its leader. */
@@ -40,7 +38,8 @@ public final class WeakNodes {
                 .collect(Collectors.toMap(id -> id, id -> weakSinceMillis.getOrDefault(id, nowMillis)));
         weakSinceMillis = since;
         return ring.stream()
-                .filter(id -> nowMillis - since.getOrDefault(id, nowMillis) >= patienceMillis(id, nodes))
+                .filter(id -> nowMillis - since.getOrDefault(id, nowMillis)
+                        >= (nodes.health().isSlow(id) ? SLOW_MILLIS : STARVED_MILLIS))
                 .sorted(Comparator.comparing(id -> since.getOrDefault(id, nowMillis)))
                 .toList();
     }
@@ -52,13 +51,6 @@ public final class WeakNodes {
 
     void noteReplaced(long nowMillis) {
         replacedAtMillis.add(nowMillis);
-    }
-
-    private static long patienceMillis(String nodeId, NodeEligibility nodes) {
-        if (nodes.health().isSlow(nodeId)) {
-            return SLOW_MILLIS;
-        }
-        return nodes.health().cpu(nodeId).saturated() ? STARVED_MILLIS : RELIEVED_MILLIS;
     }
 
     private static boolean isStarved(String nodeId, NodeEligibility nodes) {

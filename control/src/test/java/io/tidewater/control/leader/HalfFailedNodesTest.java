@@ -177,7 +177,9 @@ class HalfFailedNodesTest {
                 .toList();
         robbed.forEach(id -> traffic.stolenPercent.put(id, 80));
 
-        traffic.run(30);
+        traffic.run(8);
+        assertThat(cluster.assignments().map(Assignment::leader)).doesNotContainAnyElementsOf(robbed);
+        traffic.run(60);
         assertThat(cluster.assignments().flatMap(set -> set.replicas().stream()))
                 .doesNotContainAnyElementsOf(robbed);
         traffic.run(60);

@@ -65,7 +65,7 @@ class PlacingByWeightTest {
         String robbed = cluster.state().ring().get(4);
 
         traffic.stolenPercent.put(robbed, 56);
-        traffic.run(60);
+        traffic.run(40);
         assertThat(cluster.assignments()).noneMatch(set -> set.leader().equals(robbed));
         assertThat(traffic.secondsWithMoves).isOne();
 
@@ -74,6 +74,7 @@ class PlacingByWeightTest {
         assertThat(cluster.assignments().filter(set -> set.leader().equals(robbed)))
                 .hasSizeGreaterThan(80);
         assertThat(cluster.assignments().map(this::setOf)).containsExactlyElementsOf(sets);
+        assertThat(traffic.secondsWithMoves).isEqualTo(2);
     }
 
     @Test
