@@ -362,6 +362,36 @@ def test_the_deletes_of_a_pipeline_take_effect_together_or_not_at_all(connection
     assert connection.execute(f"FROM {table} ORDER BY n").fetchall() == [(2,), (3,)]
 
 
+def test_each_driver_updates_and_replaces(cluster, connection, client, table):
+    connection.execute(f"""
+        CREATE TABLE {table} (id INTEGER PRIMARY KEY, day DATE, price NUMERIC(6, 2), tags JSONB) WITH (partitions = 1);
+        INSERT INTO {table} SELECT n, '2027-01-05', 1, '[]' FROM generate_series(1, 6) AS g(n)""")
+    update = f"UPDATE {table} SET price = price / 4 + %s, day = %s WHERE id = %s"
+
+    async def with_asyncpg():
+        other = await asyncpg.connect(url_of(cluster))
+        async with other.transaction():
+            await other.executemany(f"UPDATE {table} SET tags = $1 WHERE id = $2", [["[1]", 1], ["[2]", 2]])
+        tag = await other.execute(f"INSERT INTO {table} (id) REPLACE WHERE id >= $1 VALUES ($2)", 5, 6)
+        await other.close()
+        return tag
+
+    assert asyncio.run(with_asyncpg()) == "INSERT 0 1"
+    assert connection.execute(update, [1, "2027-01-06", 1]).rowcount == 1
+    connection.cursor().executemany(update, [[2, "2027-01-07", 2], [3, None, 3]])
+    assert psql(cluster, f"UPDATE {table} SET price = 0 WHERE id = 4") == ["UPDATE 1"]
+    for _ in range(2):
+        client.query(f"UPDATE {table} SET price = price + 1 WHERE id = 4", producer="p", sequence=0)
+
+    assert connection.execute(f"SELECT id, day::text, price::text, tags FROM {table} ORDER BY id").fetchall() == [
+        (1, "2027-01-06", "1.25", [1]),
+        (2, "2027-01-07", "2.25", [2]),
+        (3, None, "3.25", []),
+        (4, "2027-01-05", "1.00", []),
+        (6, None, None, None),
+    ]
+
+
 def test_each_driver_runs_a_delete_by_itself(cluster, connection, table):
     connection.execute(f"CREATE TABLE {table} (n INTEGER); INSERT INTO {table} FROM range(8)")
     delete = f"DELETE FROM {table} WHERE n = "

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.client.Query;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.control.store.RecordStore;
 import io.tidewater.objects.s3.StoreClient;
 import io.tidewater.server.sql.Answer;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.task.Threads;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;
@@ -140,6 +142,43 @@ class CreateTableAsTest {
         assertThat(fail("CREATE TABLE refused " + rest, 400, "INVALID_SQL")).contains(reason);
         fail("FROM refused", 404, "NOT_FOUND");
         InProcessCluster.eventually(() -> !storedRecord().contains("refused"));
+    }
+
+    @Test
+    void withAProducerItTakesEffectOnce() {
+        try (TidewaterClient client = cluster.client().build()) {
+            for (int rows : new int[] {0, 3}) {
+                Query create = Query.of(
+                                "CREATE TABLE once%s WITH (partitions = 2) AS FROM range($1)".formatted(rows), rows)
+                        .once("p", 0);
+                assertThat(Threads.inParallel(
+                                List.of(1, 2),
+                                _ -> client.query(create).toList().getFirst().get(0)))
+                        .containsOnly((long) rows);
+                assertThat(client.query(create).toList().getFirst().get(0)).isEqualTo((long) rows);
+                assertThat(client.table("once" + rows).status("p", 0).join().written())
+                        .isTrue();
+                cluster.write(0, "once" + rows, "producer=p&sequence=1", "{\"range\": 7}")
+                        .ok();
+                assertThat(client.query("FROM once" + rows).toList()).hasSize(rows + 1);
+            }
+            assertThatThrownBy(() -> client.query(
+                            Query.of("CREATE TABLE once3 AS SELECT 1 AS n").once("p", 0)))
+                    .hasMessageContaining("already exists");
+        }
+    }
+
+    @Test
+    void aJsonbColumnStaysOne() throws SQLException {
+        try (Connection connection = DriverManager.getConnection(
+                        "jdbc:postgresql://127.0.0.1:%d/tidewater?user=tidewater".formatted(cluster.port(1) + 2));
+                Statement statement = connection.createStatement()) {
+            statement.execute("CREATE TABLE documents AS SELECT '{}'::jsonb AS b, '{}'::json AS j");
+            statement.execute("CREATE TABLE copied AS SELECT * FROM documents");
+        }
+        assertThat(cluster.sql(0, "SHOW CREATE TABLE copied").get("rows").toString())
+                .contains("b JSONB")
+                .doesNotContain("j JSONB");
     }
 
     @Test

@@ -254,7 +254,7 @@ class EditsTest {
 
         client.query(Query.of(add, hour.plusMinutes(2), 100).once("import", 1));
         awaitAnswersBy("trip_reads_total", ofKey, "[1, 100]");
-        assertThat(client.query(ofView).toList().getFirst().get(0)).hasToString("101");
+        awaitAnswersBy("trip_reads_total", ofView, "[101]");
         awaitAnswersBy("trip_reads_total", rollup, "[2]");
     }
 

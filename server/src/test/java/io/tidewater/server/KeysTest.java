@@ -109,6 +109,32 @@ class KeysTest {
     }
 
     @Test
+    void updateAndReplaceNeedBothRightsAndReadOnlyWhatTheKeyMay() {
+        createTables("unseen");
+        sql(ADMIN, "CREATE TABLE amended (id INT PRIMARY KEY, n INT) WITH (partitions = 1)")
+                .ok();
+        String both = post(
+                        ADMIN,
+                        "/v1/keys",
+                        Map.of("principal", "amender", "write", List.of("amended"), "delete", List.of("amended")))
+                .ok()
+                .get("key")
+                .asText();
+
+        for (String form :
+                List.of("UPDATE amended SET n = (%s)", "INSERT INTO amended REPLACE WHERE id = 1 SELECT 1, (%s)")) {
+            for (String right : List.of("read", "write", "delete")) {
+                String partial = key("other", right, "amended");
+                String plain = form.formatted("1");
+                expect(false, sql(partial, plain));
+                expect(false, post(partial, "/v1/sql", Map.of("sql", plain, "producer", "p", "sequence", 0)));
+            }
+            expect(false, sql(both, form.formatted("SELECT count(*) FROM unseen")));
+            sql(both, form.formatted("1")).ok();
+        }
+    }
+
+    @Test
     void eraseNeedsARightOfItsOwn() {
         createTables("wiped");
         sql(ADMIN, "INSERT INTO wiped VALUES (1)").ok();

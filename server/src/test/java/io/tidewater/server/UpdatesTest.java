@@ -182,6 +182,29 @@ class UpdatesTest {
     }
 
     @Test
+    void aLongInsertHoldsUpNoDeleteAndHasNoDoubtIfCancelled() {
+        createCustomers("busy");
+        String endless = "INSERT INTO busy (id) SELECT 9 FROM range(1000000000000) WHERE hash(range) = 0";
+        CompletableFuture<InProcessCluster.Answer> insert = CompletableFuture.supplyAsync(
+                () -> cluster.post(
+                        0, "/v1/sql", Map.of("sql", endless, "producer", "p", "sequence", 0, "timeout_ms", 280_000)),
+                Thread::startVirtualThread);
+        String listed = " FROM system.queries WHERE starts_with(sql, 'INSERT INTO busy (id)')";
+        InProcessCluster.eventually(() -> rows("SELECT state" + listed).equals("[[running]]"));
+
+        assertThat(rows("DELETE FROM busy WHERE id = 1")).isEqualTo("1");
+
+        cluster.sql(
+                0,
+                "CANCEL QUERY '%s'"
+                        .formatted(cluster.sql(0, "SELECT query_id" + listed)
+                                .at("/rows/0/0")
+                                .asText()));
+        assertThat(insert.join().text()).contains("not_written");
+        assertThat(rows("SELECT error" + listed)).contains("cancel").doesNotContain("unknown");
+    }
+
+    @Test
     void anEditIsRefusedWhileTheStoreIsDown() {
         createCustomers("waiting");
         cluster.setStoreFaults("{\"down\": true}");

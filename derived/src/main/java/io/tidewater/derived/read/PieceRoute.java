@@ -169,7 +169,7 @@ public final class PieceRoute implements ReadSource<PieceRoute.Shape, Manifest.E
             implements BaseSnapshot<Manifest.Entry> {
         @Override
         public long[] positions() {
-            return manifest.boundary();
+            return manifest.ends();
         }
 
         @Override

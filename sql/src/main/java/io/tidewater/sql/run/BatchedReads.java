@@ -176,9 +176,8 @@ public final class BatchedReads implements ShortReadPath {
                     ? Pruning.rowFilters(view.view().plan(), pruned.filters())
                     : pruned.filters();
             // A batch gives rows as they were written, also those that have since been replaced or deleted.
-            if (table.isErasing()
-                    || (table.isEdited() && !(read instanceof Read.Scan))
-                    || DeadRows.mayBeDeleted(table, edits, onRows)) {
+            if (table.isErasing() || DeadRows.mayBeDeleted(table, edits, onRows)) {
+
                 return null;
             }
             long added =

@@ -468,6 +468,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
                         : edited("COPY", copies.from(copy, query), query);
             case ParsedCommand.CopyTo copy -> copies.to(copy, query);
             case ParsedCommand.Definition definition -> {
+                query.beforeSendingChange();
                 ddl.run(definition, query);
                 yield done(definition.tag(), head(List.of()), query);
             }
@@ -482,7 +483,9 @@ public final class Coordinator implements SqlService, AutoCloseable {
                         names.all(query.access()).stream()
                                 .map(entry -> List.of(entry.name(), CatalogTables.kindOf(entry))),
                         query);
-            case ParsedCommand.ShowTarget(String name) -> {
+            case ParsedCommand.ShowTarget(String name, boolean isNew)
+            when isNew -> listing("SHOW", head(TARGET_COLUMNS), Stream.of(List.of(name, 0L)), query);
+            case ParsedCommand.ShowTarget(String name, boolean _) -> {
                 TableDefinition table = names.requireChangeable(name, query.access(), query.deadline());
                 yield listing("SHOW", head(TARGET_COLUMNS), Stream.of(List.of(table.name(), table.id())), query);
             }

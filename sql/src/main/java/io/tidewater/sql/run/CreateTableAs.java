@@ -62,7 +62,7 @@ final class CreateTableAs {
     private boolean mayBeNamed;
     private Deletes.@Nullable Done done;
 
-    /** Whether IF NOT EXISTS has found another table of the name. */
+    /** Whether another table has the name, which IF NOT EXISTS or an earlier attempt excuses. */
     private boolean exists;
 
     CreateTableAs(Services services, ParsedCommand.CreateTableAs command, RunningQuery query) {
@@ -84,7 +84,7 @@ final class CreateTableAs {
         try {
             Ddl.audited(
                     () -> {
-                        ddl.runUntilJudged(() -> exists = !ddl.mayCreate(command.table(), query), query);
+                        ddl.runUntilJudged(() -> exists = !mayCreate(), query);
                         if (!exists) {
                             create();
                         }
@@ -95,6 +95,12 @@ final class CreateTableAs {
             throw new TidewaterException(
                     e.problem().withOutcome(mayBeNamed ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN), e);
         }
+    }
+
+    /** False if another attempt with the same sequence has made the table, or any statement has and that is allowed. */
+    private boolean mayCreate() {
+        done = ddl.edits().earlierCreation(command.table().name(), query).orElse(null);
+        return done == null && ddl.mayCreate(command.table(), query);
     }
 
     private Source open() {
@@ -159,7 +165,7 @@ final class CreateTableAs {
     }
 
     private void name(TableDefinition table) {
-        if (isNamed(table) || !ddl.mayCreate(command.table(), query)) {
+        if (isNamed(table) || !mayCreate()) {
             // An earlier attempt may have taken effect just now.
             exists = !isNamed(table);
             return;

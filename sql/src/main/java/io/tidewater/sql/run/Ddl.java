@@ -158,6 +158,7 @@ final class Ddl {
         return edits.areOn()
                 && (command instanceof ParsedCommand.Insert
                         || command instanceof ParsedCommand.Rewrite
+                        || command instanceof ParsedCommand.CreateTableAs
                         || (command instanceof ParsedCommand.Delete delete && !delete.erases()));
     }
 

@@ -243,10 +243,7 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
                         imported),
                 this);
         query.access().requireValid();
-        TidewaterException ended = query.failure();
-        if (ended != null) {
-            throw ended;
-        }
+        query.beforeSendingChange();
         proposed = next.count();
         Optional<Edit> made = commits.commit(
                 tableId,

@@ -198,6 +198,10 @@ final class Edits {
     long fill(TableDefinition staging, RowWriting rows, RunningQuery query) {
         try (EditTurn turn = newTurn(staging, EditTurn.Queues.COMMITS, query)) {
             var _ = turn.beginAttempt(null);
+            Edit.Origin origin = originOf(query);
+            if (origin != null) {
+                var _ = earlierAnswer(staging, origin, query);
+            }
             List<TableEdits.AddedFile> files = rows.write(staging, turn);
             Cut basis = new Cut(
                     staging.id(),
@@ -206,11 +210,32 @@ final class Edits {
                     Floors.NONE);
             Found found = Found.adding(basis, files, Token.of(List.of(basis)));
             if (files.isEmpty()) {
+                if (origin != null) {
+                    cuts.get().editCommits().commitNoRows(staging.id(), origin, query.deadline());
+                }
                 return 0;
             }
-            Edit edit = turn.commit(staging, basis, found, null).orElseThrow(Edits::overtaken);
+            Edit edit = turn.commit(staging, basis, found, origin).orElseThrow(Edits::overtaken);
             cuts.get().editCommits().confirm(staging.id(), edit.number(), query.deadline());
             return edit.rows();
+        }
+    }
+
+    /** The answer of an earlier attempt at this CREATE TABLE AS, if that made the table which has the name now. */
+    Optional<Deletes.Done> earlierCreation(String name, RunningQuery query) {
+        Edit.Origin origin = originOf(query);
+        try {
+            return names.findKnown(name)
+                    .filter(entry -> origin != null
+                            && entry.kind() == ObjectKind.TABLE
+                            && query.access().allows(Access.Right.ADMIN, entry.table()))
+                    .flatMap(entry -> earlierAnswer(entry.table(), Objects.requireNonNull(origin), query));
+        } catch (TidewaterException e) {
+            if (e.code() == ErrorCode.ALREADY_WRITTEN
+                    || (e.problem().nextSequence() == null && e.code() != ErrorCode.FENCED)) {
+                throw e;
+            }
+            return Optional.empty();
         }
     }
 

@@ -314,9 +314,10 @@ final class Inserts {
 
     private WriteAck write(TableDefinition table, ColumnBatch batch, RunningQuery query) {
         try {
-            CompletableFuture<WriteAck> written = query.once(
-                    WriteAck.class,
-                    () -> writer.write(table, batch, query.request().level(), query.deadline()));
+            CompletableFuture<WriteAck> written = query.once(WriteAck.class, () -> {
+                query.beforeSendingChange();
+                return writer.write(table, batch, query.request().level(), query.deadline());
+            });
             query.pauseFor(written);
             return query.await(written);
         } catch (TidewaterException e) {

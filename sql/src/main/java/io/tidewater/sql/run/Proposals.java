@@ -102,10 +102,7 @@ final class Proposals {
     }
 
     static void propose(Supplier<CompletableFuture<?>> change, RunningQuery query) {
-        TidewaterException ended = query.failure();
-        if (ended != null) {
-            throw new TidewaterException(ended.problem().withOutcome(Outcome.NOT_WRITTEN), ended);
-        }
+        query.beforeSendingChange();
         awaitChange(change.get(), query);
     }
 

@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +56,7 @@ final class RunningQuery {
     private @Nullable RequestMemory requestMemory;
     private @Nullable PausePlaces pauses;
     private boolean keepsPlace;
+    private volatile boolean hasSentChange;
     private final List<Runnable> readingReleases = new CopyOnWriteArrayList<>();
     private @Nullable Runnable beforeLongWait;
     private volatile boolean isLong;
@@ -161,10 +163,24 @@ final class RunningQuery {
         }
     }
 
+    /** Call it before anything leaves this node that can take effect. It fails, without effect, if the statement has ended. */
+    void beforeSendingChange() {
+        synchronized (this) {
+            if (failure == null) {
+                hasSentChange = true;
+                return;
+            }
+        }
+        TidewaterException ended = Objects.requireNonNull(failure);
+        throw new TidewaterException(ended.problem().withOutcome(Outcome.NOT_WRITTEN), ended);
+    }
+
     /** Whether it may have taken effect, or still do so, though it has failed. */
     boolean isInDoubt() {
         TidewaterException reason = failure;
-        return reason != null && changes && (isCancelled || reason.problem().outcome() == Outcome.UNKNOWN);
+        return reason != null
+                && changes
+                && ((isCancelled && hasSentChange) || reason.problem().outcome() == Outcome.UNKNOWN);
     }
 
     void cancel() {

@@ -141,10 +141,13 @@ public final class CommandParser {
     }
 
     private ParsedCommand showTarget() {
-        if (featureLevel < Edit.LEVEL || tokens.isAt("SHOW") || !(command() instanceof ParsedCommand.Editing edit)) {
-            throw new TidewaterException(ErrorCode.INVALID_REQUEST, ParsedCommand.Editing.ONLY_THESE);
-        }
-        return new ParsedCommand.ShowTarget(edit.table());
+        return switch (featureLevel < Edit.LEVEL || tokens.isAt("SHOW") ? null : command()) {
+            case ParsedCommand.Editing edit -> new ParsedCommand.ShowTarget(edit.table(), false);
+            case ParsedCommand.CreateTableAs create ->
+                new ParsedCommand.ShowTarget(create.table().name(), true);
+            case null, default ->
+                throw new TidewaterException(ErrorCode.INVALID_REQUEST, ParsedCommand.Editing.ONLY_THESE);
+        };
     }
 
     private ParsedCommand insert() {

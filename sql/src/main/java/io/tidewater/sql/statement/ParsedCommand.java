@@ -21,8 +21,8 @@ public sealed interface ParsedCommand {
         String table();
     }
 
-    /** Asks which table a statement would change now. */
-    record ShowTarget(String table) implements ParsedCommand {}
+    /** Asks which table a statement would change now. One that it would create has the ID 0. */
+    record ShowTarget(String table, boolean isNew) implements ParsedCommand {}
 
     /** No columns means all of the table's, in order. */
     record Insert(String table, List<String> columns, int start) implements Editing {}

@@ -92,7 +92,11 @@ public final class TableDefinitions {
                     column.carrier(),
                     true,
                     null,
-                    isJson ? Column.Syntax.JSON : null));
+                    !isJson
+                            ? null
+                            : Column.Syntax.JSONB.name().equals(column.postgresType())
+                                    ? Column.Syntax.JSONB
+                                    : Column.Syntax.JSON));
         }
         return create(command.withColumns(List.copyOf(columns)), id);
     }
