@@ -8,8 +8,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -45,10 +47,15 @@ public final class Threads implements Executor, AutoCloseable {
      * waits in line, so callers bound it: a {@link Task} takes one place at most.
      */
     public static Threads platform(String name, int count) {
-        return new Threads(new WarmPool(
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 count,
-                TimeUnit.SECONDS.toNanos(IDLE_SECONDS),
-                Thread.ofPlatform().daemon().name(name + "-", 0).factory()));
+                count,
+                IDLE_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().daemon().name(name + "-", 0).factory());
+        pool.allowCoreThreadTimeOut(true);
+        return new Threads(pool);
     }
 
     /** Milliseconds on the monotonic clock. */
