@@ -31,6 +31,12 @@ public final class HotReader {
     /** What a pinned record takes on the heap, which is the least that it counts for. */
     private static final int RECORD_HEAP_BYTES = 256;
 
+    /** A partition's index and its records are far apart and seldom in the cache, so the waits for so many overlap. */
+    private static final int PARTITIONS_AT_ONCE = 32;
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
+    private static long readAhead;
+
     private final Wal wal;
     private final Map<Long, Integer> tallTurns = new ConcurrentHashMap<>();
     private final Map<Long, AtomicReferenceArray<@Nullable Replica>> tables = new ConcurrentHashMap<>();
@@ -55,28 +61,69 @@ public final class HotReader {
         AtomicReferenceArray<@Nullable Replica> replicas = tables.getOrDefault(tableId, NO_TABLE);
         PinnedRows rows = new PinnedRows(wal);
         long leftBytes = maxBytes;
-        for (int range = 0; range < wanted.size() && leftBytes > 0; range++) {
-            int partition = wanted.partition(range);
-            Replica replica = partition < replicas.length() ? replicas.get(partition) : null;
-            if (replica == null) {
-                continue;
+        List<Wanted> group = new ArrayList<>();
+        long touched = 0;
+        for (int first = 0; first < wanted.size() && leftBytes > 0; first += PARTITIONS_AT_ONCE) {
+            int end = Math.min(wanted.size(), first + PARTITIONS_AT_ONCE);
+            for (int range = first; range < end; range++) {
+                Replica replica = replicaOf(replicas, wanted.partition(range));
+                touched += replica == null ? 0 : replica.index.touchEnd();
             }
-            long after;
-            LogMark from;
-            synchronized (replica) {
-                after = Math.max(wanted.after(range), replica.index.base().position());
-                from = replica.index.mark(replica.index.lastThroughPosition(after));
-            }
-            if (after < wanted.through(range)) {
+            for (int range = first; range < end && leftBytes > 0; range++) {
+                Replica replica = replicaOf(replicas, wanted.partition(range));
                 // A partition with a backlog leaves half for the later ones, so that it delays only itself.
                 long shareBytes = range == wanted.size() - 1 ? leftBytes : leftBytes / 2;
-                Taken part = take(replica, from, wanted.through(range), shareBytes, Scale.OF_HEAP, rows);
-                part.records().forEach(record -> record.segment().verifyRecordOnce(record.location()));
-                rows.add(partition, part.records(), after, Math.min(wanted.through(range), part.through()));
-                leftBytes -= part.bytes();
+                Wanted found = replica == null
+                        ? null
+                        : take(replica, wanted.after(range), wanted.through(range), shareBytes, rows);
+                if (found != null) {
+                    group.add(found);
+                    leftBytes -= found.part().bytes();
+                }
             }
+            for (Wanted found : group) {
+                touched += touch(found.part().records());
+            }
+            for (Wanted found : group) {
+                for (Pinned record : found.part().records()) {
+                    record.segment().verifyRecordOnce(record.location());
+                }
+                rows.add(found.part().partition(), found.part().records(), found.after(), found.through());
+            }
+            group.clear();
         }
+        readAhead = touched;
         return rows.finish();
+    }
+
+    /** Records, and the positions that are wanted of them. */
+    private record Wanted(Taken part, long after, long through) {}
+
+    private static @Nullable Replica replicaOf(AtomicReferenceArray<@Nullable Replica> replicas, int partition) {
+        return partition < replicas.length() ? replicas.get(partition) : null;
+    }
+
+    /** Null if the log has trimmed them all. */
+    private static @Nullable Wanted take(Replica replica, long after, long through, long maxBytes, PinnedRows rows) {
+        long start;
+        LogMark from;
+        synchronized (replica) {
+            start = Math.max(after, replica.index.base().position());
+            from = replica.index.mark(replica.index.lastThroughPosition(start));
+        }
+        if (start >= through) {
+            return null;
+        }
+        Taken part = take(replica, from, through, maxBytes, Scale.OF_HEAP, rows);
+        return new Wanted(part, start, Math.min(through, part.through()));
+    }
+
+    private static long touch(List<Pinned> records) {
+        long sum = 0;
+        for (int at = 0; at < records.size(); at++) {
+            sum += records.get(at).touch();
+        }
+        return sum;
     }
 
     /** See {@link io.tidewater.spi.log.HotTier#ledPositions}. */
@@ -170,6 +217,7 @@ public final class HotReader {
         List<PartitionState> deltas = new ArrayList<>();
         for (Taken part : taken) {
             MutablePartitionState delta = MutablePartitionState.startingAt(part.partition(), part.from());
+            readAhead = touch(part.records());
             for (Pinned record : part.records()) {
                 record.verify();
                 delta.apply(record.read(), wal.incarnation());

@@ -71,6 +71,22 @@ final class IndexPage {
         return firstNumber + count - 1;
     }
 
+    /** See {@link RecordIndex#touchEnd}. Another thread may be making or growing the arrays. */
+    long touchEnd() {
+        long[] somePositions = positions;
+        long[] someLocations = locations;
+        int[] someSizes = sizes;
+        int last = count - 1;
+        boolean isWhole = somePositions != null
+                && someLocations != null
+                && someSizes != null
+                && last >= 0
+                && last < somePositions.length
+                && last < someLocations.length
+                && last < someSizes.length;
+        return isWhole ? somePositions[last] + someLocations[last] + someSizes[last] : 0;
+    }
+
     long position(long number) {
         return positions[(int) (number - firstNumber)];
     }

@@ -20,6 +20,11 @@ final class PinnedRows implements HotRows {
             segment.verify(location);
         }
 
+        /** Brings its head into the cache. The result means nothing. */
+        long touch() {
+            return segment.touch(location, sizeBytes);
+        }
+
         LogRecord read() {
             return new LogRecord(segment.payload(location, sizeBytes));
         }

@@ -60,6 +60,13 @@ final class RecordIndex {
         return lastNumber;
     }
 
+    /** Brings what a search among the last records reads into the cache. It needs no lock, and the result means nothing. */
+    long touchEnd() {
+        IndexPage page = tail;
+        LogMark first = base;
+        return (page == null ? 0 : page.touchEnd()) + (first == null ? 0 : first.position());
+    }
+
     /** Whether this log passes through the mark. A position names its epoch, so the logs up to there are then the same. */
     boolean contains(LogMark mark) {
         long number = mark.recordNumber();

@@ -1,6 +1,7 @@
 package io.tidewater.log.wal;
 
 import static io.tidewater.core.batch.ColumnBatch.INT;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -97,6 +98,17 @@ public final class Segment {
             // A race can only lose a bit, which costs another check.
             bits[cell >>> 6] |= 1L << cell;
         }
+    }
+
+    /** Brings the head of a record, that of its batch and the note of its check into the cache. The result means nothing. */
+    public long touch(long location, int sizeBytes) {
+        MemorySegment bytes = file.bytes();
+        long[] bits = verified;
+        int offset = Wal.offsetOf(location);
+        return bytes.get(JAVA_BYTE, offset)
+                + bytes.get(JAVA_BYTE, (long) offset + Math.min(sizeBytes, LEAST_RECORD_BYTES))
+                + bytes.get(JAVA_BYTE, (long) offset + Math.min(sizeBytes, 2 * LEAST_RECORD_BYTES))
+                + (bits == null ? 0 : bits[offset / LEAST_RECORD_BYTES >>> 6]);
     }
 
     void forgetChecks() {
