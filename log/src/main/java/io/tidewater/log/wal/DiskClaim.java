@@ -15,8 +15,8 @@ final class DiskClaim {
     /** A claim outlasts a slow sync by this much, and by that sync's own length. */
     private static final long TERM_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    /** 20 MB a second. A log that takes less loses nothing to a few more megabytes in its disk's queue. */
-    private static final double BUSY_BYTES_PER_NANO = 0.02;
+    /** 8 MB a second. A log that takes less loses nothing to a few more megabytes in its disk's queue. */
+    private static final double BUSY_BYTES_PER_NANO = 0.008;
 
     private static final double MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
