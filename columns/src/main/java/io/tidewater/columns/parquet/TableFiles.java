@@ -107,7 +107,7 @@ public final class TableFiles implements ParquetFiles {
     }
 
     @Override
-    public List<Written> sealByDay(TableDefinition table, HotRows rows, boolean isPaced) {
+    public List<Written> sealByDay(TableDefinition table, HotRows rows) {
         if (rows.batches().stream().mapToLong(HotBatch::rowCount).sum() < LARGE_SEAL_ROWS
                 && rows.batches().stream()
                                 .mapToLong(hot -> hot.batch().sizeBytes())

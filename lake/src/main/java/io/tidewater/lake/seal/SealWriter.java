@@ -125,13 +125,12 @@ public final class SealWriter implements AutoCloseable {
     }
 
     /**
-     * Writes the rows to local files, if there are any: without pacing if it is to be quick. Then it closes them and the
+     * Writes the rows to local files, if there are any. Then it closes them and the
      * permit, whatever the outcome.
      */
-    CompletableFuture<List<ParquetFiles.Written>> encode(
-            TableDefinition table, HotRows hot, boolean isQuick, @Nullable Permit permit) {
+    CompletableFuture<List<ParquetFiles.Written>> encode(TableDefinition table, HotRows hot, @Nullable Permit permit) {
         long rowCount = hot.batches().stream().mapToLong(HotBatch::rowCount).sum();
-        Supplier<List<ParquetFiles.Written>> seal = () -> parquet.sealByDay(table, hot, !isQuick);
+        Supplier<List<ParquetFiles.Written>> seal = () -> parquet.sealByDay(table, hot);
         CompletableFuture<List<ParquetFiles.Written>> encoded = rowCount == 0
                 ? CompletableFuture.completedFuture(List.of())
                 : Objects.requireNonNull(permit).lane.encoders().supply(() -> counted(withRoom(seal), rowCount));

@@ -256,7 +256,7 @@ public final class TableSealer implements AutoCloseable {
         watchUploads(queue);
         queue.toSend(Threads.nowMillis()).forEach(attempt -> send(queue, attempt, latest.committer()));
         SealQueue.Load load = load(state, chains.backlogOf(queue));
-        boolean isQuick = chain.isHurried || load.pressure() >= SealQueue.PRESSURE;
+
         // The ID is random, so different tables take their turns at different times.
         queue.align(System.currentTimeMillis() - Threads.nowMillis() + (int) tableId);
         // During an outage the backlog waits in the log, so that it drains in large files afterward.
@@ -272,9 +272,7 @@ public final class TableSealer implements AutoCloseable {
             askForPermit(chain);
             return BUSY_TICK_MILLIS;
         }
-        if (asksLog
-                && chains.hasPartitions(queue)
-                && take(chain, latest.definition(), marks(queue, load, root), isQuick)) {
+        if (asksLog && chains.hasPartitions(queue) && take(chain, latest.definition(), marks(queue, load, root))) {
             return 0;
         }
         if (load.tableBytes() == 0 && queue.isEmpty()) {
@@ -411,7 +409,7 @@ public final class TableSealer implements AutoCloseable {
     }
 
     /** Returns whether the log had anything. */
-    private boolean take(Chain chain, TableDefinition table, Map<Integer, LogMark> marks, boolean isQuick) {
+    private boolean take(Chain chain, TableDefinition table, Map<Integer, LogMark> marks) {
         SealQueue queue = chain.queue;
         long takeBytes = queue.takeBytes(services.catalog().store().objects().fittingFileBytes());
         SealSource.Limit limit =
@@ -441,7 +439,7 @@ public final class TableSealer implements AutoCloseable {
         }
         chain.bases.put(sealId, knownVersion());
         revision = latest.definition().revision();
-        write(chain, sealId, latest.definition(), unsealed, batchBytes, isQuick);
+        write(chain, sealId, latest.definition(), unsealed, batchBytes);
         return true;
     }
 
@@ -457,8 +455,7 @@ public final class TableSealer implements AutoCloseable {
             long sealId,
             TableDefinition table,
             UnsealedRecords unsealed,
-            LongSummaryStatistics batchBytes,
-            boolean isQuick) {
+            LongSummaryStatistics batchBytes) {
         SealQueue queue = chain.queue;
         SealWriter.Owner owner = new SealWriter.Owner(
                 tableId,
@@ -467,7 +464,7 @@ public final class TableSealer implements AutoCloseable {
                 () -> !closed && chain.bases.containsKey(sealId),
                 uploading);
         CompletableFuture<List<ParquetFiles.Written>> encoded =
-                services.writer().encode(table, unsealed.rows(), isQuick, chain.permit);
+                services.writer().encode(table, unsealed.rows(), chain.permit);
         chain.permit = null;
         List<PartitionState> deltas = unsealed.deltas();
         List<TableUpdate.Span> spans = TableUpdate.Span.of(deltas);

@@ -130,7 +130,7 @@ class DaySealTest {
         MemoryPool pool = new MemoryPool(512 << 20);
         long packedBytes =
                 seal(table, raw, pool).stream().mapToLong(Written::sizeBytes).sum();
-        long rawBytes = filesOf(pool).sealByDay(table, SampleRows.pinned(raw, PositionRanges.EMPTY), false).stream()
+        long rawBytes = filesOf(pool).sealByDay(table, SampleRows.pinned(raw, PositionRanges.EMPTY)).stream()
                 .mapToLong(Written::sizeBytes)
                 .sum();
 
@@ -150,7 +150,7 @@ class DaySealTest {
                         rows.fromRow(),
                         rows.toRow()))
                 .toList();
-        return filesOf(pool).sealByDay(table, SampleRows.pinned(packed, PositionRanges.EMPTY), false);
+        return filesOf(pool).sealByDay(table, SampleRows.pinned(packed, PositionRanges.EMPTY));
     }
 
     private static List<HotBatch> batches(SplittableRandom random, int rowCount, int days, double oddities) {

@@ -195,7 +195,7 @@ class TableFilesTest {
         }
         HotBatch all = new HotBatch(0, 1, builder.build(), 0, 200_000);
 
-        List<Written> written = files.sealByDay(table, SampleRows.pinned(List.of(all), PositionRanges.EMPTY), true);
+        List<Written> written = files.sealByDay(table, SampleRows.pinned(List.of(all), PositionRanges.EMPTY));
 
         assertThat(written).extracting(Written::rowCount).containsExactly(2_000L, 178_000L, 20_000L);
         assertThat(written.getFirst().day()).isNull();
@@ -204,7 +204,7 @@ class TableFilesTest {
                 .containsExactly(Arrays.asList(written.getLast().day()));
         assertThat(query("SELECT count(DISTINCT _position) FROM f WHERE c3 = (_position - 1) % 977", written))
                 .containsExactly(List.of(200_000L));
-        assertThat(files.sealByDay(table, SampleRows.pinned(List.of(all.withRows(0, 999)), PositionRanges.EMPTY), true))
+        assertThat(files.sealByDay(table, SampleRows.pinned(List.of(all.withRows(0, 999)), PositionRanges.EMPTY)))
                 .hasSize(1);
     }
 

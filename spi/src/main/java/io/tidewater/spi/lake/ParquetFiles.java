@@ -98,12 +98,8 @@ public interface ParquetFiles {
     /** Writes at least one hot row under the table's newest schema, to a path from {@code FileCache.scratchFile}. */
     Written seal(TableDefinition table, HotRows rows);
 
-    /**
-     * The same, but if the rows are many, each day that has enough of them gets a file of its own.
-     *
-     * @param isPaced whether such files are written at the pace of bulk work
-     */
-    default List<Written> sealByDay(TableDefinition table, HotRows rows, boolean isPaced) {
+    /** The same, but if the rows are many, each day that has enough of them gets a file of its own. */
+    default List<Written> sealByDay(TableDefinition table, HotRows rows) {
         return List.of(seal(table, rows));
     }
 
