@@ -108,7 +108,7 @@ public final class Segment {
         return bytes.get(JAVA_BYTE, offset)
                 + bytes.get(JAVA_BYTE, (long) offset + Math.min(sizeBytes, LEAST_RECORD_BYTES))
                 + bytes.get(JAVA_BYTE, (long) offset + Math.min(sizeBytes, 2 * LEAST_RECORD_BYTES))
-                + (bits == null ? 0 : bits[offset / LEAST_RECORD_BYTES >>> 6]);
+                + (bits == null ? 0 : bits[(offset / LEAST_RECORD_BYTES) >>> 6]);
     }
 
     void forgetChecks() {
