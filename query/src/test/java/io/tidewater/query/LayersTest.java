@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.schema.Column;
+import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceFile;
 import io.tidewater.derived.search.IndexKind;
 import io.tidewater.derived.store.Layer;
 import io.tidewater.derived.store.Manifest;
@@ -13,10 +16,13 @@ import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.spi.testing.MemoryObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -219,6 +225,44 @@ class LayersTest {
         check(Readings.TOTAL, table.cut());
         assertThat(table.queriedRows).hasValue(0);
         earlier.forEach(cut -> check(Readings.PER_MINUTE, cut));
+    }
+
+    @Test
+    void aGroupsPastDayLiesInFewBlocks() throws IOException {
+        start(0);
+        LocalDateTime day = LocalDateTime.of(2025, 1, 1, 0, 0);
+        BatchBuilder batch = new BatchBuilder(Readings.COLUMNS);
+        for (int row = 0; row < 1_440 * 100; row++) {
+            batch.addRow(day.plusMinutes(row / 100), row % 100, 1L, null);
+        }
+        table.write(0, batch.buildForWrite());
+        table.seal();
+        table.seal();
+        define(List.of(Readings.PER_MINUTE), List.of());
+        cluster.awaitCaughtUp(Readings.PER_MINUTE.id());
+        cluster.awaitSaved(MINUTES_STORAGE);
+
+        assertThat(Readings.read(cluster, "n1", Readings.PER_MINUTE, table.cut()))
+                .isEqualTo(Readings.recompute(cluster, Readings.PER_MINUTE, table.cut(), "true"));
+        String key = cluster.manifest(MINUTES_STORAGE)
+                .allPieces()
+                .max(Comparator.comparingLong(Manifest.Entry::sizeBytes))
+                .orElseThrow()
+                .key();
+        Path copy = Files.write(
+                directory.resolve("piece"),
+                cluster.store
+                        .get(key, Deadline.afterMillis(10_000))
+                        .orElseThrow()
+                        .bytes());
+        try (Piece piece = PieceFile.map(copy, null, () -> {}, _ -> {})) {
+            int feeder = Column.FIRST_USER_FIELD_ID + 1;
+            assertThat(piece.rowCount()).isEqualTo(1_440 * 100);
+            assertThat(piece.blocks().stream()
+                            .filter(block -> block.bounds().low(feeder) <= 50
+                                    && 50 <= block.bounds().high(feeder)))
+                    .hasSizeBetween(4, 8);
+        }
     }
 
     @Test

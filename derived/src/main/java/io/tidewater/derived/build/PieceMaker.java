@@ -18,6 +18,7 @@ import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -147,6 +148,18 @@ public final class PieceMaker {
                     out.finish(ranges, uncomputed, highestFloor, table.schema().lastFieldId());
             mergedBytes.add(piece.sizeBytes());
             return piece;
+        }
+    }
+
+    /** The same rows in {@linkplain PieceKind#reorderPast the order for past days}, which may be the same piece. The caller closes it too. */
+    Piece inOrderOfPast(Piece piece) throws IOException {
+        try (PieceWriter out = writer(table(), true)) {
+            if (!kind.reorderPast(
+                    piece, (int) TimeUnit.MILLISECONDS.toDays(System.currentTimeMillis()), out, workDeadline())) {
+                return piece.retain();
+            }
+            piece.checkAgainAfter(0);
+            return out.finish(piece.ranges(), piece.uncomputed(), piece.floorMicros(), piece.lastFieldId());
         }
     }
 

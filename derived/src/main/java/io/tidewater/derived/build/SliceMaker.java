@@ -138,7 +138,9 @@ public final class SliceMaker {
         if (isClosed.getAsBoolean()) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "The view or index has been dropped or replaced");
         }
-        return saved.upload(piece, key);
+        try (Piece ordered = maker.inOrderOfPast(piece)) {
+            return saved.upload(ordered, key);
+        }
     }
 
     private BatchStream read(Job job, TableDefinition table, PositionRanges ranges, List<Column> wanted) {

@@ -85,6 +85,15 @@ public interface PieceKind {
     void build(Input rows, TableDefinition table, PieceWriter out, Deadline deadline) throws IOException;
 
     /**
+     * Writes the rows of a piece again, if another order suits the reads of past days better. Otherwise it writes nothing, and returns false.
+     *
+     * @param today since 1970
+     */
+    default boolean reorderPast(Piece piece, int today, PieceWriter out, Deadline deadline) {
+        return false;
+    }
+
+    /**
      * For pieces that record no positions: their rows less those of a piece of some of the same table rows, which is read at once.
      * It or the stream fails with TOO_LARGE if what is left cannot be told.
      */

@@ -22,6 +22,7 @@ import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
+import io.tidewater.spi.lake.Days;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.TableDefinition;
@@ -48,6 +49,9 @@ public final class ViewKind implements PieceKind {
     private static final long MAX_PART_BYTES = 16 << 20;
     private static final int PART_ROW_BYTES = 32;
     private static final long SLICE_ROWS = 100_000;
+    /** A read of all groups for a short time reads this much. journal/layers.md has the figures. */
+    private static final long PAST_WINDOW_MICROS = TimeUnit.HOURS.toMicros(6);
+
     private static final long COMPILE_MILLIS = 30_000;
     private static final String INPUT = "input_rows";
 
@@ -242,6 +246,35 @@ public final class ViewKind implements PieceKind {
             // meet.
             out.endBlock();
         }
+    }
+
+    /** Past days are mostly read by group, and each window costs such a read one block. */
+    @Override
+    public boolean reorderPast(Piece piece, int today, PieceWriter out, Deadline deadline) {
+        ViewLayout.TimeKey time = layout().timeKey();
+        if (time == null
+                || time.isDate()
+                || 2 * time.window() > PAST_WINDOW_MICROS
+                || layout().stored().keyCount() < 2
+                || piece.rowCount() < SLICE_ROWS) {
+            return false;
+        }
+        long first = piece.bounds().low(time.column().fieldId());
+        long last = piece.bounds().high(time.column().fieldId());
+        if (Days.dayOf(time.column(), last) >= today || last - 2 * time.window() < first) {
+            return false;
+        }
+        String sql = layout().ordered("FROM " + INPUT, TimeUnit.MICROSECONDS.toSeconds(PAST_WINDOW_MICROS));
+        KeySlices slices = new KeySlices(List.of(piece), time.column(), PAST_WINDOW_MICROS);
+        for (KeySlices.Slice slice : slices.plan(Long.MIN_VALUE, SLICE_ROWS)) {
+            run(
+                    sql,
+                    new Input.TableRows(pieceColumns(table), slices.rowsOf(slice), List.of()),
+                    deadline,
+                    out::addInOrder);
+            out.endBlock();
+        }
+        return true;
     }
 
     private void mergeRows(List<HotBatch> partials, PieceWriter out, Deadline deadline) {

@@ -47,7 +47,7 @@ record ViewLayout(
             return isDate() ? TimeUnit.DAYS.toSeconds(window()) : window() / 1e6;
         }
 
-        private boolean isDate() {
+        boolean isDate() {
             return column.type().kind() == ColumnType.Kind.DATE;
         }
     }
@@ -57,10 +57,15 @@ record ViewLayout(
      * of them to a read of one group over a short time, and one in each window to a read of it over a long time.
      */
     String ordered(String partialsSql) {
+        return ordered(partialsSql, timeKey == null ? 0 : timeKey.windowSeconds());
+    }
+
+    /** The same with windows of another length. */
+    String ordered(String partialsSql, double windowSeconds) {
         List<String> order = new ArrayList<>();
         List<Column> keys = new ArrayList<>(stored.partialColumns().subList(0, stored.keyCount()));
         if (timeKey != null) {
-            order.add("floor(epoch(%s) / %s)".formatted(timeKey.column.name(), timeKey.windowSeconds()));
+            order.add("floor(epoch(%s) / %s)".formatted(timeKey.column.name(), windowSeconds));
             keys.remove(timeKey.column);
             keys.add(timeKey.column);
         }
