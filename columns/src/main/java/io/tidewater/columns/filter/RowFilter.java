@@ -557,9 +557,10 @@ public final class RowFilter {
                 take(source, selected, count);
             } else {
                 Columns.Part<E> part = rows.around(selected[from], selected[to - 1] + 1);
-                int[] inPart = Arrays.stream(selected, from, to)
-                        .map(row -> row - part.firstRow())
-                        .toArray();
+                int[] inPart = Arrays.copyOfRange(selected, from, to);
+                for (int index = 0, first = part.firstRow(); index < inPart.length; index++) {
+                    inPart[index] -= first;
+                }
                 take(part.rows().equals(rows) ? source : fitting(part.rows(), only), inPart, inPart.length);
             }
             if (to == count && values.heap.isLarge()) {
