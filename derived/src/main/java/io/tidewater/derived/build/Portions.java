@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts a stream into portions of bounded size, one after another, and rests between batches while the machine is short of CPU. */
+/** Cuts a stream into portions of bounded size, one after another, and rests between batches while the machine is busy. */
 final class Portions {
     private static final long WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -48,7 +48,7 @@ final class Portions {
             }
             long workedNanos = System.nanoTime() - workingSince;
             if (workedNanos > WORK_NANOS) {
-                pacer.giveWay(workedNanos);
+                pacer.leaveRoom(workedNanos);
                 workingSince = System.nanoTime();
             }
             bytes += batch.sizeBytes();

@@ -102,7 +102,7 @@ public final class SliceFolder {
         }
         long startNanos = System.nanoTime();
         try (Piece merged = maker.merge(pieces, job.ranges, job.floorMicros, true)) {
-            pacer.giveWay(System.nanoTime() - startNanos);
+            pacer.leaveRoom(System.nanoTime() - startNanos);
             return slicesOf(merged, Days.ALL, job);
         }
     }

@@ -27,6 +27,8 @@ public final class BulkPacer {
     private static final long HALVING_NANOS = SECOND_NANOS / 4;
     private static final long SLOW_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+    private static final double ROOMY_CPU_SHARE = 0.4;
+    private static final double CROWDED_CPU_SHARE = 0.6;
     private static final double SHORT_CPU_SHARE = 0.9;
 
     /** So work that gives way still runs for a third of the time. */
@@ -42,7 +44,7 @@ public final class BulkPacer {
 
     private volatile BooleanSupplier isDiskClaimed = () -> false;
     private volatile LongSupplier syncDelayNanos = () -> 0;
-    private volatile boolean isCpuShort;
+    private volatile double cpuShare;
 
     // Guarded by this.
     private double rate = START_RATE;
@@ -66,7 +68,7 @@ public final class BulkPacer {
 
     /** Takes the share of the machine's CPU that has lately been in use. */
     public void noteCpu(double share) {
-        isCpuShort = share > SHORT_CPU_SHARE;
+        cpuShare = share;
     }
 
     /** Waits for the turn of a write of a few megabytes. An interrupt ends the wait, and stays set. */
@@ -103,7 +105,17 @@ public final class BulkPacer {
 
     /** For work that can wait, between its steps and with nothing held. */
     public void giveWay(long workedNanos) {
-        pause(isCpuShort ? Math.min(SECOND_NANOS, RESTS_PER_WORK * workedNanos) : 0);
+        pause(cpuShare > SHORT_CPU_SHARE ? Math.min(SECOND_NANOS, RESTS_PER_WORK * workedNanos) : 0);
+    }
+
+    /** The same for work on history, which would take all idle cores for hours. Reads begin to queue long before those are gone. */
+    public void leaveRoom(long workedNanos) {
+        pause(roomNanos(workedNanos));
+    }
+
+    long roomNanos(long workedNanos) {
+        double part = Math.clamp((cpuShare - ROOMY_CPU_SHARE) / (CROWDED_CPU_SHARE - ROOMY_CPU_SHARE), 0, 1);
+        return Math.min(SECOND_NANOS, Math.round(part * RESTS_PER_WORK * workedNanos));
     }
 
     /** Returns how long the write must wait. */

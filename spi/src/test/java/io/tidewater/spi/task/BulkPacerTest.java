@@ -3,6 +3,7 @@ package io.tidewater.spi.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 
 class BulkPacerTest {
@@ -19,6 +20,15 @@ class BulkPacerTest {
 
         nowNanos += 2 * SECOND_NANOS;
         assertThat(megabytesIn(1)).isBetween(100L, 130L);
+    }
+
+    @Test
+    void workOnHistoryRestsLongerAsTheMachineFills() {
+        assertThat(DoubleStream.of(0.3, 0.5, 0.7, 1).mapToLong(share -> {
+                    pacer.noteCpu(share);
+                    return pacer.roomNanos(1_000);
+                }))
+                .containsExactly(0L, 1_000L, 2_000L, 2_000L);
     }
 
     @Test
