@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,7 @@ class LayersTest {
     private static final int BATCH_ROWS = 50;
 
     private final List<Cut> cuts = new ArrayList<>();
+    private final AtomicLong fetchedBytes = new AtomicLong();
     private Random random = new Random(1);
     private StageCluster cluster;
     private TableModel table;
@@ -64,7 +66,13 @@ class LayersTest {
         cluster = new StageCluster(
                 directory,
                 Readings.table(1, retentionMillis, List.of(), List.of()),
-                new MemoryObjectStore(),
+                new MemoryObjectStore() {
+                    @Override
+                    public byte[] getRange(String key, long offset, int length, Deadline deadline) {
+                        fetchedBytes.addAndGet(length);
+                        return super.getRange(key, offset, length, deadline);
+                    }
+                },
                 Map.of("view.fold_interval", foldInterval));
         table = cluster.table;
     }
@@ -263,6 +271,34 @@ class LayersTest {
                                     && 50 <= block.bounds().high(feeder)))
                     .hasSizeBetween(4, 8);
         }
+    }
+
+    @Test
+    void aColdSearchFetchesOnlyTheBlocksWithHits() {
+        start(0);
+        BatchBuilder batch = new BatchBuilder(Readings.COLUMNS);
+        for (int row = 0; row < 40_000; row++) {
+            batch.addRow(
+                    Readings.NOW.minusDays(9), 1, 1L, row % 15_000 == 9_000 ? "oil leak" : "a blown fuse on the pole");
+        }
+        table.write(0, batch.buildForWrite());
+        table.seal();
+        table.seal();
+        define(List.of(), List.of(Readings.INDEX));
+        cluster.awaitCaughtUp(Readings.INDEX.id());
+        cluster.awaitSaved(INDEX_STORAGE);
+        cluster.running().forEach(cluster::kill);
+        heal();
+        cluster.awaitCaughtUp(Readings.INDEX.id());
+        long sizeBytes = cluster.manifest(INDEX_STORAGE)
+                .allPieces()
+                .mapToLong(Manifest.Entry::sizeBytes)
+                .sum();
+
+        fetchedBytes.set(0);
+        checkSearch("oil", table.cut());
+        assertThat(fetchedBytes.get()).isBetween(1L, sizeBytes / 2);
+        checkSearch("NOT oil", table.cut());
     }
 
     @Test

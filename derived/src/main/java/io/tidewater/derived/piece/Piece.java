@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -184,6 +185,11 @@ public final class Piece implements AutoCloseable {
     /** Each call checks them all. They are valid only while the caller holds its reference. */
     public Map<String, MemorySegment> sections() {
         return body instanceof PieceFile file ? file.sections() : Map.of();
+    }
+
+    /** Where the first of its sections starts, if it has any. Only the footer follows them. */
+    public OptionalLong sectionsOffset() {
+        return footer.sections().values().stream().mapToLong(Section::offset).min();
     }
 
     /** Something costly that is opened once over the piece's bytes, and closed with it. */

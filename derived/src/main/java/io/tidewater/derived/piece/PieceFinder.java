@@ -1,6 +1,7 @@
 package io.tidewater.derived.piece;
 
 import io.tidewater.core.batch.ColumnBatch;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,11 @@ public interface PieceFinder {
 
     /** The piece has rows. */
     Candidates find(Piece piece);
+
+    /** The blocks that a {@link PieceScan} with this finder and filter may read. It reads none of them, but may read the sections. */
+    default BitSet blocksOf(Piece piece, RangeFilter filter) {
+        return piece.blocksFor(filter);
+    }
 
     /** A few rows that may be selected in the place of all that the copier would take from a whole piece, or null. */
     default @Nullable ColumnBatch summaryOf(Piece piece, RowCopier copier) {

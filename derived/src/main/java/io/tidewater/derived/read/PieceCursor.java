@@ -205,8 +205,8 @@ final class PieceCursor implements AutoCloseable {
 
     private Piece open(Manifest.Entry entry) {
         try {
-            // A search needs all sections, and cannot tell its blocks before it has read those.
-            return saved.open(entry, divisible ? null : copier.rangeFilter, deadline, () -> {
+
+            return saved.open(entry, piece -> finder.blocksOf(piece, copier.rangeFilter), deadline, () -> {
                 prefetch();
                 beforeWaiting.run();
             });

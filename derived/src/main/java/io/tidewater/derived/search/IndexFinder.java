@@ -7,10 +7,12 @@ import io.tidewater.derived.piece.Candidates;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceFinder;
 import io.tidewater.derived.piece.PieceSelection;
+import io.tidewater.derived.piece.RangeFilter;
 import io.tidewater.derived.piece.Reduction;
 import io.tidewater.derived.piece.RowBounds;
 import io.tidewater.spi.table.Stemming;
 import io.tidewater.sql.extension.Searches;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.search.Query;
@@ -44,6 +46,29 @@ final class IndexFinder implements PieceFinder {
         Candidates hits = split.find(query);
         Candidates indexed = best != null && ranksByScore ? new ScoreCeilings(split, search, hits, best) : hits;
         return new LongTexts(piece, textFieldId, search, indexed);
+    }
+
+    @Override
+    public BitSet blocksOf(Piece piece, RangeFilter filter) {
+        BitSet wanted = piece.blocksFor(filter);
+        if (wanted.isEmpty()) {
+            return wanted;
+        }
+        Candidates hits = IndexSegment.of(piece).find(query);
+        Candidates untested = LongTexts.in(piece);
+        int[] rows = new int
+                [wanted.stream()
+                        .map(number -> piece.blocks().get(number).rowCount())
+                        .max()
+                        .orElseThrow()];
+        for (int number : wanted.stream().toArray()) {
+            Piece.Block block = piece.blocks().get(number);
+            wanted.set(
+                    number,
+                    hits.collect(block.firstRow(), block.rowCount(), rows) > 0
+                            || untested.collect(block.firstRow(), block.rowCount(), rows) > 0);
+        }
+        return wanted;
     }
 
     @Override

@@ -31,7 +31,11 @@ final class LongTexts implements Candidates {
         this.textFieldId = textFieldId;
         this.search = search;
         this.indexed = indexed;
-        this.unindexed = IndexSegment.of(piece).find(new TermQuery(new Term(IndexSegment.FIELD, TERM)));
+        this.unindexed = in(piece);
+    }
+
+    static Candidates in(Piece piece) {
+        return IndexSegment.of(piece).find(new TermQuery(new Term(IndexSegment.FIELD, TERM)));
     }
 
     static boolean includes(MemorySegment text) {

@@ -11,11 +11,12 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A saved piece that is open on this node. Its copy in the file cache may have holes: a read that wants few of its blocks fetches only
- * those and the footer. Any thread may call while it holds a reference to the piece, and calls block.
+ * those, the sections and the footer. Any thread may call while it holds a reference to the piece, and calls block.
  */
 final class PieceCopy {
     /** One request fetches so much about as soon as a single block. */
@@ -31,6 +32,7 @@ final class PieceCopy {
     private final BitSet fetchedBlocks = new BitSet();
     private volatile boolean isWhole;
     private volatile boolean isFresh;
+    private volatile boolean hasSections;
 
     /** @param onDamage hears whether the store's own copy is to blame */
     PieceCopy(Manifest.Entry entry, boolean wantsAll, FileCache cache, Deadline deadline, Consumer<Boolean> onDamage) {
@@ -57,16 +59,20 @@ final class PieceCopy {
         return List.of(new FileCache.Piece(entry.sizeBytes() - length, length));
     }
 
-    /** Fetches the blocks in which the filter may find rows, or without one all bytes. */
-    void fetch(@Nullable RangeFilter filter, FileCache cache, Deadline deadline) {
-        if (filter == null && !isWhole) {
+    /** Fetches the sections and then the blocks that are wanted, or all bytes if nothing says which. */
+    void fetch(@Nullable Function<Piece, BitSet> wanted, FileCache cache, Deadline deadline) {
+        if (wanted == null && !isWhole) {
             fetch(lastBytes(entry.sizeBytes()), cache, deadline);
             isWhole = true;
         }
-        if (filter == null || isWhole) {
+        if (wanted == null || isWhole) {
             return;
         }
-        BitSet lacking = piece.blocksFor(filter);
+        if (!hasSections) {
+            piece.sectionsOffset().ifPresent(offset -> fetch(lastBytes(entry.sizeBytes() - offset), cache, deadline));
+            hasSections = true;
+        }
+        BitSet lacking = wanted.apply(piece);
         synchronized (fetchedBlocks) {
             lacking.andNot(fetchedBlocks);
         }

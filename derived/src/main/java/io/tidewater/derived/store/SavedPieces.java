@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Moves pieces to the store and back through the file cache, and keeps those in use open. Any thread may call. */
@@ -99,14 +101,15 @@ public final class SavedPieces implements AutoCloseable {
     }
 
     /**
-     * @param filter if given, the caller reads only the blocks that it may match, and no sections
+     * @param blocks if given, the caller reads only those that it names, and the sections
      * @param beforeWaiting runs if the piece is being fetched, and may throw. The fetch then goes on
      */
-    public Piece open(Manifest.Entry entry, @Nullable RangeFilter filter, Deadline deadline, Runnable beforeWaiting) {
+    public Piece open(
+            Manifest.Entry entry, @Nullable Function<Piece, BitSet> blocks, Deadline deadline, Runnable beforeWaiting) {
         FileCache source = cache.beforeWaiting(beforeWaiting);
-        PieceCopy copy = copyOf(entry, filter == null, source, deadline);
+        PieceCopy copy = copyOf(entry, blocks == null, source, deadline);
         try (Piece piece = copy.piece) {
-            copy.fetch(filter, source, deadline);
+            copy.fetch(blocks, source, deadline);
             return piece.retain();
         }
     }
@@ -119,7 +122,7 @@ public final class SavedPieces implements AutoCloseable {
                         PieceCopy copy = copyOf(entry, false, cache, deadline);
                         try (Piece _ = copy.piece) {
                             if (copy.bytesFor(filter) <= MAX_PREFETCH_BYTES) {
-                                copy.fetch(filter, cache, deadline);
+                                copy.fetch(piece -> piece.blocksFor(filter), cache, deadline);
                             }
                             return entry;
                         }

@@ -264,7 +264,7 @@ public final class ViewKind implements PieceKind {
         if (Days.dayOf(time.column(), last) >= today || last - 2 * time.window() < first) {
             return false;
         }
-        String sql = layout().ordered("FROM " + INPUT, TimeUnit.MICROSECONDS.toSeconds(PAST_WINDOW_MICROS));
+        String sql = layout().ordered("FROM " + INPUT, PAST_WINDOW_MICROS / 1e6);
         KeySlices slices = new KeySlices(List.of(piece), time.column(), PAST_WINDOW_MICROS);
         for (KeySlices.Slice slice : slices.plan(Long.MIN_VALUE, SLICE_ROWS)) {
             run(

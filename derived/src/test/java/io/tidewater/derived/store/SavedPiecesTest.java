@@ -132,7 +132,8 @@ class SavedPiecesTest {
                                 node.context(), null, null, null, null, new MemoryObjectStore(), cache, null, null),
                         workers)) {
             Manifest.Entry entry = entry("key", bytes.length);
-            try (Piece piece = saved.open(entry, copier.rangeFilter, Deadline.afterMillis(60_000), () -> {})) {
+            try (Piece piece = saved.open(
+                    entry, any -> any.blocksFor(copier.rangeFilter), Deadline.afterMillis(60_000), () -> {})) {
                 BatchBuilder found = new BatchBuilder(columns);
                 new PieceScan(piece, 0, null, copier, PieceFinder.ALL).addNextBlockTo(found);
                 assertThat(found.build().column(0).longAt(0)).isEqualTo(500_000);
