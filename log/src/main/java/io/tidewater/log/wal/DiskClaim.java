@@ -9,7 +9,10 @@ import java.util.concurrent.TimeUnit;
  */
 final class DiskClaim {
     private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-    private static final long MAX_CREDIT_NANOS = TimeUnit.SECONDS.toNanos(6);
+
+    /** Rows become durable that much later. */
+    private static final long MAX_CREDIT_NANOS = TimeUnit.SECONDS.toNanos(4);
+
     private static final int QUICK_NANOS_PER_CREDIT = 3;
 
     /** A claim outlasts a slow sync by this much, and by that sync's own length. */

@@ -13,14 +13,14 @@ class DiskClaimTest {
     @Test
     void aBusyLogHasTheDiskThroughASlowSpellAndNoLonger() {
         assertThat(claimedMillis(30_000, 70, 1)).isZero();
-        assertThat(claimedMillis(4_000, 70, 50)).isEqualTo(4_000);
+        assertThat(claimedMillis(3_000, 70, 50)).isEqualTo(3_000);
         assertThat(claimedMillis(10_000, 70, 1)).isBetween(200L, 250L);
     }
 
     @Test
     void aDiskThatStaysSlowIsSharedAgainUntilQuickTimesHaveEarnedAnotherClaim() {
         claimedMillis(60_000, 70, 1);
-        assertThat(claimedMillis(60_000, 70, 50)).isEqualTo(6_000);
+        assertThat(claimedMillis(60_000, 70, 50)).isEqualTo(4_000);
         claimedMillis(3_000, 70, 1);
         assertThat(claimedMillis(60_000, 70, 50)).isBetween(950L, 1_000L);
     }
