@@ -34,6 +34,9 @@ final class ReadLoop {
     /** Of one read. If that many nodes seem to stall, the fault is probably at this end. */
     private static final int MAX_COPIES = 3;
 
+    /** With this much time, a node gets less than all, so that the wait for its own timeout ends by the read's deadline. */
+    private static final int AMPLE_MILLIS = 10 * Nodes.GRACE_MILLIS;
+
     private static final int MAX_THROTTLES = 16;
     private static final int MAX_WAITING_AT_HOME = 3;
 
@@ -232,7 +235,8 @@ final class ReadLoop {
             copies++;
             waitingAt.merge(node, 1, Integer::sum);
             watchWithin(pace.patienceNanos(), nowNanos);
-            links.call(node, ClientProtocol.QUERY, query.toRequest(millis), (long) millis + Nodes.GRACE_MILLIS)
+            int nodeMillis = millis < AMPLE_MILLIS ? millis : millis - Nodes.GRACE_MILLIS;
+            links.call(node, ClientProtocol.QUERY, query.toRequest(nodeMillis), (long) nodeMillis + Nodes.GRACE_MILLIS)
                     .whenComplete((page, failure) -> {
                         copies--;
                         waitingAt.merge(node, -1, Integer::sum);
@@ -240,9 +244,17 @@ final class ReadLoop {
                             pace.answered(System.nanoTime() - nowNanos);
                             succeed(nodes.resultOf(page, node, timeout));
                         } else if (node.equals(address)) {
-                            retryOrFail(node, TidewaterException.from(failure));
+                            retryOrFail(node, withHintIfUnanswered(TidewaterException.from(failure), nowNanos, nodeMillis));
                         }
                     });
+        }
+
+        /** A node reports a slow statement by the time that it was given. One that has not was too busy even to read it. */
+        private TidewaterException withHintIfUnanswered(TidewaterException failure, long askedNanos, int nodeMillis) {
+            long lateMillis = NANOSECONDS.toMillis(System.nanoTime() - askedNanos) - nodeMillis;
+            return failure.code() == ErrorCode.TIMEOUT && lateMillis >= Nodes.GRACE_MILLIS * 9 / 10
+                    ? failure.problem().withRetryAfterMillis(ThreadLocalRandom.current().nextLong(1_000, 5_000)).toException()
+                    : failure;
         }
 
         private void end(boolean isAnswered) {

@@ -62,17 +62,28 @@ class QueryTest {
 
     /** As when a starved node reads the request seconds late, and counts the whole timeout from then. */
     @Test
-    void expectedFailureAReadThatItsNodeLeavesUnansweredEndsLateAndWithoutAHint() {
+    void aReadThatItsNodeLeavesUnansweredEndsWithAHint() {
         cluster.queries = _ -> page(0, 0);
         cluster.answering = new CompletableFuture<>();
-        long beganMillis = Deadline.nowMillis();
 
         assertThatThrownBy(() -> client.query(Query.of("SELECT 1").timeout(Duration.ofMillis(500))))
                 .isInstanceOfSatisfying(TidewaterException.class, failure -> {
                     assertThat(failure.code()).isEqualTo(ErrorCode.TIMEOUT);
-                    assertThat(failure.problem().retryAfterMillis()).isNull();
+                    assertThat(failure.problem().retryAfterMillis()).isPositive();
                 });
-        assertThat(Deadline.nowMillis() - beganMillis).isGreaterThan(500 + Nodes.GRACE_MILLIS / 2);
+    }
+
+    @Test
+    void aNodeGetsLessOfAnAmpleTimeoutSoThatTheReadEndsInTime() {
+        CompletableFuture<QueryRequest> seen = new CompletableFuture<>();
+        cluster.queries = request -> {
+            seen.complete(request);
+            return page(0, 0);
+        };
+
+        client.query(Query.of("SELECT 1").timeout(Duration.ofHours(1))).close();
+
+        assertThat(seen.join().timeoutMillis()).isLessThanOrEqualTo(3_600_000 - Nodes.GRACE_MILLIS);
     }
 
     @Test
