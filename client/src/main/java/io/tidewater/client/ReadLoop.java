@@ -244,7 +244,8 @@ final class ReadLoop {
                             pace.answered(System.nanoTime() - nowNanos);
                             succeed(nodes.resultOf(page, node, timeout));
                         } else if (node.equals(address)) {
-                            retryOrFail(node, withHintIfUnanswered(TidewaterException.from(failure), nowNanos, nodeMillis));
+                            retryOrFail(
+                                    node, withHintIfUnanswered(TidewaterException.from(failure), nowNanos, nodeMillis));
                         }
                     });
         }
@@ -253,7 +254,9 @@ final class ReadLoop {
         private TidewaterException withHintIfUnanswered(TidewaterException failure, long askedNanos, int nodeMillis) {
             long lateMillis = NANOSECONDS.toMillis(System.nanoTime() - askedNanos) - nodeMillis;
             return failure.code() == ErrorCode.TIMEOUT && lateMillis >= Nodes.GRACE_MILLIS * 9 / 10
-                    ? failure.problem().withRetryAfterMillis(ThreadLocalRandom.current().nextLong(1_000, 5_000)).toException()
+                    ? failure.problem()
+                            .withRetryAfterMillis(ThreadLocalRandom.current().nextLong(1_000, 5_000))
+                            .toException()
                     : failure;
         }
 

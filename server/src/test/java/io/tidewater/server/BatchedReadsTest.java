@@ -92,6 +92,32 @@ class BatchedReadsTest {
     }
 
     @Test
+    void rollupsThatDifferOnlyInTheirStartShareABatch() {
+        create("windows", "BIGINT", "i % 12");
+        IntFunction<Query> read = n -> Query.of(
+                "(SELECT date_trunc('second', ts), count(*), sum(wh) FROM windows WHERE ts >= $1 GROUP BY 1)",
+                start.plusSeconds(n));
+        compareUntilCarried(read, () -> write("windows", "i % 12"));
+
+        InProcessCluster.eventually(() -> {
+            long readsBefore = counted("trip_reads_total");
+            long tripsBefore = counted("trips_total");
+            List<CompletableFuture<QueryResult>> answers = IntStream.range(0, 120)
+                    .mapToObj(n -> client.queryAsync(read.apply(n)))
+                    .toList();
+            answers.forEach(CompletableFuture::join);
+            boolean haveShared = counted("trip_reads_total") - readsBefore > counted("trips_total") - tripsBefore;
+            for (int n = 0; n < answers.size(); n++) {
+                QueryResult answer = answers.get(n).join();
+                assertThat(rowsOf(answer))
+                        .containsExactlyInAnyOrderElementsOf(
+                                rowsOf(client.query(read.apply(n).at(answer.cut()))));
+            }
+            return haveShared;
+        });
+    }
+
+    @Test
     void readsThatShareABatchEachGetTheirOwnRows() {
         create("crowd", "BIGINT", "i % 12");
         IntFunction<Query> read = n -> Query.of("(SELECT k, id FROM crowd WHERE k = $1)", n % KEYS);

@@ -69,7 +69,7 @@ public final class PieceRoute implements ReadSource<PieceRoute.Shape, Manifest.E
                 with(selection, new ReadParameters(List.of())));
         ReadParameters parameters =
                 new ReadParameters(selection.filters(), selection.rowFilters(), search == null ? "" : search.query());
-        return new ReadRequest<>(this, open, shape, parameters, false, (cut, ranges, deadline) -> {
+        return new ReadRequest<>(this, open, shape, parameters, null, (cut, ranges, deadline) -> {
             Derivation stage = stages.apply(shape.stage());
             if (stage != null && !stage.isCheapToScan(ranges)) {
                 // By itself, the read asks the holders of handoffs, and waits for the successors of failed leaders.

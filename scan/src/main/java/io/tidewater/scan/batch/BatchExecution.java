@@ -26,6 +26,7 @@ import io.tidewater.spi.node.SpareMemory;
 import io.tidewater.spi.stage.Cuts;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -128,7 +129,8 @@ final class BatchExecution<S, P> {
         long untilMillis = Long.MIN_VALUE;
         for (PendingRead<S, P> read : batch.reads) {
             byParameters
-                    .computeIfAbsent(read.request.parameters(), _ -> new ArrayList<>(1))
+                    .computeIfAbsent(
+                            (first.window() == null ? read.request : first).parameters(), _ -> new ArrayList<>(1))
                     .add(read);
             untilMillis = Math.max(untilMillis, read.untilMillis());
         }
@@ -211,9 +213,15 @@ final class BatchExecution<S, P> {
 
     private void answer(List<PendingRead<S, P>> callers, Token cut, List<ColumnBatch> rows) {
         List<ColumnBatch> whole = snapshot.complete(cut.cuts().getFirst(), rows);
-        Optional<ReadResult> result =
-                whole == null ? Optional.empty() : Optional.of(new ReadResult(cut, whole, lastNode));
-        callers.forEach(caller -> caller.answer.complete(result));
+        long start = callers.getFirst().windowStart();
+        Map<Long, Optional<ReadResult>> byStart = new HashMap<>(2);
+        for (PendingRead<S, P> caller : callers) {
+            caller.answer.complete(byStart.computeIfAbsent(
+                    caller.windowStart(),
+                    own -> Optional.ofNullable(whole)
+                            .map(all -> own == start ? all : first.source().narrow(caller.request, start, all))
+                            .map(some -> new ReadResult(cut, some, lastNode))));
+        }
     }
 
     /** A batch runs until the latest deadline of its reads, and the others leave it at their own. */

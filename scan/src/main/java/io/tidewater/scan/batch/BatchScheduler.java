@@ -17,6 +17,7 @@ import io.tidewater.spi.node.HedgeDelay;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.stage.Cuts;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -128,6 +129,7 @@ public final class BatchScheduler implements AutoCloseable {
         ReadBatcher.Limits limits = limits();
         for (Batch<PendingRead<?, ?>> next; (next = batcher.next(limits, Deadline.nowMillis())) != null; ) {
             Batch<PendingRead<?, ?>> batch = next;
+            batch.reads.sort(Comparator.comparingLong(PendingRead::windowStart));
             start(batch.reads.getFirst().request, batch).thenRun(() -> {
                 batcher.ended(batch);
                 startBatches(tableId);

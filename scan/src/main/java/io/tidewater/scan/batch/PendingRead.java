@@ -42,7 +42,13 @@ final class PendingRead<S, P> implements ReadBatcher.Read {
 
     @Override
     public @Nullable Object exclusiveKey() {
-        return request.isExclusive() ? request.parameters() : null;
+        ReadRequest.Window window = request.window();
+        return window == null ? null : window.key();
+    }
+
+    long windowStart() {
+        ReadRequest.Window window = request.window();
+        return window == null ? 0 : window.start();
     }
 
     @Override

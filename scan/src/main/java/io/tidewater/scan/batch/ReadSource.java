@@ -62,6 +62,11 @@ public interface ReadSource<S, P> {
         return false;
     }
 
+    /** A read's rows, from those of one in its {@link ReadRequest.Window} that starts earlier. */
+    default @Nullable List<ColumnBatch> narrow(ReadRequest<S, P> read, long earlierStart, List<ColumnBatch> rows) {
+        return null;
+    }
+
     /** On each node: does one read's work. It blocks. */
     BatchProtocol.Result read(
             BatchProtocol.Request<S> request, ReadParameters parameters, BatchProtocol.Work<P> work, Deadline deadline);

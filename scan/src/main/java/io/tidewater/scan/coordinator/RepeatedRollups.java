@@ -126,6 +126,11 @@ public final class RepeatedRollups implements Scans {
         return merged == null ? partials : merged;
     }
 
+    /** Whether rows that {@link #remember} returned are sure to have the columns of the rollup's own results. */
+    static boolean areMerged(List<ColumnBatch> rows) {
+        return rowsIn(rows) <= MAX_PARTIAL_ROWS;
+    }
+
     private static long rowsIn(List<ColumnBatch> batches) {
         return batches.stream().mapToLong(ColumnBatch::rowCount).sum();
     }

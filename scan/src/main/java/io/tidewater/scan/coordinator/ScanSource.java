@@ -50,6 +50,9 @@ public final class ScanSource implements ReadSource<ScanSpec, DataFile> {
     /** What one thread reads in full in about a tenth of a second. Other tasks are better shared out. */
     private static final long MAX_BYTES_OF_NODE = 128 << 20;
 
+    /** Rollups whose starts lie this close share a batch, so a short window never pays for a far longer one. */
+    private static final long BUCKETS_OF_WINDOW = 64;
+
     private static final long PIN_MILLIS = 1_000;
 
     /** A file's level, writer and bounds only decide who reads it, so they are not sent. */
@@ -91,8 +94,31 @@ public final class ScanSource implements ReadSource<ScanSpec, DataFile> {
                         request.cut(),
                         job.with(List.of()),
                         new ReadParameters(job.filters()),
-                        isRepeatable(job),
+                        isRepeatable(job) ? windowOf(job) : null,
                         remainder);
+    }
+
+    /** In a backlog, each second's reads of the last seconds have another start. One batch for each would never catch up. */
+    private static ReadRequest.Window windowOf(ScanSpec job) {
+        RollupCacheKey question = questionOf(job);
+        int sliding = question.shape().sliding();
+        long step =
+                sliding < 0 ? 1 : question.shape().rollup().keys().get(sliding).step();
+        return new ReadRequest.Window(
+                List.of(question.shape(), Math.floorDiv(question.lower() / step, BUCKETS_OF_WINDOW)), question.lower());
+    }
+
+    private static RollupCacheKey questionOf(ScanSpec job) {
+        return RollupCacheKey.of(job, Objects.requireNonNull(job.rollup()));
+    }
+
+    @Override
+    public @Nullable List<ColumnBatch> narrow(
+            ReadRequest<ScanSpec, DataFile> read, long earlierStart, List<ColumnBatch> rows) {
+        return RepeatedRollups.areMerged(rows)
+                ? questionOf(read.shape().with(read.parameters().filters()))
+                        .rowsFrom(new RollupCacheKey.Answer(earlierStart, PositionRanges.EMPTY, rows))
+                : null;
     }
 
     private static boolean isRepeatable(ScanSpec job) {
@@ -112,8 +138,7 @@ public final class ScanSource implements ReadSource<ScanSpec, DataFile> {
     @Override
     public @Nullable BaseSnapshot<DataFile> snapshotFor(ReadRequest<ScanSpec, DataFile> first) {
         ScanSpec job = first.shape().with(first.parameters().filters());
-        RollupCacheKey question =
-                isRepeatable(job) ? RollupCacheKey.of(job, Objects.requireNonNull(job.rollup())) : null;
+        RollupCacheKey question = isRepeatable(job) ? questionOf(job) : null;
         RollupCacheKey.Answer earlier = question == null ? null : rollups.earlier(question);
         if (question != null && earlier != null) {
             int partitionCount =

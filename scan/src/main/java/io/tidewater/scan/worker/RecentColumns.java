@@ -38,6 +38,15 @@ final class RecentColumns {
     private static final int COPY_BYTES = 256;
     private static final int RANGE_BYTES = 24;
 
+    /** Copies are made roughly in order, so after so many that lie before a task's rows, the others do too. */
+    private static final int MAX_EARLIER = 8;
+
+    private enum Place {
+        EARLIER,
+        AMONG,
+        LATER
+    }
+
     private record Key(long tableId, int generation, List<Column> columns, Column time) {}
 
     /** All rows of the ranges from a time on. */
@@ -93,12 +102,23 @@ final class RecentColumns {
          */
         PositionRanges read(PositionRanges wanted, PositionRanges all) {
             int[] epochs = lastEpochsOf(all);
+            long[] after = new long[epochs.length];
+            long[] through = new long[epochs.length];
+            for (int range = wanted.size() - 1; range >= 0; range--) {
+                after[wanted.partition(range)] = wanted.after(range);
+                through[wanted.partition(range)] = Math.max(through[wanted.partition(range)], wanted.through(range));
+            }
             PositionRanges rest = wanted;
+            int earlier = 0;
             for (Copy copy : Objects.requireNonNullElse(copies.getIfPresent(key), List.<Copy>of())) {
-                if (rest.isEmpty()) {
+                if (rest.isEmpty() || earlier == MAX_EARLIER) {
                     break;
                 }
-                PositionRanges used = copy.since() <= lower ? copy.ranges().intersect(rest) : PositionRanges.EMPTY;
+                Place place = placeOf(copy.ranges(), after, through);
+                earlier = place == Place.EARLIER ? earlier + 1 : 0;
+                PositionRanges used = place == Place.AMONG && copy.since() <= lower
+                        ? copy.ranges().intersect(rest)
+                        : PositionRanges.EMPTY;
                 if (!used.isEmpty()) {
                     int[] own = lastEpochsOf(copy.ranges());
                     used = used.onlyPartitions(partition -> own[partition] == epochs[partition]);
@@ -162,6 +182,21 @@ final class RecentColumns {
                 return kept;
             });
         }
+    }
+
+    /** Where some ranges lie, beside those between these positions. */
+    private static Place placeOf(PositionRanges ranges, long[] after, long[] through) {
+        Place place = Place.EARLIER;
+        for (int range = 0; range < ranges.size() && ranges.partition(range) < after.length; range++) {
+            int partition = ranges.partition(range);
+            if (through[partition] > 0 && ranges.through(range) > after[partition]) {
+                if (ranges.after(range) < through[partition]) {
+                    return Place.AMONG;
+                }
+                place = Place.LATER;
+            }
+        }
+        return place;
     }
 
     /** By partition, for ranges that are not empty. */
