@@ -34,8 +34,8 @@ public record Deadline(long nanos) {
 
     /** A copy of the future that is done by this deadline. Every failure is a {@link TidewaterException}. */
     public <T> CompletableFuture<T> bound(CompletableFuture<T> future) {
-        return future.copy()
-                .orTimeout(remainingMillis(), TimeUnit.MILLISECONDS)
+        return LateAlarms.SHARED
+                .orTimeout(future.copy(), this)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(TidewaterException.from(failure)));
     }
 

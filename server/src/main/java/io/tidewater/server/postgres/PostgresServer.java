@@ -226,7 +226,8 @@ public final class PostgresServer implements AutoCloseable {
             MessageWriter out = new MessageWriter(socket.getOutputStream());
             Login login = Login.perform(code, first, keys, in, out);
             endLogin(plain);
-            socket.setSoTimeout(CHECK_MILLIS);
+            Socket agreed = socket;
+            in.switchTimeoutBy(isOn -> agreed.setSoTimeout(isOn ? CHECK_MILLIS : 0));
             converse(plain, login, in, out, memory);
         } catch (PostgresException e) {
             new MessageWriter(socket.getOutputStream()).fatal(e);

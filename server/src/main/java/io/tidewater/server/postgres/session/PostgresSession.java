@@ -308,7 +308,7 @@ public final class PostgresSession implements AutoCloseable {
     }
 
     void requireWritable(String command) {
-        if (inForce().isReadOnly()) {
+        if (block == null ? variables.isReadOnlyByDefault() : variables.isReadOnly()) {
             throw SqlState.READ_ONLY_TRANSACTION.error(command + " cannot run in a read-only transaction");
         }
     }

@@ -237,6 +237,12 @@ final class SessionVariables {
         return get(READ_ONLY).equals("on");
     }
 
+    /** What {@link #withDefaultModes} would give, without making it. */
+    boolean isReadOnlyByDefault() {
+        String mode = changed.getOrDefault(READ_ONLY, get(DEFAULT + READ_ONLY));
+        return !mode.equals("off") && checkSwitch(mode).equals("on");
+    }
+
     boolean isSerializable() {
         return get(ISOLATION).equals("serializable");
     }

@@ -28,12 +28,20 @@ public final class MessageReader {
     private static final int HEADER_BYTES = 5;
     private static final int YIELD_BYTES = 64 << 10;
 
+    private static final long BUSY = Long.MIN_VALUE;
+
+    /** Turns the stream's timeout on or off. */
+    public interface ReadTimeout {
+        void set(boolean isOn) throws IOException;
+    }
+
     private final InputStream in;
     private final MemoryReservation memory;
     private final long pauseMillis;
     private final ReadProgress progress = new ReadProgress();
     private final byte[] lengthBytes = new byte[4];
-    private volatile long idleMillis;
+    private ReadTimeout timeout = _ -> {};
+    private volatile long idleSinceMillis = BUSY;
     private volatile long turn;
     private char lastRequestType;
     private int unyieldedBytes;
@@ -46,6 +54,11 @@ public final class MessageReader {
         this.in = in;
         this.pauseMillis = pauseMillis;
         this.memory = memory;
+    }
+
+    /** From now on the wait for a request has no timeout. That would wake the timer of virtual threads twice for each. */
+    public void switchTimeoutBy(ReadTimeout given) {
+        timeout = given;
     }
 
     /** A connection's first messages have no type. It reads no further than the message's end. */
@@ -61,11 +74,14 @@ public final class MessageReader {
 
     public FrontendMessage next() throws IOException {
         boolean followsAnswer = CONTINUED_TYPES.indexOf(lastRequestType) < 0;
+        timeout.set(false);
+        idleSinceMillis = Deadline.nowMillis();
         try {
-            lastRequestType = type(millis -> idleMillis = millis);
+            lastRequestType = type(_ -> {});
         } finally {
-            idleMillis = 0;
+            idleSinceMillis = BUSY;
         }
+        timeout.set(true);
         turn = followsAnswer ? turn + 1 : turn;
         return bounded(lastRequestType);
     }
@@ -85,7 +101,8 @@ public final class MessageReader {
 
     /** For how long the next request has been awaited. Any thread may ask. */
     public long idleMillis() {
-        return idleMillis;
+        long sinceMillis = idleSinceMillis;
+        return sinceMillis == BUSY ? 0 : Deadline.nowMillis() - sinceMillis;
     }
 
     /** Counts the runs of messages that the client sends without awaiting an answer. Any thread may ask. */
