@@ -58,6 +58,7 @@ final class Linger {
 
     private int sparsePeriods;
     private int allWritesThisTick;
+    private long allRecentWrites;
     private long tickedNanos;
     private int writesThisTick;
     private long recentWrites;
@@ -90,6 +91,7 @@ final class Linger {
     /** Returns the nanoseconds to linger until the next tick. */
     long tick(long nowNanos, long timeOfDayMillis) {
         recentWrites += writesThisTick;
+        allRecentWrites += allWritesThisTick;
         if (nowNanos - countedNanos >= CROWD_NANOS) {
             judgeSenders(nowNanos - countedNanos);
             countedNanos = nowNanos;
@@ -113,12 +115,13 @@ final class Linger {
         crowded = (nodes > SMALL_CLUSTER_NODES && senders >= CROWD_SENDERS)
                 || (senderGapNanos >= SELDOM_NANOS
                         && writeGapNanos <= TICK_NANOS / MANY_WRITES_PER_TICK * nodes / BASE_NODES);
-        if (senders >= CROWD_SENDERS && writeGapNanos <= WORTHWHILE_GAP_NANOS) {
+        if (elapsedNanos / Math.max(1, allRecentWrites) <= WORTHWHILE_GAP_NANOS) {
             sparsePeriods = 0;
             trial = trial == null ? new LingerTrial() : trial;
         } else if (++sparsePeriods >= SPARSE_PERIODS) {
             trial = null;
         }
+        allRecentWrites = 0;
         recent.clear();
         recentWrites = 0;
     }

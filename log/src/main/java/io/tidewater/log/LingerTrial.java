@@ -14,12 +14,12 @@ final class LingerTrial {
     /** While it lingers, one slot in so many does without. */
     private static final int CHECK_SLOTS = 16;
 
-    /** While it does not, one slot in so many lingers. That doubles with each trial that slows the writers. */
+    /** While it does not, one slot in so many lingers. That grows with each trial that slows the writers. */
     private static final int LEAST_TRIAL_SLOTS = 4;
 
     private static final int MOST_TRIAL_SLOTS = 64;
 
-    /** By chance, a count of this size varies by 7%. */
+    /** By chance, a count of this size varies by 7%. A quarter of it shows a rate that has halved. */
     private static final int JUDGED_WRITES = 200;
 
     private static final double LEAST_RATE_TO_BEGIN = 0.9;
@@ -49,17 +49,20 @@ final class LingerTrial {
         long slot = timeOfDayMillis / SLOT_MILLIS;
         // The two kinds of trial never share a slot, or nodes of different minds would undo each other's.
         isTrying = usual.nanos > 0 && (isHarmless ? slot % CHECK_SLOTS == 2 : slot % trialSlots == 0);
-        if (wasTrying && !isTrying && Math.max((double) tried.writes, usual.rate() * tried.nanos) >= JUDGED_WRITES) {
+        if (wasTrying && !isTrying) {
             judge();
         }
         return isHarmless != isTrying;
     }
 
     private void judge() {
-        isHarmless = isHarmless
-                ? usual.rate() >= LEAST_RATE_TO_GO_ON * tried.rate()
-                : tried.rate() >= LEAST_RATE_TO_BEGIN * usual.rate();
-        trialSlots = isHarmless ? LEAST_TRIAL_SLOTS : Math.min(MOST_TRIAL_SLOTS, 2 * trialSlots);
+        double keptShare = isHarmless ? usual.rate() / tried.rate() : tried.rate() / usual.rate();
+        boolean isHalved = keptShare < 0.5;
+        if (Math.max((double) tried.writes, usual.rate() * tried.nanos) < JUDGED_WRITES * (isHalved ? 0.25 : 1)) {
+            return;
+        }
+        isHarmless = keptShare >= (isHarmless ? LEAST_RATE_TO_GO_ON : LEAST_RATE_TO_BEGIN);
+        trialSlots = isHarmless ? LEAST_TRIAL_SLOTS : Math.min(MOST_TRIAL_SLOTS, (isHalved ? 8 : 2) * trialSlots);
         usual = new Count();
         tried = new Count();
     }

@@ -37,7 +37,7 @@ final class LogSettings {
             "While thousands of small writes arrive each second, the log gathers them for up to this long before it writes and "
                     + "sends, which saves CPU. It gathers those of thousands of producers for twice as long, or three times beyond six nodes, and beyond 24 nodes those of 32 for four times as long. 0 turns that off.");
     /**
-     * It saves rounds also below 200 writes a second on a node, or with few producers. It is off because it slows writers that await each
+     * It saves rounds also below 200 writes a second on a node. It is off because it slows writers that await each
      * answer. Turn it on where all write by their own clocks: see journal/linger-by-trial.md.
      */
     static final Setting<Integer> MIN_LINGER_MICROS = Setting.count(

@@ -14,14 +14,15 @@ class LingerTest {
         "3, 150, 14, 4",
         "3, 330, 250, 4",
         "3, 3000, 300, 8",
-        "3, 20, 120, 2",
+        "3, 20, 120, 4",
         "3, 830, 72, 4",
         "3, 830, 3, 0",
         "6, 830, 120, 8",
         "12, 830, 72, 12",
-        "12, 20, 72, 0.8",
+        "12, 20, 72, 4",
         "300, 150, 14, 16",
-        "300, 4, 14, 0"
+        "300, 4, 14, 4",
+        "300, 4, 3, 0"
     })
     void writesGatherWhenTheyAreManyOrComeFromACrowdInALargeCluster(
             int nodes, int senders, int writesPerTick, double millis) {
@@ -41,6 +42,11 @@ class LingerTest {
     @Test
     void aPoolOfThreadsThatAwaitTheirAnswersKeepsItsRate() {
         assertThat(new Writers().awaiting(4, 60).writes).isGreaterThan(60 * 2_000 * 95 / 100);
+    }
+
+    @Test
+    void aLoneWriterThatAwaitsItsAnswersLosesLittleEvenAtFirst() {
+        assertThat(new Writers().awaiting(1, 5).writes).isGreaterThan(5 * 500 * 93 / 100);
     }
 
     @Test
