@@ -1,6 +1,7 @@
 package io.tidewater.cli;
 
 import io.tidewater.cli.output.TextTable;
+import io.tidewater.server.HeapToucher;
 import io.tidewater.server.Node;
 import io.tidewater.server.NodeRuns;
 import io.tidewater.server.RealTimeThreads;
@@ -38,6 +39,7 @@ final class NodeCommand extends Subcommand {
         Map<String, String> settings = given.values();
         NodeRuns node = NodeRuns.start(settings);
         RealTimeThreads.start(settings);
+        HeapToucher.start();
         node.whenFailed().thenAccept(cause -> {
             LoggerFactory.getLogger(NodeCommand.class).error("The node cannot go on", cause);
             // A planned stop would use the parts that have failed. A crash is safe, and others fail over at once.
