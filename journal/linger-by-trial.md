@@ -36,6 +36,12 @@ These are single runs of three nodes on four cores of a busy machine, with logs 
 
 The first version began at 400 writes a second on a node, and so did nothing for the first line. It is the second figure under "Before".
 
+It also asked for 32 producers. But writes without a producer count as one sender for each partition, so 300 PostgreSQL connections were never tried. Now any number will do, and a trial that halves
+the rate ends at once. With 3,000 single-row INSERTs a second, the log and its syncs fell from 0.87 cores to 0.39, and the median rose from 2.2 ms to 3.8. The pool was not timed again after that.
+In `LingerTest`'s model a lone waiting writer loses under 7% in its first 5 s.
+
+On an idle machine with a disk, `panels` went from 0.70 cores in the log's threads to between 0.40 and 0.49.
+
 ## Left
 
 - Only the total rate is compared. One waiting writer beside a much larger crowd is slowed, as it always was above 10,000 writes a second.

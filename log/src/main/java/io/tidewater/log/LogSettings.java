@@ -34,7 +34,7 @@ final class LogSettings {
     static final Setting<Integer> LINGER_MICROS = Setting.count(
             "log.linger_micros",
             4_000,
-            "While thousands of small writes arrive each second, the log gathers them for up to this long before it writes and "
+            "While thousands of writes arrive each second, or hundreds from writers whom that does not slow, the log gathers them for up to this long before it writes and "
                     + "sends, which saves CPU. It gathers those of thousands of producers for twice as long, or three times beyond six nodes, and beyond 24 nodes those of 32 for four times as long. 0 turns that off.");
     /**
      * It saves rounds also below 200 writes a second on a node. It is off because it slows writers that await each

@@ -56,7 +56,8 @@ public final class HeapToucher {
 
     private static void run() {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        for (long touchedBytes = 0; touchedBytes < Runtime.getRuntime().maxMemory(); ) {
+        long touchedBytes = 0;
+        while (true) {
             long beforeBytes = threads.getTotalThreadAllocatedBytes();
             LockSupport.parkNanos(PERIOD_NANOS);
             long allocatedBytes = threads.getTotalThreadAllocatedBytes();
