@@ -141,16 +141,14 @@ class UpdatesTest {
                 () -> IntStream.range(1, 4)
                         .forEach(id -> cluster.sql(0, "ERASE FROM %s WHERE id = %s".formatted(table, id))),
                 Thread::startVirtualThread);
-        int count = 1;
+        int sequence = 0;
         while (!erased.isDone()) {
-            InProcessCluster.Answer answer = send(update);
-            count += answer.status() == 200 ? 1 : 0;
-            assertThat(answer.status() == 200 || answer.text().contains("not_written"))
-                    .as(answer.text())
-                    .isTrue();
+            Map<String, Object> once =
+                    Map.of("sql", update, "producer", "p", "sequence", sequence++, "timeout_ms", 120_000);
+            InProcessCluster.eventually(() -> cluster.post(1, "/v1/sql", once).status() == 200);
         }
         erased.join();
-        assertThat(rows("SELECT id, n FROM " + table)).isEqualTo("[[0,%s]]".formatted(count));
+        assertThat(rows("SELECT id, n FROM " + table)).isEqualTo("[[0,%s]]".formatted(1 + sequence));
     }
 
     @Test

@@ -141,9 +141,13 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
                 : log.added().resumedIn(state.history().id(), isRestored, logEpoch);
         uploads.clear();
         hasNoted = false;
-        return proposed == 0 || proposed > log.count()
-                ? Optional.empty()
-                : Optional.of(log.get(proposed, store.pages(deadline))).filter(edit -> edit.id() == id);
+        if (proposed == 0 || proposed > log.count()) {
+            return Optional.empty();
+        }
+        Edit numbered = log.get(proposed, store.pages(deadline));
+        // With its number taken, no request that is still on its way can commit it.
+        proposed = numbered.id() == id ? proposed : 0;
+        return Optional.of(numbered).filter(edit -> edit.id() == id);
     }
 
     /** If not, the next attempt may, once the rows are written. */
