@@ -80,13 +80,14 @@ final class CountedDeletions {
 
     static TidewaterException beyondAt() {
         return new TidewaterException(
-                ErrorCode.INVALID_REQUEST, "An 'after' or 'since' token has a DELETE that lies beyond the 'at' cut");
+                ErrorCode.INVALID_REQUEST,
+                "An 'after' or 'since' token has a DELETE or other edit that lies beyond the 'at' cut");
     }
 
     static TidewaterException unnamed() {
         return new TidewaterException(
                 ErrorCode.INVALID_REQUEST,
-                "A write's token does not say whether an earlier DELETE counts. Give 'at' the DELETE's token too, or a result's cut, or use 'after'");
+                "A write's token does not say whether an earlier DELETE or other edit counts. Give 'at' that statement's token too, or a result's cut, or use 'after'");
     }
 
     private static Stream<Cut> cutsIn(List<Token> tokens, long tableId) {

@@ -33,6 +33,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link EditStore} that the rest of the node sees. */
 record LakeEdits(
@@ -100,7 +101,7 @@ record LakeEdits(
     }
 
     @Override
-    public RowFiles writeRows(TableDefinition table, long version, long after) {
+    public RowFiles writeRows(TableDefinition table, long version, long after, @Nullable Deadline deadline) {
         List<TableEdits.AddedFile> files = new ArrayList<>();
         SortedFileWriter writer = new SortedFileWriter(
                 writing.parquet,
@@ -108,7 +109,15 @@ record LakeEdits(
                 writing.targetFileBytes,
                 RowFiles.BUFFER_BYTES,
                 written -> files.add(new TableEdits.AddedFile(
-                        writing.uploader.upload(table.id(), version, 1, written, ObjectStore.Priority.BACKGROUND),
+                        writing.uploader.upload(
+                                table.id(),
+                                version,
+                                1,
+                                written,
+                                ObjectStore.Priority.BACKGROUND,
+                                false,
+                                _ -> {},
+                                deadline),
                         Objects.requireNonNullElse(written.day(), FileEntry.UNSPLIT))));
         return new RowFiles() {
             @Override

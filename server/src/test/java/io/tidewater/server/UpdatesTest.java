@@ -208,10 +208,10 @@ class UpdatesTest {
         cluster.setStoreFaults("{\"down\": true}");
         try {
             cluster.sql(0, "INSERT INTO waiting (id) VALUES (9)");
-            assertThat(send("DELETE FROM waiting WHERE id = 9")
-                            .error(503, "UNAVAILABLE")
-                            .toString())
-                    .contains("object store", "not_written");
+            for (String edit : List.of("DELETE FROM waiting WHERE id = 9", "UPDATE waiting SET n = 1")) {
+                assertThat(send(edit).error(503, "UNAVAILABLE").toString())
+                        .contains("object store cannot be reached", "not_written");
+            }
         } finally {
             cluster.setStoreFaults("{}");
         }

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Names and uploads the data files that this node writes, and fetches those that its cache cannot hold. */
 public final class Uploader {
@@ -99,6 +100,19 @@ public final class Uploader {
             ObjectStore.Priority priority,
             boolean isOffer,
             Consumer<DataFile> onStart) {
+        return upload(tableId, basis, level, written, priority, isOffer, onStart, null);
+    }
+
+    /** @param limit if given, it waits no longer, whatever the file's size */
+    public DataFile upload(
+            long tableId,
+            long basis,
+            int level,
+            ParquetFiles.Written written,
+            ObjectStore.Priority priority,
+            boolean isOffer,
+            Consumer<DataFile> onStart,
+            @Nullable Deadline limit) {
         String key = ObjectKeys.dataFile(
                 tableId,
                 basis,
@@ -109,7 +123,8 @@ public final class Uploader {
                 nodeId);
         DataFile file = ObjectKeys.describe(key, written.sizeBytes(), written.rowCount(), written.bounds());
         onStart.accept(file);
-        Deadline deadline = Deadline.afterMillis(timeoutMillis(written.sizeBytes()));
+        long millis = timeoutMillis(written.sizeBytes());
+        Deadline deadline = limit == null ? Deadline.afterMillis(millis) : limit.atMostMillis(millis);
         if (isOffer) {
             store.at(priority).offerFile(key, written.file(), deadline);
         } else {

@@ -1,11 +1,13 @@
 package io.tidewater.server.erase;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Since;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Method;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.Peers;
+import io.tidewater.spi.table.Edit;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,7 +32,8 @@ final class ScrubProtocol {
         SCRUB,
         /** Nor has a second copy that it took of another node's cached file, before that one was scrubbed. */
         UNCACHE,
-        /** From feature level 7 on: the table's committer has deleted the objects that no version needs. The request's number only tells passes apart. */
+        /** Only an edit leaves a reason for it. The table's committer has deleted the objects that no version needs. The request's number only tells passes apart. */
+        @Since(Edit.LEVEL)
         STRAYS
     }
 

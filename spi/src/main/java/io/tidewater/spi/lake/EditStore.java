@@ -10,6 +10,7 @@ import io.tidewater.spi.table.StoredObject;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The tables' edits in the catalog. Any thread may call, and calls block unless they say otherwise. */
 public interface EditStore {
@@ -79,7 +80,7 @@ public interface EditStore {
     }
 
     /** For an edit whose turn began at this version. Its rows get the positions that {@linkplain io.tidewater.spi.table.AddedRows#advance follow} the given one. */
-    RowFiles writeRows(TableDefinition table, long version, long after);
+    RowFiles writeRows(TableDefinition table, long version, long after, @Nullable Deadline deadline);
 
     /** Call it before any file is written. */
     void put(CopyNote note, Deadline deadline);

@@ -339,13 +339,17 @@ final class Deletes {
         CompletableFuture<Boolean> durable = cuts.get()
                 .await(List.of(Token.of(List.of(cut))), Level.DURABLE.label(), query.access(), query.deadline())
                 .thenApply(_ -> true);
-        if (catalog.isStoreDown()) {
-            requireStore(cut.tableId(), query);
-        }
+        refuseIfStoreIsDown(cut.tableId(), query);
         while (!query.await(durable.copy().completeOnTimeout(false, STORE_PATIENCE_MILLIS, TimeUnit.MILLISECONDS))) {
             requireStore(cut.tableId(), query);
         }
         return cut;
+    }
+
+    void refuseIfStoreIsDown(long tableId, RunningQuery query) {
+        if (catalog.isStoreDown()) {
+            requireStore(tableId, query);
+        }
     }
 
     /** A store that is only slow passes. */

@@ -171,7 +171,7 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
     }
 
     EditStore.RowFiles writeRows(TableDefinition now) {
-        return store.writeRows(now, version(), rowsAfter());
+        return store.writeRows(now, version(), rowsAfter(), deadline);
     }
 
     /** Has the rows written, unless those of an earlier attempt still fit. */

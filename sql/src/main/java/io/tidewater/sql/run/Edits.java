@@ -414,6 +414,7 @@ final class Edits {
         if (earlier.isPresent()) {
             return earlier;
         }
+        deletes.refuseIfStoreIsDown(tableId, query);
         Found found = attempt.make(table, turn).orElse(null);
         if (found == null) {
             return Optional.empty();
