@@ -63,5 +63,4 @@ On many nodes the one coordinator must become the limit. That was not measured.
 
 - A list of columns, constraints, `OR REPLACE` and `WITH NO DATA` are refused.
 - A `stale_ok` read takes an unreachable partition at the durable position that its node knows. By the code, that can be older than the naming for a few seconds. The partition is then listed in `behind`.
-- An ERASE in a source does not reach a staging table whose coordinator has died. Only the sweep removes those rows.
 - The error for a date outside the years 1 to 9999 counts its row within one batch.

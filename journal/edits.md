@@ -7,7 +7,7 @@ CREATE TABLE AS and COPY FROM are to be one mechanism: an *edit*, which removes 
 - How does a status call, which fences in a log, fence a commit in the catalog?
 - When may a failed edit's objects be deleted?
 
-Two protocols answer these. The first was only simulated, and is the package `sim.edits`. The second was built, and [the manual](../docs/internals/edits.md) describes it.
+Two protocols answer these. The first was only simulated. Its package `sim.edits` was removed by "Delete the model of the edits' protocol that lost". The second was built, and [the manual](../docs/internals/edits.md) describes it.
 
 ## Why the second was built
 
@@ -21,15 +21,30 @@ Each of those lies in the snapshots, the producer pages, the catalog's state fil
 | Who tells a read? | Each leader, beside its position | The generation of one reserved producer, which is a replicated number that only rises |
 | An edit that is committed but not announced | No read may take it from its own catalog, nor may the Iceberg catalog or `durable` | A read that knows of it announces it first, in the same call. So a restore needs no step either |
 | Garbage | Goes by the reservation's state | Goes as a merge's files do. The turn protects a running statement's |
-| Commits of the catalog, with a producer and without | 1 and 1, if the seals share them | 3 and 1, and one more if the rows that it read were not durable |
+| Commits of the catalog, with a producer and without | 1 and 1, if the seals share them | 4 and 2, and one more if the rows that it read were not durable |
 | A fresh read of an edited table | No further call | One more call, after the leaders' round, which concurrent reads share. Followers cannot stand in for that leader |
 
-So the second is slower in two places, and both can be mended without a change of format. The seal of the record could commit the pending edit, and the count could travel in the answer of its partition's leader.
+So the second is slower in two places. The seal of the record could commit the pending edit, without a change of format.
 
 **A wrong first draft** asked for the count beside the leaders' round, to save the trip. A producer that deletes and then writes could then be read with its write and without its DELETE.
 
-**What is left open.** With `stale_ok` and the count's partition down, a read takes the catalog's count. It can so have an edit that was never acknowledged, which a later read lacks if its node has not heard of that version either.
-The Iceberg catalog can likewise show an edit some milliseconds before it is announced. Each edit also leaves a tenure of about 25 bytes in the producers' state, which is paged out as any producer's are.
+To save the call safely, the count would have to lie in the last partition, where INSERTs go, and a producer's leader would have to give the number of the edit whose sequence it took, also after a failover. That is the first protocol's answer again, and is not built.
+
+### Stale reads
+
+With `stale_ok` and the count's partition down, a read first took the catalog's count. It could so have an edit that was never acknowledged, and that a later read lacked. It cannot just leave the last edit out, since that may be acknowledged.
+
+| Option | Verdict |
+|---|---|
+| The stale read tells the other nodes | Misses one that is cut off from it, such as the count's own leader |
+| A new leader reads the catalog first | Misses a leader that is only slow, and needs the store |
+| Announce an edit as due before its commit | Reads would need the store, as in the last row of the table [below](#who-tells-a-read) |
+| Note the announcement in the catalog some seconds later, and fail the read in between | Free, but a DELETE just before two nodes die would stop stale reads until they are back |
+| Note it before the acknowledgment | Chosen. It takes one more commit, after the turn has ended |
+
+`EditCommitterTest` fails without it, first at seed 33. The price is real. Blocks of 120 DELETEs alternated between this build and the one before UPDATE, on an overloaded machine. The last four medians were 73, 60, 58 and 42 ms, against 54, 44, 41 and 34.
+
+**What is left open.** The Iceberg catalog can show an edit some milliseconds before it is announced. Each edit also leaves a tenure of about 25 bytes in the producers' state, which is paged out as any producer's are.
 
 ### Testing the steps
 
@@ -78,7 +93,7 @@ Scans of that table then ran in turn with those of a fresh copy, three times eac
 | A filtered sum | 79 to 84 | 67 to 85 | 65 to 76 | 57 to 68 |
 
 **The first two miss the aim of twice the copy's time.** The edits' number is not the cause: planning took 14 ms against 11, and the mask is one set. Any mask makes a worker decode the file in Java and send the rows to the engine, where DuckDB otherwise reads the file itself.
-That is 12 ns a row, beside 5 ns for the whole scan of these very regular columns. The third scan is decoded in Java either way.
+That is 12 ns a row, beside 5 ns for the whole scan of these very regular columns. The third scan is decoded in Java either way. DuckDB has since been given deletion vectors, and [the later figures](update.md#what-they-cost) have that.
 
 ### Added rows
 
@@ -106,16 +121,45 @@ On the same busy machine, a table of 24M readings took 15 s to store, on cold no
 **That is twice the SELECT, where the aim is 1.2 times.** Storing adds about 1.4 s, which is not broken down: two changes of definitions, and one thread that sorts and writes 3M rows.
 This SELECT is far cheaper than [the real bill's](create-table-as.md#measurements), which was not run again.
 
-What is not built:
+### Positions without end
 
-| Gap | What it takes |
+Added rows first stayed in epoch 0, since a position whose low half is 0 is taken for a start record. So a table took 2^32 of them, and a restore gave the lost ones' positions out again.
+They now skip those positions and fill one epoch after another, so only a restore leaves a gap, and the last edit lists the gaps.
+
+| Where a restore leaps to | Verdict |
 |---|---|
-| Writing on many nodes | Files hold positions, and a part's count of rows is not known beforehand. Parts could draw ranges from the coordinator, one buffer at a time |
-| Tables with a primary key | The commit must be refused during an ERASE's hold and while a floor is due, and a pending edit must be finished before either. Without a version column, a row must rank just after its basis |
-| Over 2^32 added rows | A position whose low half is 0 is taken for a start record, by tokens and by the count of expired rows |
-| A leap of their positions at a restore | Without it, rows that a backup lacks give their positions to later ones, though their tokens are lost. The leap would go to a new epoch, so it needs the row above |
-| Mirrors and batched reads | They could go on for the times that no added row has, as they do for deleted ones |
-| CREATE TABLE AS with a producer | A status call must also fence the naming of the table |
+| The next epoch | A lost import may have used that up |
+| The epoch of the table's logs | Right until a table has used more epochs than its logs. Then it is the row above |
+| That, plus the epochs that its rows have used up | Chosen. It leaps as far as the logs did: a thousand epochs or more |
+
+The model test also passed once with a build whose first added row lay 45 before an epoch's end.
+
+### Two queues
+
+An import held its turn while it wrote, and so held up DELETEs. Numbering the rows at the commit would need an offset beside every file, which outside readers would not apply.
+But a DELETE gives out no position. So statements that add rows queue for positions, and join the queue for commits only with their files. An UPDATE needs both from the start.
+The INSERT must give up its place among the running queries before that second wait, since the DELETE ahead of it may need one.
+
+### Failed copies
+
+The stage `erased` did not cover the files into which a failed statement had copied the rows. They lie in another table's folder.
+
+| Option | Verdict |
+|---|---|
+| The statement deletes them | Not if its node dies, nor while its commit may still land |
+| Each ERASE scrubs every table | It lists the whole store |
+| A note in the source's folder, which stays | Each ERASE would end the snapshots of every table that is filled from it |
+| A note that the statement deletes once it has committed | Chosen. It costs a PUT and a DELETE for each source |
+
+### Short reads
+
+Mirrors and batches were off for good once a table had added rows. A mirror could load such rows, but every node that has one would read each import.
+The last edit now has the latest time of any added row, and a mirror answers for later times, as it does beside DELETEs. That holds for views too. A batch also takes added rows from its base snapshot, and is dropped if that has too few or too many.
+One bound for a table is crude: a single added row of today takes all earlier times off the mirrors.
+
+### CREATE TABLE AS with a producer
+
+Its edit takes the sequence in the staging table's log, so a retry finds it in whichever table has the name. A status call cannot fence it, since without a table there is no log to hold a generation.
 
 ## The first protocol
 
