@@ -14,6 +14,7 @@ import io.tidewater.scan.split.PartProtocol.Page;
 import io.tidewater.scan.split.PartProtocol.Task;
 import io.tidewater.scan.worker.LocalInputs;
 import io.tidewater.scan.worker.LocalTables;
+import io.tidewater.spi.jobs.Jobs;
 import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Peers;
@@ -153,7 +154,7 @@ final class PartWorker implements AutoCloseable {
                 }
                 end(null);
             } catch (RuntimeException | Error e) {
-                end(TidewaterException.from(e));
+                end(threads.isShutdown() ? QueryErrors.cancelled() : Jobs.ofDisk(e));
             }
         }
 

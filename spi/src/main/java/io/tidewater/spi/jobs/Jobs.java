@@ -7,6 +7,7 @@ import io.tidewater.core.wire.Method;
 import io.tidewater.core.wire.Records;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.task.Threads;
+import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,7 @@ public final class Jobs<T, R> implements AutoCloseable {
     private final Work<T, R> work;
     private final Threads threads;
     private final Map<Long, Run> runs = new ConcurrentHashMap<>();
+    private volatile boolean isClosed;
 
     /** @param width how many jobs a node runs at once */
     public Jobs(
@@ -128,6 +130,7 @@ public final class Jobs<T, R> implements AutoCloseable {
 
     @Override
     public void close() {
+        isClosed = true;
         runs.values().forEach(run -> run.lease = Deadline.afterMillis(0));
         threads.close();
     }
@@ -191,10 +194,23 @@ public final class Jobs<T, R> implements AutoCloseable {
                     if (failure == null) {
                         run.answer.complete(new Answer(result));
                     } else {
-                        run.answer.completeExceptionally(TidewaterException.from(failure));
+                        run.answer.completeExceptionally(
+                                run.lease.hasPassed() || isClosed ? gaveUp() : ofDisk(failure));
                     }
                 });
         return run;
+    }
+
+    /** Makes a failure of this node's own disk one that another node may not have. */
+    public static TidewaterException ofDisk(Throwable failure) {
+        TidewaterException known = TidewaterException.from(failure);
+        for (Throwable cause = failure; cause != null && known.code() == ErrorCode.INTERNAL; cause = cause.getCause()) {
+            if (cause instanceof IOException) {
+                return new TidewaterException(
+                        ErrorCode.UNAVAILABLE, known.problem().message(), known);
+            }
+        }
+        return known;
     }
 
     private static TidewaterException gaveUp() {
