@@ -9,6 +9,7 @@ import io.tidewater.spi.lake.ParquetFiles.Written;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.LowPriority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
@@ -19,6 +20,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Writes any number of rows as table files, each of which is ordered by itself. It holds a buffer of rows on the heap, and about twice
@@ -120,7 +122,7 @@ public final class SortedFileWriter implements AutoCloseable {
 
     private void spill() {
         if (!buffered.isEmpty()) {
-            runs.add(parquet.seal(table, new Buffer(PositionRanges.EMPTY, List.copyOf(buffered))));
+            runs.add(compute(() -> parquet.seal(table, new Buffer(PositionRanges.EMPTY, List.copyOf(buffered)))));
         }
         buffered.clear();
         bufferedBytes = 0;
@@ -131,16 +133,21 @@ public final class SortedFileWriter implements AutoCloseable {
         if (runs.size() == 1 && runBytes() <= targetFileBytes) {
             finished.add(runs.remove());
         } else if (!runs.isEmpty()) {
-            finished.addAll(parquet.merge(
+            finished.addAll(compute(() -> parquet.merge(
                     table,
                     runs.stream().map(Written::path).toList(),
-                    new ParquetFiles.Merge(splitsByDay(), targetFileBytes, Floors.NONE)));
+                    new ParquetFiles.Merge(splitsByDay(), targetFileBytes, Floors.NONE))));
             delete(runs);
         }
         while (!finished.isEmpty()) {
             sink.accept(finished.element());
             finished.remove();
         }
+    }
+
+    /** Streams and short reads come before many rows. */
+    private <T> T compute(Supplier<T> work) {
+        return isLarge ? LowPriority.compute(work) : work.get();
     }
 
     private boolean splitsByDay() {
