@@ -2,7 +2,6 @@ package io.tidewater.scan.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.spi.task.LowPriority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,17 +2,14 @@ package io.tidewater.spi.lake;
 
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
-import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.ParquetFiles.Written;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.table.TableDefinition;
-import io.tidewater.spi.task.LowPriority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,7 +17,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Writes any number of rows as table files, each of which is ordered by itself. It holds a buffer of rows on the heap, and about twice
@@ -31,12 +27,6 @@ public final class SortedFileWriter implements AutoCloseable {
     private static final int MAX_RUNS = 128;
 
     private static final long MAX_CELLS = 1L << 31;
-
-    /**
-     * The collector never moves an array this large, where it would copy a buffer of separate batches in each pause that streams wait for.
-     * With its header it fills whole regions of the heap.
-     */
-    private static final int SLAB_BYTES = (8 << 20) - 64;
 
     private record Buffer(PositionRanges covered, List<HotBatch> batches) implements HotRows {
         @Override
@@ -53,11 +43,7 @@ public final class SortedFileWriter implements AutoCloseable {
     private final Deque<Written> runs = new ArrayDeque<>();
 
     private final Deque<Written> finished = new ArrayDeque<>();
-    private final List<MemorySegment> slabs = new ArrayList<>();
     private long bufferedBytes;
-    private boolean isLarge;
-    /** Where the next batch goes, counted through all the slabs. */
-    private long slabOffset;
 
     /**
      * @param bufferBytes the caller reserves this much heap. It must not hold a reservation for background work, which the writer waits for
@@ -81,10 +67,9 @@ public final class SortedFileWriter implements AutoCloseable {
         if (rows.rowCount() == 0) {
             return;
         }
-        buffered.add(isLarge ? inSlab(rows) : rows);
+        buffered.add(rows);
         bufferedBytes += rows.batch().sizeBytes();
-        isLarge |= bufferedBytes > SLAB_BYTES / 2;
-        if (bufferedBytes >= bufferBytes || slabOffset + SLAB_BYTES / 8 >= Math.max(bufferBytes, SLAB_BYTES)) {
+        if (bufferedBytes >= bufferBytes) {
             spill();
             if (runs.size() == MAX_RUNS
                     || runBytes() >= targetFileBytes
@@ -100,54 +85,28 @@ public final class SortedFileWriter implements AutoCloseable {
         merge();
     }
 
-    private HotBatch inSlab(HotBatch rows) {
-        int size = rows.batch().sizeBytes();
-        if (size > SLAB_BYTES / 4) {
-            return rows;
-        }
-        if (slabOffset % SLAB_BYTES + size > SLAB_BYTES) {
-            slabOffset += SLAB_BYTES - slabOffset % SLAB_BYTES;
-        }
-        int slab = (int) (slabOffset / SLAB_BYTES);
-        if (slab == slabs.size()) {
-            slabs.add(MemorySegment.ofArray(new byte[SLAB_BYTES]));
-        }
-        MemorySegment copy = slabs.get(slab)
-                .asSlice(slabOffset % SLAB_BYTES, size)
-                .copyFrom(rows.batch().bytes());
-        slabOffset += Math.ceilDiv(size, Long.BYTES) * (long) Long.BYTES;
-        return new HotBatch(
-                rows.partition(), rows.firstPosition(), new ColumnBatch(copy), rows.fromRow(), rows.toRow());
-    }
-
     private void spill() {
         if (!buffered.isEmpty()) {
-            runs.add(compute(() -> parquet.seal(table, new Buffer(PositionRanges.EMPTY, List.copyOf(buffered)))));
+            runs.add(parquet.seal(table, new Buffer(PositionRanges.EMPTY, List.copyOf(buffered))));
         }
         buffered.clear();
         bufferedBytes = 0;
-        slabOffset = 0;
     }
 
     private void merge() {
         if (runs.size() == 1 && runBytes() <= targetFileBytes) {
             finished.add(runs.remove());
         } else if (!runs.isEmpty()) {
-            finished.addAll(compute(() -> parquet.merge(
+            finished.addAll(parquet.merge(
                     table,
                     runs.stream().map(Written::path).toList(),
-                    new ParquetFiles.Merge(splitsByDay(), targetFileBytes, Floors.NONE))));
+                    new ParquetFiles.Merge(splitsByDay(), targetFileBytes, Floors.NONE)));
             delete(runs);
         }
         while (!finished.isEmpty()) {
             sink.accept(finished.element());
             finished.remove();
         }
-    }
-
-    /** Streams and short reads come before many rows. */
-    private <T> T compute(Supplier<T> work) {
-        return isLarge ? LowPriority.compute(work) : work.get();
     }
 
     private boolean splitsByDay() {

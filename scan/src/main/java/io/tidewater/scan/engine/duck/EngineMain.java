@@ -1,8 +1,8 @@
 package io.tidewater.scan.engine.duck;
 
 import io.tidewater.scan.engine.EngineLauncher;
+import io.tidewater.scan.engine.LowPriority;
 import io.tidewater.scan.engine.wire.EngineSocket;
-import io.tidewater.spi.task.LowPriority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.StandardProtocolFamily;
