@@ -18,4 +18,17 @@ The options were reasoned about, not measured.
 named. The controller then goes on without entering the definition in that table. That is safe because a committer enters its definition before
 anything else. It also lets the table be dropped, which is itself a change of definition.
 
-**Not done.** A backup goes to a folder, so its size is bounded by one disk and one machine's link.
+## In the store
+
+A folder is bounded by one disk and one machine's link. The aim was to have the nodes copy to an address instead. These were reasoned about, and only the last was built:
+
+| Who copies | For | Against |
+|---|---|---|
+| The nodes, as jobs | They can verify every byte | A restore has no nodes, since its cluster does not exist yet. A backup would take links and disks from streams, and fail when the cluster is unwell |
+| The command, through its memory | Verifies, and needs no cluster | One machine's link again |
+| **The store, by CopyObject** | No row passes through any process, and one code path serves both directions | Data files are checked only by size. Both buckets must be at one endpoint |
+
+The folder's file lock has no equal in a store, and a lock that expires would rest on clocks. So a later run takes the backup's head over, and the earlier one fails at its conditional PUT.
+The first draft deleted unused objects after its commit by a fresh listing, which could take the files of a run that had begun since. It now deletes only what it listed before the commit.
+
+It was run on the stand-in and on MinIO, with small tables. Its speed is the store's, and was not measured.

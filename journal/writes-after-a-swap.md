@@ -19,6 +19,19 @@ A client with open producers now asks every 2 s until the route announces level 
 **Not covered.** Java clients of earlier releases send no name. Rows that arrive between the two renames go to the old table. A producer that has followed a plain rename keeps its first name,
 so a later swap of the second name does not stop it.
 
+## Statements
+
+A DELETE with a producer and a sequence named its table only in its text. Retried after a swap, it met a table that had never seen the sequence, and emptied it.
+
+| Option | Result |
+|---|---|
+| The node asks the tables that once had the name | It needs former names, and takes a nightly job's sequence 0 on a table that was made anew for a retry |
+| The clients parse the table's name out of the text | Two more parsers, which must agree with the node's on every statement |
+| The client asks `SHOW TARGET OF` once, and sends the ID | Chosen. It costs one round trip, and also stops a node of 0.5.0 from ignoring the sequence |
+
+Three more ways led to the same loss. The node itself started a waiting statement again on the name's new table. The caller's own retry asked for the target afresh. And a status call went by the name.
+So a statement with a sequence never changes its table, and a client keeps the ID of each one that it has left in doubt.
+
 ## Equal versions
 
 Between equal versions the highest partition wins, and a write without a producer took a random one. Splitting a batch by key would end its atomicity, and ordering by a clock would change what stored cuts give.
