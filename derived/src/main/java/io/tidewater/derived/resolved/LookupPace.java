@@ -6,8 +6,11 @@ package io.tidewater.derived.resolved;
  */
 final class LookupPace {
     private static final long MAX_WAIT_MILLIS = 30_000;
-    /** A burst has ended once fewer than {@link #BURST_ROWS} have come in this time, or in a quarter of its own length. */
-    private static final long QUIET_MILLIS = 1_000;
+    /** A burst has ended once fewer than {@link #BURST_ROWS} have come for a while: longer if it was long, or a pass would be. */
+    private static final long MIN_QUIET_MILLIS = 1_000;
+
+    private static final long MAX_QUIET_MILLIS = 8_000;
+    private static final long ROWS_PER_QUIET_MILLI = 20_000;
 
     private static final long BURST_ROWS = 32_768;
 
@@ -19,11 +22,15 @@ final class LookupPace {
      * @param lateRows how many the steps have left to lookups, ever
      * @param isFull whether as many rows wait as one lookup takes
      */
-    boolean waits(long lateRows, boolean isFull, long nowMillis) {
+    boolean waits(long lateRows, long tableRows, boolean isFull, long nowMillis) {
         if (lateRows >= seenRows + BURST_ROWS) {
             seenRows = lateRows;
             beganMillis = endsMillis == Long.MIN_VALUE ? nowMillis : beganMillis;
-            endsMillis = nowMillis + Math.max(QUIET_MILLIS, (nowMillis - beganMillis) / 4);
+            endsMillis = nowMillis
+                    + Math.clamp(
+                            Math.max(tableRows / ROWS_PER_QUIET_MILLI, (nowMillis - beganMillis) / 4),
+                            MIN_QUIET_MILLIS,
+                            MAX_QUIET_MILLIS);
         }
         return !isFull && nowMillis < Math.min(endsMillis, beganMillis + MAX_WAIT_MILLIS);
     }

@@ -158,7 +158,7 @@ final class ResolverMaintenance implements AutoCloseable {
         long maxRows = maxLookupRows();
         long waitingRows = Resolver.weightOf(unresolvedIn(chain.pieces(), TimeRange.ALL, Long.MAX_VALUE));
         long lateRows = chain.lateRows();
-        if (pace.waits(lateRows, waitingRows >= maxRows, Deadline.nowMillis())) {
+        if (pace.waits(lateRows, Resolver.weightOf(chain.pieces()), waitingRows >= maxRows, Deadline.nowMillis())) {
             return RETRY_MILLIS;
         }
         // Some of a burst has been saved by its end, and two lookups would make two passes.
