@@ -19,6 +19,7 @@ import io.tidewater.derived.store.StageId;
 import io.tidewater.scan.Scans;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.Days;
+import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.table.TableDefinition;
@@ -108,8 +109,11 @@ final class LateLookups {
                         each.hasNext(); ) {
                     DataFile file = each.next();
                     Days days = Days.of(time, file);
-                    byDay.merge(days.first(), file.rowCount(), Long::sum);
-                    spreadRows += days.first() == days.last() ? 0 : file.rowCount();
+                    int dayCount = Math.min(days.last() - days.first() + 1, ParquetFiles.MAX_DAYS);
+                    for (int day = 0; day < dayCount; day++) {
+                        byDay.merge(days.last() - day, file.rowCount() / dayCount, Long::sum);
+                    }
+                    spreadRows += dayCount == 1 ? 0 : file.rowCount();
                 }
             }
         } catch (TidewaterException _) {
@@ -119,7 +123,7 @@ final class LateLookups {
         long allRows = byDay.values().stream().mapToLong(Long::longValue).sum();
         double share = Math.min(1, (double) gap.to().rowsSince(gap.from()) / Math.max(1, allRows));
         byDay.replaceAll((_, rows) -> (long) (rows * share));
-        return spreadRows > SLICE_ROWS / 2 ? Map.of() : byDay;
+        return spreadRows > Math.max(SLICE_ROWS, gap.to().rowsSince(gap.from()) / 4) ? Map.of() : byDay;
     }
 
     private static void add(Dead dead, UnresolvedRange.Found found) {
