@@ -118,7 +118,7 @@ On the same busy machine, a table of 24M readings took 15 s to store, on cold no
 | The SELECT | 2.4, 1.3 and 1.5 | 8.3, 4.0 and 4.3 |
 | CREATE TABLE AS | 3.4, 2.8 and 2.8 | 9.5, 7.1 and 7.3 |
 
-**That is twice the SELECT, where the aim is 1.2 times.** Storing adds about 1.4 s, which is not broken down: two changes of definitions, and one thread that sorts and writes 3M rows.
+**That was twice the SELECT, where the aim is 1.2 times.** [Parts now write their own rows](imports.md#measurements). Storing adds about 1.4 s, which is not broken down: two changes of definitions, and one thread that sorts and writes 3M rows.
 This SELECT is far cheaper than [the real bill's](create-table-as.md#measurements), which was not run again.
 
 ### Positions without end

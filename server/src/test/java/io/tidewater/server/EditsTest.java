@@ -303,7 +303,7 @@ class EditsTest {
         try {
             assertThat(numbers(recent)).containsExactly(0L);
         } finally {
-            cluster.setStoreFaults("{}");
+            cluster.healStore();
         }
     }
 }

@@ -213,12 +213,8 @@ class UpdatesTest {
                         .contains("object store cannot be reached", "not_written");
             }
         } finally {
-            cluster.setStoreFaults("{}");
+            cluster.healStore();
         }
-        InProcessCluster.eventually(() -> IntStream.range(0, InProcessCluster.NODES)
-                .allMatch(node -> cluster.post(node, "/v1/sql", Map.of("sql", "DELETE FROM waiting"))
-                                .status()
-                        == 200));
     }
 
     private static Connection connect() throws SQLException {

@@ -2,6 +2,7 @@ package io.tidewater.sql.run;
 
 import io.tidewater.columns.filter.PositionSet;
 import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.Level;
@@ -23,6 +24,7 @@ import io.tidewater.spi.sql.Conversions;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Threads;
 import io.tidewater.sql.plan.ClosedCondition;
 import io.tidewater.sql.plan.ConditionForm;
 import io.tidewater.sql.plan.DeletePlan;
@@ -47,6 +49,8 @@ final class Deletes {
 
     /** A wait for durable rows asks the store itself this often, and gives it as long to answer. */
     private static final long STORE_PATIENCE_MILLIS = 2_000;
+
+    private static final long STORE_PAUSE_MILLIS = 100;
 
     /** Counting more rows where they lie is much quicker than bringing their positions here. */
     private static final long MAX_ROWS_BY_TIME = 16 << 20;
@@ -352,14 +356,20 @@ final class Deletes {
         }
     }
 
-    /** A store that is only slow passes. */
+    /** A store that is only slow passes, and so does one that has just come back, which this node may take a moment to find. */
     private void requireStore(long tableId, RunningQuery query) {
-        if (!query.await(catalog.pinCurrent(tableId, query.deadline().atMostMillis(STORE_PATIENCE_MILLIS))
+        Deadline patience = query.deadline().atMostMillis(STORE_PATIENCE_MILLIS);
+        while (!query.await(catalog.pinCurrent(tableId, patience)
                 .thenAccept(TableVersion::close)
                 .handle((_, failure) -> failure == null || !catalog.isStoreDown()))) {
-            throw Problem.of(ErrorCode.UNAVAILABLE, "The object store cannot be reached, and this statement needs it")
-                    .withRetryHint()
-                    .toException();
+            if (patience.remainingMillis() <= STORE_PAUSE_MILLIS) {
+                throw Problem.of(
+                                ErrorCode.UNAVAILABLE,
+                                "The object store cannot be reached, and this statement needs it")
+                        .withRetryHint()
+                        .toException();
+            }
+            Threads.backOff(STORE_PAUSE_MILLIS);
         }
     }
 
