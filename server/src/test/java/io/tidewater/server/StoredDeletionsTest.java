@@ -92,7 +92,8 @@ class StoredDeletionsTest {
         }
         Token deleted = tokenOf("DELETE FROM spread");
         Token later = insert("spread", 3);
-        assertThatThrownBy(() -> rows(Query.of("FROM spread").at(old, later))).hasMessageContaining("DELETE's token");
+        assertThatThrownBy(() -> rows(Query.of("FROM spread").at(old, later)))
+                .hasMessageContaining("statement's token");
         assertThat(rows(Query.of("FROM spread").at(old, later, deleted))).isEqualTo("[[3]]");
     }
 
@@ -115,7 +116,7 @@ class StoredDeletionsTest {
         }
         delete.join();
 
-        assertThatThrownBy(() -> rows(atWrite)).hasMessageContaining("DELETE's token");
+        assertThatThrownBy(() -> rows(atWrite)).hasMessageContaining("statement's token");
     }
 
     @Test
