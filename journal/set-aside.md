@@ -22,6 +22,8 @@ Revert a commit to bring its work back. The entries named describe the code with
 | `a0fc56c2` | Lookups that go on while a mirror is made | [runs-scenes](runs-scenes.md) |
 | `d04394af` | The search of packed keys, and a shortcut for plain times | [runs-scenes](runs-scenes.md) |
 
+Late writeback, holds and the slow deletion of spares [are back](disk-spells.md), in another form.
+
 ## What stayed
 
 [The hubs' budgets](hub-budgets.md), the nodes' flood gate and hints that grow with an overload's age look like speed work. But each stops work that multiplies until calls fail, so they count as fixes.
