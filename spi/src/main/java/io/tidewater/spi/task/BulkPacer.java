@@ -127,7 +127,7 @@ public final class BulkPacer {
         } else if (nowNanos - freeNanos > SECOND_NANOS) {
             rate = START_RATE;
         } else if (freeNanos > nowNanos) {
-            rate = Math.min(MAX_RATE, rate * Math.pow(2, passedNanos / DOUBLING_NANOS));
+            rate = Math.clamp(rate * Math.pow(2, passedNanos / DOUBLING_NANOS), START_RATE, MAX_RATE);
         } else {
             // Unused, it drifts back to where it starts.
             rate += (START_RATE - rate) * Math.min(1, (double) (nowNanos - freeNanos) / DOUBLING_NANOS);

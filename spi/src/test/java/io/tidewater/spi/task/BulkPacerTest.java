@@ -39,7 +39,6 @@ class BulkPacerTest {
         assertThat(megabytesIn(10)).isBetween(390L, 410L);
 
         pacer.watchSyncs(() -> 0);
-        megabytesIn(4);
         assertThat(megabytesIn(1)).isGreaterThan(100);
     }
 
