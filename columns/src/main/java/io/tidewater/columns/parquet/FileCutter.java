@@ -12,6 +12,8 @@ import java.util.function.IntPredicate;
 final class FileCutter {
     /** A file may take this share more rows, so as to end with all the rows of a value. */
     private static final int SLACK_DIVISOR = 8;
+    /** Fewer rows are read whole so quickly that {@link TimeTiles} would save less than they cost each lookup. */
+    private static final long MIN_TILED_ROWS = 2_000_000;
 
     /** The rows {@code order[from..to)} go to the file of this number. */
     record Part(long file, int from, int to) {}
@@ -19,7 +21,7 @@ final class FileCutter {
     private final Column column;
     private final List<byte[]> cuts;
     private final long fileRows;
-    private final boolean isLast;
+    private final boolean wantsTiles;
     private int nextCut;
     private int file;
     private long rowsInFile;
@@ -27,7 +29,7 @@ final class FileCutter {
     FileCutter(Column column, Sorting how, long rowCount, long sizeBytes, long targetBytes) {
         this.column = column;
         this.cuts = how.cuts();
-        this.isLast = how.cuts().isEmpty() && how.leastFiles() == 1;
+        this.wantsTiles = how.cuts().isEmpty() && how.leastFiles() == 1 && rowCount >= MIN_TILED_ROWS;
         this.fileRows = Math.ceilDiv(rowCount, Math.max(how.leastFiles(), Math.ceilDiv(sizeBytes, targetBytes)));
     }
 
@@ -36,9 +38,9 @@ final class FileCutter {
         return column;
     }
 
-    /** Whether the files are meant to stay, and are not just input for further merges. */
-    boolean isLast() {
-        return isLast;
+    /** Not if the files are just input for further merges, or small. */
+    boolean wantsTiles() {
+        return wantsTiles;
     }
 
     List<Part> cut(ColumnValues values, int[] order, int rows) {

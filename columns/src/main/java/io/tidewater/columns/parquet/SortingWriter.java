@@ -240,7 +240,7 @@ final class SortingWriter implements AutoCloseable {
         List<Day> files = cutter.cut(load(cutter.column()), space.order, rows).stream()
                 .map(part -> new Day(part.file(), part.from(), part.to()))
                 .toList();
-        return cutter.isLast() ? tile(files, rows) : files;
+        return cutter.wantsTiles() ? tile(files, rows) : files;
     }
 
     /** Returns the same rows, divided into the row groups that they would make if their values were all of one length. */

@@ -45,10 +45,10 @@ final class ReadPlanner {
     /** A healthy node takes well under this, plus the time to fetch its files at this rate. */
     private static final long PATIENCE_MILLIS = 500;
 
-    /** Beyond a few files a lookup is of history, and each takes several requests to the store. */
+    /** Beyond a few files a lookup is of history, and each takes several requests to the store, for up to a row group. */
     private static final int QUICK_LOOKUP_FILES = 32;
 
-    private static final long LOOKUP_MILLIS_PER_FILE = 20;
+    private static final long LOOKUP_MILLIS_PER_FILE = 60;
     private static final long SLOW_BYTES_PER_MILLI = 50_000;
 
     /**

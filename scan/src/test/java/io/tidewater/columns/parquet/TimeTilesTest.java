@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TimeTilesTest {
-    private static final int METERS = 6_000;
+    private static final int METERS = 21_000;
     private static final int READINGS = 96;
     private static final long STEP_MICROS = TimeUnit.MINUTES.toMicros(15);
 
