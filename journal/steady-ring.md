@@ -73,7 +73,9 @@ Log nodes were half idle. Their disks were 5% busy, with 7,400 fsyncs a second i
 
 ## Leads
 
-- What did lookups wait for while the spare began to lead? It led 1.5 s after it took its place, with cold code.
+- **A spare leads too soon.** The one that cost most led 20 partitions 1.5 s after it took its place, and 45 after 4 s. It was saturated (reads, seals, the log, and 0.3 cores of compilers), and its
+  answers to hubs took up to 690 ms. In `PlacingByWeightTest`'s model a spare takes a third of its share each second. Keeping robbed neighbours from shedding to it changed nothing there.
+  Try a longer time as a follower, and a first step of one or two partitions.
 - A robbed node's followers often shed next. That may be their hosts, or a cascade.
 - Hubs and readers are not replaced when they are robbed.
 - Polls for watermarks take about 4% of a core on each log node, and ZGC's director 0.5% on every node. 45 log nodes for 60 might save 3 cores.
