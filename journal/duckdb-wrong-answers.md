@@ -71,8 +71,8 @@ A statement with `median`, or with casts to DECIMAL that might be of text, takes
 
 | DuckDB's fix | Fault | Now |
 |---|---|---|
-| `9ee2271f31b` | `median` and `quantile_cont` of a DECIMAL with values of 16 to 18 digits | A result of over 15 digits fails. Widening every such column took 317-332 ms against 185-241 for 5M rows, and rounds where the narrow form truncates, which changed 2,437 of 10,000 everyday medians |
-| `173319b3334` | Zeros after the point, with a positive exponent, in a column's text | Such a value fails in a cast. The advice had been to go through `DECIMAL(38, s)`, but that loses digits too, with more zeros |
+| `9ee2271f31b` | `median` and `quantile_cont` of a DECIMAL with values of 16 to 18 digits | A result of over 53 bits fails. Widening every such column took 317-332 ms against 185-241 for 5M rows, and rounds where the narrow form truncates, which changed 2,437 of 10,000 everyday medians |
+| `173319b3334` | Zeros after the point, with a positive exponent, in a column's text | The text is rewritten to begin with its first digit. The advice had been to go through `DECIMAL(38, s)`, but that loses digits too, with more zeros |
 | `5710880cf22` | A step back of months and hours in `range` | It fails |
 | `5710880cf22` | A sum with a volatile interval, two spellings or two types | The interval is computed once in a lambda, and each block is asked by itself |
 | `f49305aecde`, `9db5b3dab15` | ANY and `suffix`, if the collation comes with a subquery's column | Any collation in the statement counts. ANY is refused |
@@ -83,6 +83,9 @@ A statement with `median`, or with casts to DECIMAL that might be of text, takes
 | `52b59b7729e`, `d216a4f94a7`, `2ac1f8d2778`, `dff7d2cab96` | `json_merge_patch` of a non-object; a JSON key of digits in brackets; `strip_accents` with a zero byte; a field of a NULL from `list_select` | Rewritten |
 
 That work showed that **materialized views had only the macros**, and none of the guards of the planner. Those that are made from feature level 7 on have them all.
+
+A tester (a model) found that the first version broke more than it mended. It made such text fail, also in a TRY_CAST and where DuckDB was right. Its `strip_accents` had a lambda, which lost a collation and which no materialized view may have.
+That and `list_select` are now macros, which the planner does not see.
 
 One sliver is left: text such as `0.0000000001234e10` that becomes a DECIMAL without a cast in the statement, or as a parameter. Only a cast function of our own would reach that, and all text would then pass through Java.
 

@@ -93,4 +93,4 @@ SELECT j -> '1' ->> 'w', j -> 'a' -> 0 ->> 'w' FROM (SELECT '{"1":{"w":2.0},"a":
 REFUSED SELECT '{"a":1}'::json -> 'a' || 'x'
 SELECT '{"a":{"b":1},"k":2}'::json -> ('{"b":"k"}'::json ->> 'b'), '{"k":{"c":2}}'::json -> ('{"b":"k"}'::json ->> 'b') ->> 'c'
 REFUSED SELECT {{'{"a":1,"a":2}'::json|'{"o":{"a":1},"o":{"a":2} }'::json -> 'o'|'[{"a":1,"a":2}]'::json -> 0}} ->> 'a'
-REFUSED SELECT s::{{numeric(4,3)|numeric}} FROM (VALUES ('0.0000000001234e10')) t(s)
+SELECT s::numeric(4,3) FROM (VALUES ('0.0000000001234e10'), ('0.05e2')) t(s)

@@ -79,9 +79,10 @@ class DuckDbFaultsTest {
         client.query("CREATE TABLE rates (rate DECIMAL(4,3))").toList();
         client.query("INSERT INTO rates VALUES (%s)".formatted(scaled)).toList();
 
-        assertThatThrownBy(() -> rowsOf("INSERT INTO rates SELECT s FROM (VALUES (%s)) t(s)".formatted(scaled)))
-                .hasMessageContaining("could lose digits");
-        assertThat(rowsOf("FROM rates")).isEqualTo("[[1.234]]");
+        client.query("INSERT INTO rates SELECT s FROM (VALUES (%s)) t(s)".formatted(scaled))
+                .toList();
+
+        assertThat(rowsOf("FROM rates")).isEqualTo("[[1.234], [1.234]]");
     }
 
     /** A known issue. It should be 1.234. */
@@ -89,6 +90,17 @@ class DuckDbFaultsTest {
     void expectedFailureOfScaledTextThatBecomesADecimalWithoutACast() {
         assertThat(rowsOf("SELECT coalesce(NULL::DECIMAL(4,3), '0.0000000001234e10')"))
                 .isEqualTo("[[0.000]]");
+    }
+
+    @Test
+    void aGuardKeepsNoViewFromBeingMaterialized() {
+        client.query("""
+                        CREATE MATERIALIZED VIEW guarded AS SELECT strip_accents(note) AS plain, list_select([id], [1])[1] AS first,
+                          sum(TRY_CAST(note AS DECIMAL(9,2))) AS total, max(date_diff('quarter', issued, tz)) AS quarters,
+                          max(json_merge_patch('{}', '{}')::TEXT) AS patched, bool_or(TRY_CAST(issued AS TIMESTAMP) < tz) AS early
+                        FROM bills WHERE id = 2 GROUP BY 1, 2""").toList();
+
+        assertThat(rowsOf("FROM guarded")).isEqualTo("[[oil, 2, null, -8, {}, false]]");
     }
 
     @Test
@@ -126,7 +138,6 @@ class DuckDbFaultsTest {
             SELECT 'a' COLLATE en > ANY (SELECT unnest(['Z', 'f']))                                   | EXISTS
             SELECT COLUMNS(lambda c: c IN ('id', 'note')) FROM bills FULL JOIN contracts USING (id)   | subquery
             SELECT median(x) FROM (VALUES (90071992547409.97::DECIMAL(18,2)), (90071992547409.93)) t(x) | DECIMAL(38, s)
-            SELECT s::DECIMAL(4,3) FROM (VALUES ('0.0000000001234e10')) t(s) | DOUBLE first
             SELECT day(generate_series(TIMESTAMPTZ '2024-03-31', TIMESTAMPTZ '2024-02-01', INTERVAL '-1 month -1 hour')[2]) | Use TIMESTAMP
             WITH words AS (SELECT 'a' COLLATE en AS w) SELECT w > ANY (SELECT unnest(['Z', 'f'])) FROM words | EXISTS
             SELECT regexp_extract('abcd', '(z)', ['g'], 'k').g | number of a group

@@ -18,7 +18,6 @@ import java.util.function.UnaryOperator;
  */
 final class RareFaults {
     private static final Literal ONE = Literal.of(1);
-    private static final Expr ZERO_BYTE = Call.of("chr", Literal.of(0));
 
     /** More rows than a window can hold. */
     private static final Expr.Bound FAR_BACK = new Expr.Bound(Literal.of(1L << 40), "PRECEDING");
@@ -54,7 +53,7 @@ final class RareFaults {
                             node -> Call.of("json_extract", node.children().toArray(Expr[]::new)))));
 
     private static final TypedRewrite SCALED_TEXT =
-            new TypedRewrite(Expr::children, ScaledText.TYPES, cast -> cast.mapChildren(ScaledText::refusedIn));
+            new TypedRewrite(Expr::children, ScaledText.TYPES, cast -> cast.mapChildren(ScaledText::normalized));
 
     /** Matches every other type. */
     private static final TypedRewrite NOT_TEXT = new TypedRewrite(Expr::children, "[^VJ].*", UnaryOperator.identity());
@@ -130,21 +129,11 @@ final class RareFaults {
     private static Expr mend(Call call) {
         List<Expr> arguments = call.children();
         return switch (call.name()) {
-            // The NULL for an index beyond the list's end still has the fields of a struct.
-            case "list_select", "array_select", "list_where", "array_where" ->
-                each(call, element -> Operator.CASE.of(Operator.IS_NOT_NULL.of(element), element, Literal.NULL));
             // A patch keeps its null members if it replaces a value that is no object. A second one removes them.
             case "json_merge_patch" ->
                 arguments.stream()
                         .reduce((value, patch) -> Call.of(call.name(), value, patch, patch))
                         .orElseThrow();
-            case "strip_accents" ->
-                Call.of(
-                        "array_to_string",
-                        each(
-                                Call.of("string_split", arguments.getFirst(), ZERO_BYTE),
-                                part -> Call.of(call.name(), part)),
-                        ZERO_BYTE);
             case "date_diff", "datediff" -> inQuarters(call);
             case "regexp_extract" -> {
                 if (arguments.size() == 4
@@ -180,8 +169,8 @@ final class RareFaults {
     private static Expr withFewDigits(Expr node) {
         Expr digits = Call.of("replace", Expr.Cast.of(node, "TEXT"), Literal.of("."), Literal.of(""));
         return failingIf(
-                Call.of("regexp_matches", digits, Literal.of("[1-9]\\d{15}")),
-                "A median or quantile of over 15 digits would not be exact. Cast its values to DECIMAL(38, s) first",
+                Call.of("regexp_matches", digits, Literal.of("9\\d{15}|[1-9]\\d{16}")),
+                "A median or quantile of this many digits might not be exact. Cast its values to DECIMAL(38, s) first",
                 node);
     }
 
@@ -249,12 +238,10 @@ final class RareFaults {
 
     /** The value is computed once, however often the body names it. */
     static Call once(Expr value, UnaryOperator<Expr> body) {
-        return Call.of("list_extract", each(Call.of("list_value", value), body), ONE);
-    }
-
-    private static Expr each(Expr list, UnaryOperator<Expr> body) {
         Expr.Name element = Expr.Name.of("~element");
-        return Call.of("list_transform", list, Operator.LAMBDA.of(element, body.apply(element)));
+        Expr results = Call.of(
+                "list_transform", Call.of("list_value", value), Operator.LAMBDA.of(element, body.apply(element)));
+        return Call.of("list_extract", results, ONE);
     }
 
     private static boolean calls(Expr node, String names) {

@@ -3,7 +3,7 @@ package io.tidewater.scan.engine.duck;
 import java.util.stream.Stream;
 
 /**
- * Macros that hide DuckDB's functions of the same names, and call them in a form on which its optimizer makes no mistake. So they serve
+ * Macros that hide DuckDB's functions of the same names, and call them in a form on which it makes no mistake. So they serve
  * every statement, whichever node has planned it. See journal/duckdb-wrong-answers.md.
  */
 final class MendingMacros {
@@ -31,6 +31,17 @@ final class MendingMacros {
                 CASE WHEN system.main.regexp_matches(regex, '[:|]\\)') AND options NOT LIKE '%l%' THEN '()' ELSE '' END || regex,
                 options)""";
 
+    /** The text would end at a zero byte. */
+    private static final String STRIP_ACCENTS = """
+            CREATE MACRO strip_accents(string) AS CASE WHEN contains(string, chr(0))
+                THEN array_to_string(list_transform(string_split(string, chr(0)), lambda part: system.main.strip_accents(part)), chr(0))
+                ELSE system.main.strip_accents(string) END""";
+
+    /** The NULL for an index beyond the list's end would still have the fields of a struct. */
+    private static final String LIST_SELECT = """
+            CREATE MACRO NAME(value_list, picks) AS list_transform(
+                system.main.NAME(value_list, picks), lambda element: CASE WHEN element IS NOT NULL THEN element END)""";
+
     private MendingMacros() {}
 
     static void create(DuckSession session) {
@@ -39,7 +50,10 @@ final class MendingMacros {
                         DATE_TRUNC.replace("NAME", "datetrunc"),
                         DATE_SUB.replace("NAME", "date_sub"),
                         DATE_SUB.replace("NAME", "datesub"),
-                        REGEXP_MATCHES)
+                        REGEXP_MATCHES,
+                        STRIP_ACCENTS)
                 .forEach(session::command);
+        Stream.of("list_select", "array_select", "list_where", "array_where")
+                .forEach(name -> session.command(LIST_SELECT.replace("NAME", name)));
     }
 }
