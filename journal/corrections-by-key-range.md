@@ -20,10 +20,57 @@ A table of 32 days, of which a quarter of the keys are corrected. Single runs on
 The first rule counts live rows as a burst too, so on a busy table it would delay `resolved` for every few late rows. That was reasoned, and is why we kept the second.
 How many rounds a burst gets depends on timing, so single runs differ widely, and at 8M keys the change shows no gain.
 
-**The aim of under 12 is missed**, and the figure still grows with the table. One pass alone reads five rows for each correction. We did not find out how the rest divides. The likely causes:
+That missed the aim of under 12, and grew with the table. One pass alone reads five rows for each correction.
 
-- The first lookup of a burst starts at once, and makes a whole pass for few rows.
-- Once new rows have been merged with old ones, the sample and each slice's search for its new keys read the old rows too.
-- Files that are not yet split by day are read by every slice.
+## One pass for a burst
 
-One round takes at most as many rows as its list may have bytes, 32M on a node of 8 GiB, so a larger burst makes several passes. The scans run on all nodes, but the resolver's node still compares every pair.
+| Cause | How we knew | Change |
+|---|---|---|
+| The first lookup of a burst began at once | Reading | Steps count the rows that were too old to read, so a burst is known before any lookup, and live rows are not taken for one |
+| A lookup took saved pieces or unsaved ones, and a burst has both | Reading | It takes both |
+| Each slice read all the new rows that were still in the logs | Reading | They are sealed first, and read from files |
+| A round was limited to as many rows as its list may have bytes | Reading | A list takes at most a bit for each row of the table, so smaller tables have no limit |
+| The sample read the old rows too, once they were merged with the new | 13.6 in one run and 9.4 in the next | The days are read off the files. The sample remains for days that need dividing by key |
+| A pause of a second ended the burst | 20.6 at 80M keys, about twice the usual | The pause may be a second for each 20M rows of the table, up to 8 s |
+| One small seal that spanned days brought the sample back | 12.9, with the files listed each second | Its rows are spread over its days |
+
+The first four were not measured apart. The slices now run on all query nodes, which then used about equal CPU. Single runs on four busy cores, with every count of rows right. Only that of 80M has the last two changes:
+
+| Keys | Order of the corrections | Rows read for each |
+|---|---|---|
+| 4M | By meter | 5.9 and 11.5 |
+| 8M | By meter | 11.1 |
+| 12M | By meter | 9.6 |
+| 24M | By time | 9.9 |
+| 40M | By meter | 8.8 |
+| 80M | By meter | 9.9 |
+
+The figure lies between 6 and 12 by whether merges reach the new rows before their keys are read, since that read then costs five and not one. Sending each slice its new rows would make it 6 always, and needs an exchange.
+
+**At 2 PB**, a burst is looked up every 30 s or 32M rows, and each time passes over its days. A five-minute burst against 4 billion keys makes about 25 passes, at about 0.3 µs a row of which most is spread over the nodes: 8 core-hours, where it was 5 core-days.
+That is arithmetic, and is 130 rows read for each correction. One pass would need a list for each day in a piece.
+
+## Saved cuts
+
+A sum at a cut from before a restatement took 35 times the plain table's time. The cut lay inside a merged piece, which no longer says when its rows died, so each read looked them up. It also tested each row's position, and a mask kept DuckDB from reading the files.
+
+| Option | Verdict |
+|---|---|
+| Keep, for each dead row, the position of the row that beat it | Reasoned. With three versions of a key, and a cut that is ahead in some partitions, it needs the keys too |
+| Keep the boundaries of a piece's parts | Reasoned. A small part still costs a pass over all days if its corrections are scattered |
+| **Keep stretches without deaths apart** | Built. A cut in one needs no lookup |
+| **Remember a lookup on its node** | Built. It helps the second read, and not the first |
+| **Deletion vectors for cuts too, which DuckDB takes** | Built. At 40M keys a scan in DuckDB fell from 3.5 to 2.2 times the plain table's CPU, with a quarter more rows |
+
+Milliseconds at 8M keys, beside other work, with another constant in each read so that no answer is kept:
+
+| Cut | A sum in Java: first read, later ones | A sum in DuckDB, afterwards: first read, later ones |
+|---|---|---|
+| The plain table | 155, 147 | 132, 155 |
+| Before the corrections | 365, 148 | 384, 175 |
+| After them | 341, 160 | 270, 180 |
+| In the middle of them | **2,621**, 130 | 293, 158 |
+
+At 40M keys the sum in DuckDB took 701 and then 455 before them, and 1,035 and then 490 after them, against 210. So later reads are within the aim of 3 times, and first ones take 2 to 5 times, or 17 inside the burst.
+
+**A wrong measure.** For a while the sum in Java seemed 15 times the plain table's. The script had warmed that table with the same constants, so its answers were kept ones.

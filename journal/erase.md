@@ -23,8 +23,8 @@ Once the predicate is gone, nothing can tell that a read of another meter was un
 
 ## Views and indexes
 
-They are all built again. A meter's rows lie in nearly every piece, so picking pieces would save little for the usual ERASE, and new storage IDs also shut out every step that began earlier. For one old row of a huge table this is wasteful, and
-ERASEs that come faster than a backfill keep the views slow. Making only the pieces in the footprint again is the next thing to build.
+At first they were all built again, and [now they are patched](layers.md#erase). A meter's rows lie in nearly every piece, so picking pieces would save little for the usual ERASE, and new storage IDs also shut out every step that began earlier. For one old row of a huge table this is wasteful, and
+ERASEs that come faster than a backfill keep the views slow. 
 
 ## The log
 
@@ -67,6 +67,31 @@ Three nodes of 2 GiB on seven shared cores of a busy machine, so only large rati
 | Another meter | 20, 22 | 11, 14 | 14, 23 |
 
 The statement took 0.5 and 0.6 s. With `gc.grace` at 2 s, `erased` took 5.2 and 6.5 s more. Erasing 90% of the rows took 6.2 and 7.6 s in all. Nothing larger was run. A condition that bounds cannot prune fetches every file whole.
+
+## The lists of dead rows
+
+A table with a primary key listed all its dead rows again after each ERASE, and scanned itself 6 to 24 times for that. But up to its boundary an ERASE takes whole keys, so no other row's fate changes.
+
+| Option | Verdict |
+|---|---|
+| Load the former lists afterwards, and make only the views' partials again | Reasoned. That is still a pass over the table for each piece |
+| Name the former objects, as a view's heir does | Reasoned. The old resolver goes on merging and sweeping them during the rewrite |
+| **Copy the pieces within the boundary to a folder of their own, with patched partials** | Built. Lists are about a bit for each row at most |
+
+An ERASE of one meter then scanned 0.34 of a table of 8M keys and 0.05 of one of 80M, each with a view and a quarter corrected. A piece may end at a start record that lies beyond the boundary without any row between, so the catalog is asked for the last row before it.
+
+## What the last check trusts
+
+The check after the rewrite keeps the filters that name keys, and so no longer scans the table. We judged that safe, by reading, and changed nothing:
+
+- The full scan looked only for the rows that the statement had found, and it found them through those filters. So it never guarded against a wrong filter there.
+- The filter lies in the condition's object, under its checksum, so it cannot change afterwards.
+- The check still catches a rewrite that skips a file for any other filter, for its own bookkeeping, or for a wrong Bloom filter in a day that has a directory of keys.
+
+What is given up is a file whose bounds on the key are wrong, and which a merge wrote between the statement and the rewrite. Every lookup of that key would miss its rows too. Counting the rows through the filter just before the rewrite would close that,
+but a mismatch is normal after retention or an earlier ERASE, and its remedy is a scan of 2 PB.
+
+The Iceberg catalog still refuses a table until its files are rewritten. Position deletes could hide the rows, but the reader would be handed files that have them, and its lease would hold `erased` back for an hour.
 
 ## Checks
 

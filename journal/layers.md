@@ -69,7 +69,27 @@ Three nodes shared four cores of a machine with a load of over 100, so only the 
 
 One feeder's hour of a view by the minute, with cold caches, fetched 0.5 MB on 3 leaders and on 12. Making that view read each row once on both, and so did one over 16M and 160M rows.
 The index's figures are from jobs of 200,000 rows, whose pieces were then all merged, and so written twice. Jobs now take a million.
-The keyed table's scans did not make the view, which was patched. They are presumably those of its lists of dead rows, which still start from nothing after an ERASE. That is now the largest cost of an ERASE there.
+The keyed table's scans did not make the view, which was patched. They were those of its lists of dead rows, which [are now kept too](erase.md#the-lists-of-dead-rows).
+
+## Reading less of a piece
+
+A feeder's long range read 75 times its own bytes: a block of 2,048 rows for each 64 minutes, rounded up to the cache's 128 KiB. Ordering a whole day by group would make a read of all groups for an hour 24 times dearer, which is the trade that [sorted days](sorted-days.md) met.
+So past days have windows of six hours. By count, a feeder's day is then 4 to 8 blocks in place of 23, or about 10 times its own bytes with the footer, and all feeders' hour reads six. With the cache's smaller blocks, one feeder's hour fetched 0.2 MB on 3 leaders and on 12.
+
+A search fetched its pieces whole. It now fetches the sections, runs the query on them, and fetches the blocks with hits. A rare word took under half of the bytes in `LayersTest`. Each section has one checksum, so the index itself is still fetched whole.
+
+## Beside the main job
+
+`bench/measure halyard:40 --scale 0.04 --warmup 25 --history 1000000:5`, with three nodes, the store and the generator on four cores of a busy machine. Each ran once, and every answer was right.
+
+| | Write-to-answer p50; p99, ms | Nodes' cores | Seconds for a view | Limits |
+|---|---|---|---|---|
+| No history | 10; 49 | 1.6 | | Held |
+| Views of 48M rows, already sorted | 21; 132 | 2.9 | 7 to 12 | One missed |
+| Views of 120M rows, and their sorting | 31; 108 | 3.1 | 7 to 14 | One missed |
+| The same, resting from 40% of the CPU on | 23; 96 | 2.9 | 14 to 20 | Held, narrowly |
+
+Backfills rested only beyond 90% of the CPU, and reads queue long before that. A lower priority for their threads would be better, but their work runs in pools that reads share. A sort has one thread on half of the nodes, and was left as it was.
 
 ## At 2 PB
 
@@ -79,17 +99,16 @@ This is arithmetic, for seven years of 300,000 rows a second, which is 66 trilli
 |---|---|---|
 | A new view | It never finished | About 0.33 µs a row, or 6,000 core-hours. On 300 nodes that give it one core each, a day takes 30 s and all of it 20 hours |
 | A new index | It never finished | About 3.3 µs a row with its merges, or an hour on one core for each billion texts |
-| A feeder's month of a view by the minute | 200 GB | About 23 windows a day, at one or two cache blocks each, and a footer: some 150 MB. Its own rows are 2 MB |
+| A feeder's month of a view by the minute | 200 GB | Four windows a day, at one or two blocks each, and a footer: some 20 MB. Its own rows are 2 MB |
 | A save of a manifest | 50 MB | The leaders' pieces of an hour, and about 130 page names |
 | Erasing a meter from that view | All rows again | Its rows, and one rewrite of the view's 290 GB |
 
 ## What stands between this and the limit
 
-- A feeder's long range reads 75 times its own bytes, since a piece is ordered by windows of an hour and the cache fetches 128 KiB. Ordering closed days by group first would leave one or two blocks a day.
-- A search fetches its pieces whole, and an ERASE rewrites each piece of a view that it reaches, not just the blocks.
+- A search fetches the whole index of each piece, and an ERASE rewrites each piece of a view that it reaches, not just the blocks.
 - Every node holds all pages in memory, and a starting node gets them in one message. That is about 50 MB on the wire for an index of 380,000 pieces, and was not tried.
 - A table without a time column has one slice. It shows no progress until that is done, and a new committer starts it again. Slices by range of keys would suit it once it is sorted.
 - While an ERASE is pending, views are computed from rows, though the heir could serve a table without a primary key. The check of the rewrite also scans all positions of the footprint.
 - A view with `min` or `max` makes a day again if an erased row had the extreme of any group. Computing just those groups would need the table ordered by them.
 - Backups hold no pieces, so a restore from one makes every stage again, though only once.
-- The main job was not run beside a backfill.
+
