@@ -12,10 +12,13 @@ import io.tidewater.core.Token;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +31,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -104,8 +109,15 @@ class BatchRecoveryTest {
                     "CREATE MATERIALIZED VIEW v AS SELECT date_trunc('day', ts) AS day, sum(wh) AS wh FROM t GROUP BY 1");
             cluster.sql(0, "CREATE SEARCH INDEX notes ON t (note)");
             String old = "{\"ts\": \"2001-01-01T00:00:00\", \"wh\": 1, \"note\": \"word\"}";
+            // Each stage first saves a piece without rows. If the next were not saved, it would be made again in
+            // memory.
+            InProcessCluster.eventually(() -> piecesOfEachManifest(directory).size() == 2);
+            List<Set<String>> withoutRows = piecesOfEachManifest(directory);
             cluster.write(0, "t", "level=durable", old).ok();
-            InProcessCluster.eventually(() -> objectsNamingAPiece(directory) >= 4);
+            InProcessCluster.eventually(() -> {
+                List<Set<String>> saved = piecesOfEachManifest(directory);
+                return saved.size() == 2 && Collections.disjoint(saved, withoutRows);
+            });
             restartWithoutCaches(directory);
             cluster.write(0, "t", "level=replicated", old.replace("2001", "2020"))
                     .ok();
@@ -145,17 +157,28 @@ class BatchRecoveryTest {
                 .asInt();
     }
 
-    /** Counts the objects that name a piece: each piece has its own key in its file, and so has its manifest. */
-    private static long objectsNamingAPiece(Path directory) {
-        long count = 0;
-        try (Stream<Path> files = Files.list(directory.resolve("store/objects"))) {
-            for (Path file : files.toList()) {
-                count += Files.readString(file, ISO_8859_1).contains(".piece") ? 1 : 0;
+    private static List<Set<String>> piecesOfEachManifest(Path directory) {
+        Pattern piece = Pattern.compile("derived/[-/\\w]+\\.piece");
+        while (true) {
+            try (Stream<Path> files = Files.list(directory.resolve("store/objects"))) {
+                List<Set<String>> manifests = new ArrayList<>();
+                for (Path file : files.toList()) {
+                    String text = Files.readString(file, ISO_8859_1);
+                    Set<String> keys = piece.matcher(text)
+                            .results()
+                            .map(MatchResult::group)
+                            .collect(Collectors.toSet());
+                    if (text.contains("/manifest") && !keys.isEmpty()) {
+                        manifests.add(keys);
+                    }
+                }
+                return manifests.stream().distinct().toList();
+            } catch (NoSuchFileException _) {
+                // An object was replaced meanwhile.
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
-        } catch (IOException _) {
-            // An object was deleted meanwhile, so the caller asks again.
         }
-        return count;
     }
 
     private void restartWithoutCaches(Path directory) throws IOException {
