@@ -29,7 +29,10 @@ class MovedSearchTest {
                     .toList();
             cluster.post(0, "/v1/wait", Map.of("tokens", tokens, "stage", "index:notes"))
                     .ok();
-            IntStream.range(0, 3).forEach(_ -> search(cluster));
+            InProcessCluster.eventually(() -> {
+                search(cluster);
+                return cluster.metric(0, "trip_reads_total") > 0;
+            });
 
             cluster.start(2);
             InProcessCluster.eventually(() -> cluster.sql(0, "SELECT min(leaders) FROM system.nodes")
@@ -38,11 +41,16 @@ class MovedSearchTest {
                     == 2);
 
             InProcessCluster.eventually(() -> {
-                long scans = cluster.metric(0, "piece_read_scans_total");
+                long scans = scansAndBatches(cluster);
                 IntStream.range(0, 5).forEach(_ -> search(cluster));
-                return cluster.metric(0, "piece_read_scans_total") == scans;
+                return scansAndBatches(cluster) == scans;
             });
         }
+    }
+
+    /** In a batch, the new leader would test each note. */
+    private static long scansAndBatches(InProcessCluster cluster) {
+        return cluster.metric(0, "piece_read_scans_total") + cluster.metric(0, "trip_reads_total");
     }
 
     private static void search(InProcessCluster cluster) {
