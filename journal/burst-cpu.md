@@ -55,8 +55,9 @@ Together they are about 2% by the profile. One run of 300 s with them gave **652
 | Twelve, 45th to 115th | 12.5 | 2.92 | 1.81 | 1.65 | 1.13 | 1.64 | 0.74 |
 
 Those ran one after the other, and give 1.8 times the CPU for a row. The limit is 1.6, so **that is missed**. Each node has rounds, a compiler and 4 MB/s of second copies of its own, and answers every read.
-Rounds are now 12 ms beyond six nodes, which by our sums saves 0.6 cores.
-Its first run, and one with `cluster.log_nodes=6` that took 11.3 cores, had a host so short of CPU that they show nothing.
+Rounds of 12 ms would save 0.6 cores by our sums, which is not enough. They were built, in "Gather seldom senders' writes for 12 ms beyond six nodes".
+Both runs with them waited over 1,300 s for their host's CPU and fell behind, so they showed neither a gain nor that it is harmless. The change is taken out.
+A run with `cluster.log_nodes=6` kept up on 11.3 cores, on a host that was nearly as bad. A smaller ring is the next thing to time.
 
 ## Large and small
 

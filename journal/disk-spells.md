@@ -43,8 +43,9 @@ They were timed only together. Hosts differ by more than any of them could gain.
 | After, 300 s | 714, with the next | 208 | 68 | 345 | Held |
 | After, 300 s, with the collector's flags below | | 205 | 451 | 832 | **Two missed** |
 
-**So three runs of three were not shown, and nor was the size of the gain.** The first two rows after the change also had other changes for CPU.
-The last run's worst 20 s had a quick disk, late timers and pauses of 70 ms, so its host was short of CPU. It also ended in a spell of 20 s, and the durable lag rose from 20 s to 27.5, which the benchmark counts as growth.
+**So three runs of three were not shown, and nor was the size of the gain.** The later runs also had [small changes for CPU](burst-cpu.md). The first run's slowest sync was the profiler's doing, and its next was 71 ms.
+Two short runs after 15 s of warm-up had a p99 of 88 and 115 ms. The first had a quick disk, and the second a host short of CPU.
+The last run's worst 20 s had a quick disk, late timers and pauses of 70 ms, so its host was short of CPU. It also ended in a spell of 20 s, and the durable lag reached 27.5 s where it is usually 21. The benchmark counts that as growth, and claims probably added to it.
 Claims then lasted 6 s, and the pacer came out of one at its least rate. Now they last 4 s, and it resumes at 100 MB/s. That was not timed again.
 
 Twelve nodes met a spell with syncs of 959 ms, and stalled for 3 s. Each log took 17 MB/s, and only one of 20 could claim. Now 8 can.

@@ -26,9 +26,6 @@ final class Linger {
      */
     private static final int SMALL_CLUSTER_NODES = 24;
 
-    /** Beyond so many nodes, rounds cost more than the writes in them, so those of seldom senders are tripled. See journal/burst-cpu.md. */
-    private static final int FEW_NODES = 6;
-
     /** The rates above are those of one node among so many. */
     private static final int BASE_NODES = 3;
 
@@ -98,7 +95,7 @@ final class Linger {
         }
         int above = Math.clamp(writesThisTick, FEW_WRITES_PER_TICK, MANY_WRITES_PER_TICK) - FEW_WRITES_PER_TICK;
         writesThisTick = 0;
-        long crowdNanos = (nodes > SMALL_CLUSTER_NODES ? 4 : nodes > FEW_NODES ? 3 : 2) * maxNanos;
+        long crowdNanos = (nodes > SMALL_CLUSTER_NODES ? 4 : 2) * maxNanos;
         long nanos = crowded ? crowdNanos : maxNanos * above / (MANY_WRITES_PER_TICK - FEW_WRITES_PER_TICK);
         if (trial != null && trial.tick(allWritesThisTick, nowNanos - tickedNanos, timeOfDayMillis)) {
             nanos = Math.max(nanos, maxNanos);

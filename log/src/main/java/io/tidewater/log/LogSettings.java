@@ -35,7 +35,7 @@ final class LogSettings {
             "log.linger_micros",
             4_000,
             "While thousands of writes arrive each second, or hundreds from writers whom that does not slow, the log gathers them for up to this long before it writes and "
-                    + "sends, which saves CPU. It gathers those of thousands of producers for twice as long, or three times beyond six nodes, and beyond 24 nodes those of 32 for four times as long. 0 turns that off.");
+                    + "sends, which saves CPU. It gathers those of thousands of producers for twice as long, and beyond 24 nodes those of 32 for four times as long. 0 turns that off.");
     /**
      * It saves rounds also below 200 writes a second on a node. It is off because it slows writers that await each
      * answer. Turn it on where all write by their own clocks: see journal/linger-by-trial.md.
