@@ -53,10 +53,10 @@ final class RareFaults {
                             node -> Call.of("json_extract", node.children().toArray(Expr[]::new)))));
 
     private static final TypedRewrite SCALED_TEXT =
-            new TypedRewrite(Expr::children, ScaledText.TYPES, cast -> cast.mapChildren(ScaledText::normalized));
+            new TypedRewrite(Expr::children, "VARCHAR", cast -> cast.mapChildren(ScaledText::normalized));
 
     /** Matches every other type. */
-    private static final TypedRewrite NOT_TEXT = new TypedRewrite(Expr::children, "[^VJ].*", UnaryOperator.identity());
+    private static final TypedRewrite NOT_TEXT = new TypedRewrite(Expr::children, "[^V].*", UnaryOperator.identity());
 
     private RareFaults() {}
 
@@ -203,14 +203,13 @@ final class RareFaults {
     private static boolean mayCastTextToDecimal(Expr node) {
         return node instanceof Expr.Cast(Expr value, String type, boolean _)
                 && type.matches("(?i)(decimal|numeric)[^\\[]*")
-                && !value.contains(Functions::isVolatile)
+                // PostgreSQL's exact numbers are plain text, without an exponent.
+                && !value.contains(part -> Functions.isVolatile(part) || Exprs.isCall(part, "pg_numeric"))
                 && switch (value) {
                     case Literal _, Expr.Parameter _ -> false;
-                    // A number's own text has no such zeros, and nor has that of the translator's functions.
+                    // A number's own text has no such zeros.
                     case Expr.Cast _ -> false;
-                    case Call call ->
-                        Functions.exists(call.name())
-                                && !call.name().matches("[-+*/%]+|sum|avg|count|count_star|round|abs");
+                    case Call call -> !call.name().matches("[-+*/%]+|sum|avg|count|count_star|round|abs");
                     default -> true;
                 };
     }

@@ -8,16 +8,20 @@ import java.util.function.IntFunction;
 
 /** In text such as {@code 0.0001e4}, DuckDB lets the zeros use up a DECIMAL's digits before the exponent has moved them. */
 public final class ScaledText {
-    static final String TYPES = "VARCHAR|JSON";
-
     /** What comes before the number, its zeros after the point, its first digit, its other digits, its exponent, and what follows. */
     private static final Expr FORM = Literal.of("^(\\D*)0*\\.(0+)([1-9])(\\d*)[eE]\\+?(\\d{1,9})(\\D*)$");
 
     private ScaledText() {}
 
-    /** The same value, of any type, but such text begins with its first digit. */
-    public static Expr normalized(Expr value) {
-        Expr text = Expr.Cast.of(value, "TEXT");
+    /** The same value, of any type, but such text begins with its first digit. It is for SQL that is not planned. */
+    public static Expr normalizedIfText(Expr value) {
+        return Operator.CASE.of(
+                Operator.EQUAL.of(Call.of("typeof", value), Literal.of("VARCHAR")),
+                Call.of("cast_to_type", normalized(Expr.Cast.of(value, "TEXT")), value),
+                value);
+    }
+
+    static Expr normalized(Expr text) {
         IntFunction<Expr> group = number -> Call.of("regexp_extract", text, FORM, Literal.of(number));
         Expr exponent = Call.of(
                 "-",
@@ -32,11 +36,6 @@ public final class ScaledText {
                 Literal.of("0e"),
                 exponent,
                 group.apply(6));
-        return Operator.CASE.of(
-                Operator.AND.of(
-                        Call.of("regexp_full_match", Call.of("typeof", value), Literal.of(TYPES)),
-                        Call.of("regexp_matches", text, FORM)),
-                Call.of("cast_to_type", moved, value),
-                value);
+        return Operator.CASE.of(Call.of("regexp_matches", text, FORM), moved, text);
     }
 }

@@ -26,7 +26,7 @@ final class InsertCasts {
     static Expr byDigits(Expr value, ColumnType type) {
         // A result's column is converted outside the plan, and so without its guards.
         Expr checked = type.kind() == ColumnType.Kind.DECIMAL && value instanceof Expr.Positional
-                ? ScaledText.normalized(value)
+                ? ScaledText.normalizedIfText(value)
                 : value;
         if (type.kind() != ColumnType.Kind.DECIMAL
                 || type.scale() == 0
