@@ -174,9 +174,9 @@ class CreateTableAsTest {
                         "jdbc:postgresql://127.0.0.1:%d/tidewater?user=tidewater".formatted(cluster.port(1) + 2));
                 Statement statement = connection.createStatement()) {
             statement.execute("CREATE TABLE documents AS SELECT '{}'::jsonb AS b, '{}'::json AS j");
-            statement.execute("CREATE TABLE copied AS SELECT * FROM documents");
+            statement.execute("CREATE TABLE duplicates AS SELECT * FROM documents");
         }
-        assertThat(cluster.sql(0, "SHOW CREATE TABLE copied").get("rows").toString())
+        assertThat(cluster.sql(0, "SHOW CREATE TABLE duplicates").get("rows").toString())
                 .contains("b JSONB")
                 .doesNotContain("j JSONB");
     }
