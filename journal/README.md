@@ -34,6 +34,9 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [batch-seams](batch-seams.md) | A batch's identity is apart from its stored bytes, and only `core.batch` knows their layout |
 | [other-shapes](other-shapes.md) | Four workloads that differ from `halyard`, and how far they are from their limits |
 | [packed-batches](packed-batches.md) | The packed encoding of batches, who packs, and rounds by the cluster's rate |
+| [burst-cpu](burst-cpu.md) | Where the burst's six cores go, and what did not help |
+| [disk-spells](disk-spells.md) | The stalls that came every 33 s, and the log's claim on its disk |
+| [linger-by-trial](linger-by-trial.md) | Gathering writes at middling rates, and how the log finds out whether writers wait |
 
 ## Overload and outages
 
@@ -50,6 +53,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [cold-nodes](cold-nodes.md) | Warming up before duties, hot files, and the ahead-of-time cache |
 | [slow-nodes](slow-nodes.md) | A node that its peers find slow loses its duties |
 | [one-rule-for-reads](one-rule-for-reads.md) | One queue that refuses reads on every path |
+| [reads-that-bend](reads-that-bend.md) | Five loops that turned late reads into more work |
 
 ## The controller and failover
 
@@ -101,6 +105,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [sealing-once](sealing-once.md) | A file for each day, final files, and the writer for packed batches |
 | [sorted-days](sorted-days.md) | Sorting past days by key, its gains and costs, and the figures at 2 PB |
 | [corrections-by-key-range](corrections-by-key-range.md) | Looking up late corrections by day and range of keys |
+| [imports](imports.md) | How imports and stored queries are written on many nodes |
 
 ## Reads
 
@@ -148,6 +153,8 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [duckdb-wrong-answers](duckdb-wrong-answers.md) | DuckDB's own faults: a newer release, guards, and two other judges |
 | [only-a-sync-follows-a-delete](only-a-sync-follows-a-delete.md) | Why a DELETE must end its batch on the PostgreSQL port |
 | [checks-in-postgres-dialect](checks-in-postgres-dialect.md) | Failing where PostgreSQL fails, without breaking guarded SQL |
+| [rows-written-during-an-erase](rows-written-during-an-erase.md) | Rows that arrive while an ERASE runs |
+| [update](update.md) | UPDATE and REPLACE WHERE, and how added rows rank |
 
 ## Views and search
 
@@ -181,6 +188,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [priority-inversion](priority-inversion.md) | Why real-time threads freeze small machines, a wrong guess, and what is left to try |
 | [hub-budgets](hub-budgets.md) | Why hedges fed themselves, and the budgets that stop most of that |
 | [prompt-leaders](prompt-leaders.md) | Thread priorities on a full leader, and when a hub asks followers |
+| [steady-ring](steady-ring.md) | Why a large ring keeps still, and where the time goes on 126 machines |
 
 ## Interfaces and security
 

@@ -145,20 +145,21 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Retention | `since` expires without need if a floor and a finished ERASE both lie in its range and it passes only `without_erased` | Reading |
 | SQL | DuckDB's later test files raise 385 internal errors on 2.0.1, and its slow ones were not run. A correlated EXISTS over two inequalities compares nearly all pairs | Seen |
 
-## From packing, sorting, layers and edits
+## From packing, sorting, layers, edits and imports
 
-[Edits](edits.md), [layers](layers.md) and [the time at full size](where-the-time-goes.md) end with their own lists.
+[Edits](edits.md), [UPDATE](update.md), [imports](imports.md), [layers](layers.md), [the burst's CPU](burst-cpu.md), [other workloads](other-shapes.md), [late reads](reads-that-bend.md) and [the large ring](steady-ring.md) end with their own lists.
 
 | Part | Lead | From |
 |---|---|---|
-| Untried by a tester | Placement by weight, slow disks and lost packets; the rule for reads; damaged packed batches on the native port; spread producers; large sealed files under other readers; sorted local copies; faults during a big sort or backfill; lost pieces; INSERTs over 32 MiB and under kills; corrections by range of keys; rights on views; `definitions`; the operators of `jsonb`; the console | |
-| Not measured | `halyard` beside a sort, a backfill or a fold; power cuts with packed batches; 36 cold nodes; a lost zone; `bench/floods` on 24 small nodes, without the gate for starved ones | |
-| Tests | `LayersTest` has no ERASE, and `SortedDaysTest` no views, searches or kills. `check` never raises the level, and has no CREATE TABLE AS. No test fails without the LIMIT that keeps a reader's conditions out of a view that it may read alone. `sim.edits` models the protocol that lost | Reading |
-| Tests | `DividedMirrorsTest` once counted three scans where it allows two, and `check` once stalled on a view, both on a machine with a load over 110. Neither cause is known | Seen once each |
-| ERASE | Its last check trusts filters that name keys, where it used to scan the whole table | Reading |
-| Log | The disk takes 88 bytes a row of the burst: logs 53, the store 21 and caches 14. Batches under 32 rows stay raw. `gateways` is bound by the log's thread, at about 100 µs a batch | Counted |
-| Reads | A mirror is made without asking whether its reads pay for its keys, and one that has lost its place does not come back while the leaders are saturated. Different aggregates each read all new rows. A request's time in its socket does not count against its deadline | Seen |
-| Cluster | Weight is rows, not bytes or batches. `/ready` does not wait for real statements. Only the Java client spreads a producer | Reading |
-| History | Scattered corrections read 13 rows each at 8M keys and 22 at 32M, on one node. One filter for each day would make a lookup under `cluster_by` two requests | Counted |
+| Untried by a tester | Placement by weight, slow disks and more than four nodes; the rule for reads; faults aimed at a big sort; JSON through Kafka, Java and `load`'s text files; DuckDB as an outside reader of sorted files | |
+| Not measured | 300 machines and 12M rows a second since the ring keeps still; 36 cold nodes; `halyard` at full size beside an import; an import from 3 to 12 nodes; a feeder's month; `bench/floods` on 24 small nodes | |
+| Tests | `check` never raises the level, and has no CREATE TABLE AS. No test fails without the LIMIT that keeps a reader's conditions out of a view that it may read alone. `MovedSearchTest` passes without the change that it came with | Reading |
+| Tests | None covers leaving reads out of the ring's growth, a floor's wait for a pending edit, or real rows across position 2^32. `FormatsTest` lacks the layout of `KeyDirectory`. The planted bugs `hub-hides-a-torn-batch` and `mirror-stops-within-a-batch` were not run in their present form | Reading |
+| Tests | `DividedMirrorsTest` once counted three scans where it allows two. Two likely causes are mended. `check` once stalled on a view, at a load over 110 | Seen once each |
+| Log | The disk takes 88 bytes a row of the burst: logs 53, the store 21 and caches 14. Batches under 32 rows stay raw | Counted |
+| Reads | Leaders give no credits for the general path. A mirror is made whole and then divided, without asking whether its reads pay for its keys. Three of the classes that admit reads remain | Seen |
+| Reads | As one flood began on 30 machines, writes and views stalled for up to 7 s | Seen once |
+| Cluster | Weight is rows, not bytes or batches. Only the Java client spreads a producer | Reading |
+| History | The resolver's steps never tell the days of late rows, so a burst in order of time waits like a scattered one. A deposed committer that was paused in a PUT could leave a directory with an erased key's hash until the next term or ERASE | Reading |
+| Keys | At equal versions, a producer's batch loses to its own earlier INSERT | Seen |
 | PostgreSQL | `->>` takes 7 to 9 times as long as in DuckDB's dialect. A view's sum of floats is twice as slow for its checks | Seen |
-| Console | A DELETE in a store outage says nothing for minutes, and a cancelled INSERT has two different outcomes | Seen |

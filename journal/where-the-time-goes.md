@@ -106,3 +106,8 @@ The question was what breaks first at three times the burst, from three times th
 
 Lookups whose mirror had fallen behind took the general path, where each asks every leader: 97,000 calls a second for cuts, 168,000 to vouch and 78,000 to find rows. That filled the leaders, so no mirror caught up.
 The ring took the load for writes, and grew from 60 nodes to 120 and 237, which multiplied the calls.
+
+## Since then
+
+[The table for the steadier ring](steady-ring.md#where-the-time-goes) has the whole burst on the same 60 log nodes, but on 126 machines in all, since the other 174 would have been nearly idle.
+[Late reads](reads-that-bend.md) has the collapse at 12M, on 12 leaders with that load each.
