@@ -60,6 +60,25 @@ class TableMaintenanceTest {
 
     private LakeCluster cluster;
 
+    /**
+     * Has no key, so merges alone decide its files, and a quiet day always ends as one. With a key, a past day may be sorted just before
+     * its last small file joins it, and that file then stays beside the sorted one as late rows.
+     */
+    private static TableDefinition neverSorted(int partitions, long retentionMillis) {
+        TableDefinition keyed = Tables.readings(partitions, retentionMillis);
+        return new TableDefinition(
+                keyed.id(),
+                keyed.name(),
+                keyed.revision(),
+                partitions,
+                keyed.schemas(),
+                Tables.TIME.fieldId(),
+                TableDefinition.NO_FIELD,
+                retentionMillis,
+                List.of(),
+                List.of());
+    }
+
     private void start(TableDefinition table, String... settings) {
         cluster = new LakeCluster(
                 directory,
@@ -86,7 +105,7 @@ class TableMaintenanceTest {
 
     @Test
     void smallFilesOfAQuietTableBecomeOneAndTheRestIsDeleted() {
-        start(Tables.readings(3));
+        start(neverSorted(3, 0));
         writeFiles(40);
         awaitFiles(1);
         cluster.awaitNoGarbage();
@@ -96,7 +115,7 @@ class TableMaintenanceTest {
 
     @Test
     void aTricklesGarbageIsDeletedWhileItLastsAndWhollyAfterward() {
-        start(Tables.readings(3), "seal.interval", "200ms");
+        start(neverSorted(3, 0), "seal.interval", "200ms");
         Set<String> seen = new HashSet<>();
         for (int row = 0; row < 12; row++) {
             // Nobody hurries these, so each is sealed as a trickle.
@@ -113,7 +132,7 @@ class TableMaintenanceTest {
 
     @Test
     void aMergeFetchesDamagedCopiesAfresh() {
-        start(Tables.readings(3));
+        start(neverSorted(3, 0));
         cluster.nodes().forEach(node -> node.files().copiesDamaged = true);
         writeFiles(6);
         awaitFiles(1);
@@ -122,7 +141,7 @@ class TableMaintenanceTest {
 
     @Test
     void aMergeLeavesAWorkerThatIsUpButCannotBeReached() throws IOException {
-        start(Tables.readings(3));
+        start(neverSorted(3, 0));
         // The only query node accepts connections and never answers.
         try (ServerSocket silent = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
             cluster.node(0).host().context().peers().locate("n9", "127.0.0.1:" + silent.getLocalPort());
@@ -141,7 +160,7 @@ class TableMaintenanceTest {
 
     @Test
     void aMergeReachesItsWorkerAroundABrokenLink() {
-        start(Tables.readings(3));
+        start(neverSorted(3, 0));
         Stream.of(0, 2).forEach(node -> cluster.setState(node, Member.State.UP, Set.of(Member.Role.INGEST)));
         cluster.publish();
         cluster.node(0).host().context().peers().locate("n1", "127.0.0.1:" + TestPorts.take(1));
@@ -194,7 +213,7 @@ class TableMaintenanceTest {
 
     @Test
     void stateSurvivesCompactionExpiryAndTheLossOfEveryNode() {
-        start(Tables.readings(3));
+        start(neverSorted(3, 0));
         cluster.log.fence(1);
         cluster.log.startEpoch(2);
         writeFiles(80);
@@ -213,7 +232,7 @@ class TableMaintenanceTest {
 
     @Test
     void aPinOnAnyNodeKeepsItsFilesAndNoOthers() {
-        start(Tables.readings(3));
+        start(neverSorted(3, 0));
         writeFiles(3);
         List<String> held;
         try (TableVersion version = cluster.pinCurrent(2)) {
@@ -231,7 +250,7 @@ class TableMaintenanceTest {
 
     @Test
     void aNodeThatIsDownKeepsWhatItMayBeReadingUntilItIsGone() {
-        start(Tables.readings(2));
+        start(neverSorted(2, 0));
         cluster.writeDurably(0, 1);
         try (TableVersion version = cluster.pinCurrent(2)) {
             cluster.kill(2);
@@ -248,7 +267,7 @@ class TableMaintenanceTest {
 
     @Test
     void anOutsideReaderKeepsTheStableSnapshot() {
-        start(Tables.readings(3), "catalog.snapshot_retention", "1h");
+        start(neverSorted(3, 0), "catalog.snapshot_retention", "1h");
         writeFiles(10);
         awaitFiles(1);
         await("the small files after the first are deleted", () -> dataKeys().size() == 2);
@@ -402,7 +421,7 @@ class TableMaintenanceTest {
 
     @Test
     void aNewCommitterDeletesWhatTheOldOneLeft() {
-        start(Tables.readings(3), "gc.grace", "300ms");
+        start(neverSorted(3, 0), "gc.grace", "300ms");
         writeFiles(12);
         cluster.setCommitter(1);
         cluster.publish();
@@ -437,7 +456,7 @@ class TableMaintenanceTest {
 
     @Test
     void expiredRowsAreMergedWhileTheirFloorWaitsForTheController() {
-        start(Tables.readings(3, TimeUnit.DAYS.toMillis(10)));
+        start(neverSorted(3, TimeUnit.DAYS.toMillis(10)));
         cluster.hasQuorum = false;
         writeFiles(12);
         awaitFiles(1);
@@ -449,7 +468,7 @@ class TableMaintenanceTest {
 
     @Test
     void filesAreMergedWhileRetentionLacksItsClocks() {
-        start(Tables.readings(3, TimeUnit.DAYS.toMillis(10)));
+        start(neverSorted(3, TimeUnit.DAYS.toMillis(10)));
         cluster.kill(1);
         cluster.kill(2);
         cluster.publish();
