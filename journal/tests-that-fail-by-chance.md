@@ -170,3 +170,10 @@ CI refused a commit because an ERASE in `EraseHoldsTest` said `not_written`, whe
 The first guess was a node that still took the store for down after the test before. Classes that share a cluster now wait for that to end, with `healStore`. But the test failed again in the next run, and had taken 121 s:
 the ERASE had started over, and waited for the store. So its change had never begun. The controller makes one at a time, and the log showed the table of the test before still making its own for an ERASE, which the scene's slow store prolongs.
 Each test now drops its table. No assertion changed.
+
+## A wait that only a passing moment could satisfy
+
+`MovedSearchTest` waited for five searches with neither a scan nor a batch, and once gave up. Twelve traced runs showed why. Searches leave the batches for at most half a second after a move, and are then batched again for good, without a scan.
+So the test passed only if it caught that moment. It now counts scans on all three nodes, those for a batch's last ranges too, and allows batches. It still does not fail without the change that it came with.
+
+Two more were wrong about their premises. `TableMaintenanceTest` waited for one file on a table whose day could be sorted first, and now uses a table without a key. Two tests of `CreateTableAsTest` used one table's name.

@@ -41,16 +41,19 @@ class MovedSearchTest {
                     == 2);
 
             InProcessCluster.eventually(() -> {
-                long scans = scansAndBatches(cluster);
+                long scans = scans(cluster);
                 IntStream.range(0, 5).forEach(_ -> search(cluster));
-                return scansAndBatches(cluster) == scans;
+                return scans(cluster) == scans;
             });
         }
     }
 
-    /** In a batch, the new leader would test each note. */
-    private static long scansAndBatches(InProcessCluster cluster) {
-        return cluster.metric(0, "piece_read_scans_total") + cluster.metric(0, "trip_reads_total");
+    /** By a read of its own, or by a batch for the rows that its node has no pieces of. */
+    private static long scans(InProcessCluster cluster) {
+        return IntStream.range(0, InProcessCluster.NODES)
+                .mapToLong(node -> cluster.metric(node, "piece_read_scans_total")
+                        + cluster.metric(node, "trip_remainder_scans_total"))
+                .sum();
     }
 
     private static void search(InProcessCluster cluster) {
