@@ -63,3 +63,15 @@ Twelve nodes met a spell with syncs of 959 ms, and stalled for 3 s. Each log too
 | Not caching past days' files | 7 bytes a row, but billing's totals read them every 10 s, and would go to the store for hundreds of files |
 | Idle I/O priority | It orders requests that wait, and this device takes 256 at once |
 | A second sync while one runs | It would spare half a sync's time. But Linux reports a failed write to one caller only, so the other could vouch for lost pages |
+
+## Three runs of five minutes, with the cap on a claim
+
+These ran `d66e7dfa5` on an idle 32-core machine, with `bench/measure halyard:15,halyard-burst:300 --warmup 15 --set node.real_time=false`. Other workloads ran between them, and no earlier build did. Every answer was right.
+
+| Run | Rows for each CPU-second | Ack p99 | Write-to-answer p50, p99 | Longest stall | Limits |
+|---|---|---|---|---|---|
+| 1 | 690,861 | 35 ms | 20, 54 ms | 194 ms | All held |
+| 2 | 691,024 | 35 ms | 20, 52 ms | 152 ms | All held |
+| 3 | 698,009 | 108 ms | 20, **133 ms** | 365 ms | Write-to-answer missed |
+
+In the third, reads without a write before them were as quick as in the others, so the wait was for the log. No probe of the disk ran beside it. On another day `d3c9937d` gave 632,000 to 650,000, with p99s of 873, 885 and 115 ms.

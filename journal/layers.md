@@ -112,3 +112,8 @@ This is arithmetic, for seven years of 300,000 rows a second, which is 66 trilli
 - A view with `min` or `max` makes a day again if an erased row had the extreme of any group. Computing just those groups would need the table ordered by them.
 - Backups hold no pieces, so a restore from one makes every stage again, though only once.
 
+
+## The main job beside history, at full size
+
+One run of `bench/measure halyard:90 --warmup 30 --history 1000000:24` on 32 idle cores, at `0fb68c275`, held every limit. Write-to-answer had a p99 of 65 ms, against 33 to 38 alone. The nodes took 10.3 cores.
+The days were sorted in the first two thirds of the run, and seven views were made, in 10 to 17 s each.

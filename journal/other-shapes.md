@@ -134,3 +134,7 @@ The same runs timed `b9299c39` and `81973e01` alternately, alone on the machine,
 | Its burst | 343,000, 439,000 and 435,000 | 442,000, 419,000 and 464,000 |
 
 No cost shows. The host took CPU from the first pair. Write-to-answer missed its limit in three of the earlier build's six runs, and in one of the later build's.
+
+## `gateways` with eight cores for the generator
+
+With `--load-cores 6-13` in place of two cores, `0fb68c275` held every limit in both of two runs. The p99 was 16 and 17 ms for acknowledgments, and 37 and 38 for write-to-answer, on 2.9 and 3.2 cores. So the last misses were the generator's.
