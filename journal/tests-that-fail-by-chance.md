@@ -174,6 +174,6 @@ Each test now drops its table. No assertion changed.
 ## A wait that only a passing moment could satisfy
 
 `MovedSearchTest` waited for five searches with neither a scan nor a batch, and once gave up. Twelve traced runs showed why. Searches leave the batches for at most half a second after a move, and are then batched again for good, without a scan.
-So the test passed only if it caught that moment. It now counts scans on all three nodes, those for a batch's last ranges too, and allows batches. It still does not fail without the change that it came with.
+So the test passed only if it caught that moment. It now allows batches, and counts on all three nodes each way of going through notes without a piece. A second reader (a model) found that one of those, `HotTail`, had no metric, and so it got one. It still does not fail without the change that it came with.
 
 Two more were wrong about their premises. `TableMaintenanceTest` waited for one file on a table whose day could be sorted first, and now uses a table without a key. Two tests of `CreateTableAsTest` used one table's name.

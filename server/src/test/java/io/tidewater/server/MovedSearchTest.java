@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MovedSearchTest {
     private static final int NOTES = 24;
 
-    /** Nothing is sealed, so the nodes that stood in keep their pieces after the third has taken its partitions back. */
+    /** Nothing is sealed, so no piece of the nodes that stood in is saved before the third takes its partitions back. */
     @Test
     void searchesUseAFormerLeadersPiecesAndScanNoNotes(@TempDir Path directory) throws IOException {
         try (InProcessCluster cluster = new InProcessCluster(directory, Map.of("seal.interval", "1h"))) {
@@ -48,10 +48,11 @@ class MovedSearchTest {
         }
     }
 
-    /** By a read of its own, or by a batch for the rows that its node has no pieces of. */
+    /** Every way in which a read goes through notes that it has no piece of. */
     private static long scans(InProcessCluster cluster) {
         return IntStream.range(0, InProcessCluster.NODES)
                 .mapToLong(node -> cluster.metric(node, "piece_read_scans_total")
+                        + cluster.metric(node, "piece_read_tails_total")
                         + cluster.metric(node, "trip_remainder_scans_total"))
                 .sum();
     }

@@ -32,6 +32,12 @@ record HotTail(PositionRanges ranges, List<ColumnBatch> blocks, int lastFieldId)
         if (few.isEmpty()) {
             return NONE;
         }
+        parts.node()
+                .metrics()
+                .counter(
+                        "piece_read_tails_total",
+                        "Reads of views and search indexes that went through rows without a piece")
+                .increment();
         TableDefinition table = stage.table();
         try (HotRows rows = parts.hotTier().pin(table.id(), few)) {
             long maxBytes = 2 * PieceKind.unreservedBytes(parts.node().memory());
