@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.tidewater</groupId>
   <artifactId>tidewater</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>A streaming lakehouse in which every stage says how far it has caught up</description>
   <licenses>

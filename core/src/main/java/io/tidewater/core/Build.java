@@ -7,13 +7,13 @@ package io.tidewater.core;
  * @param newestLevel the highest feature level that it knows. It knows all from {@link #FIRST_LEVEL} up to that
  */
 public record Build(String release, int newestLevel) {
-    public static final String RELEASE = "0.5.0";
+    public static final String RELEASE = "0.6.0";
 
     /** Releases before it had formats of their own, which a cluster leaves when all its nodes restart on a later one. */
     public static final int FIRST_LEVEL = 5;
 
     /** The last release's. The formats up to it are frozen, and {@code FormatsTest} holds them to that. */
-    public static final int RELEASED_LEVEL = 6;
+    public static final int RELEASED_LEVEL = 7;
 
     /** That of a new cluster, and the one to which an operator raises an upgraded cluster. */
     public static final int STABLE_LEVEL = 7;

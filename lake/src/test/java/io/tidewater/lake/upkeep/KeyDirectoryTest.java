@@ -17,6 +17,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -73,6 +74,18 @@ class KeyDirectoryTest {
 
     private static Deadline soon() {
         return Deadline.afterMillis(60_000);
+    }
+
+    @Test
+    void theBytesAreAsDocumented() {
+        long[] entries = {KeyDirectory.entryOf(KeyDirectory.hashOf(42), 1, 3)};
+
+        byte[] bytes = KeyDirectory.encode(9, new long[] {5, 6}, 2, entries, 1);
+
+        String head = "54574b44000000010000000200000002000000010000000000000009" + "00000000000000050000000000000006"
+                + "a759ea27d4000103" + "c2b15321";
+        String block = "a759ea27d4000103" + "7bacecd7";
+        assertThat(HexFormat.of().formatHex(bytes)).isEqualTo(head + block);
     }
 
     @Test
