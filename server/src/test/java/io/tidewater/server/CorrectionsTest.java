@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.Producer;
 import io.tidewater.client.Query;
-import io.tidewater.client.QueryResult;
 import io.tidewater.client.Table;
-import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Level;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.BatchBuilder;
@@ -42,7 +40,6 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,7 +47,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Primary keys and DELETE, against a plain DuckDB that is given the live ones among the rows that were acknowledged. */
-class CorrectionsTest {
+class CorrectionsTest extends ClientFixture {
     private static final String COLUMNS = "meter BIGINT, day DATE, feeder INTEGER, wh BIGINT, note TEXT, v INTEGER";
     private static final String LOAD =
             "SELECT feeder, day, sum(wh) AS wh, count(*) AS n, max(wh) AS peak FROM %s WHERE wh > 9 GROUP BY 1, 2";
@@ -75,9 +72,6 @@ class CorrectionsTest {
             "FROM r WHERE matches(note, 'oil')",
             "SELECT feeder, count(*) FROM r WHERE matches(note, 'fuse') AND wh > 500 GROUP BY 1",
             "SELECT wh FROM r WHERE matches(note, 'oil') ORDER BY wh LIMIT 3");
-
-    private static InProcessCluster cluster;
-    private static TidewaterClient client;
 
     private record Written(List<Object> values, int partition, long position) {
         static final Comparator<Written> RANK = Comparator.<Written>comparingInt(row -> (Integer) row.values.getLast())
@@ -117,14 +111,7 @@ class CorrectionsTest {
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
-        cluster = new InProcessCluster(directory, Map.of());
-        client = cluster.client().build();
-    }
-
-    @AfterAll
-    static void stop() {
-        client.close();
-        cluster.close();
+        startCluster(directory, Map.of());
     }
 
     @ParameterizedTest
@@ -547,23 +534,5 @@ class CorrectionsTest {
 
     private static long deleted(String sql, Object... params) {
         return client.query(sql, params).toList().getFirst().getLong(0);
-    }
-
-    private static void run(String... statements) {
-        Stream.of(statements).forEach(client::query);
-    }
-
-    private static Token cutOf(String table) {
-        try (QueryResult result = client.query("SELECT count(*) FROM " + table)) {
-            return result.cut();
-        }
-    }
-
-    private static String rows(String sql) {
-        return rows(Query.of(sql));
-    }
-
-    private static String rows(Query query) {
-        return Answer.of(client.query(query)).rows().toString();
     }
 }

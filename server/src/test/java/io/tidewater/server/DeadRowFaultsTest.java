@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.Query;
 import io.tidewater.client.QueryResult;
-import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Token;
 import io.tidewater.objects.s3.StoreClient;
@@ -27,7 +26,6 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,23 +33,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What the lists of dead rows and their readers do when something else has gone wrong. */
 @Timeout(120)
-class DeadRowFaultsTest {
+class DeadRowFaultsTest extends ClientFixture {
     @TempDir
     private static Path directory;
 
-    private static InProcessCluster cluster;
-    private static TidewaterClient client;
-
     @BeforeAll
     static void start() throws IOException {
-        cluster = new InProcessCluster(directory, Map.of("view.save_interval", "200ms", "view.delete_after", "3s"));
-        client = cluster.client().build();
-    }
-
-    @AfterAll
-    static void stop() {
-        client.close();
-        cluster.close();
+        startCluster(directory, Map.of("view.save_interval", "200ms", "view.delete_after", "3s"));
     }
 
     @Test

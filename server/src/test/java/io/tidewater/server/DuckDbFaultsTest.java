@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Token;
 import io.tidewater.server.sql.Answer;
 import java.io.IOException;
@@ -13,7 +12,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,17 +21,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Statements that some release of DuckDB gets wrong. A plain DuckDB cannot be the judge, so their answers are written down. */
-class DuckDbFaultsTest {
+class DuckDbFaultsTest extends ClientFixture {
     private static final String ARROW = "\n=> ";
-
-    private static InProcessCluster cluster;
-    private static TidewaterClient client;
 
     /** The rows are made durable, since several faults need the statistics of a file. */
     @BeforeAll
     static void load(@TempDir Path directory) throws IOException {
-        cluster = new InProcessCluster(directory, Map.of());
-        client = cluster.client().build();
+        startCluster(directory, Map.of());
         List<Token> written = paragraphs("duckdb-faults.txt")
                 .filter(paragraph -> !paragraph.contains(ARROW))
                 .flatMap(String::lines)
@@ -41,12 +35,6 @@ class DuckDbFaultsTest {
                 .map(ack -> Token.parse((String) ack.get("token")))
                 .toList();
         client.whenReached("durable", written).join();
-    }
-
-    @AfterAll
-    static void stop() {
-        client.close();
-        cluster.close();
     }
 
     @ParameterizedTest

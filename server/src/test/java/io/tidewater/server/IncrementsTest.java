@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.Query;
-import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
@@ -14,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,15 +20,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which statements {@code follow} takes. Meter 1 has used 600 Wh three times, and only the last is new. */
-class IncrementsTest {
-    private static InProcessCluster cluster;
-    private static TidewaterClient client;
+class IncrementsTest extends ClientFixture {
     private static Token cut;
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
-        cluster = new InProcessCluster(directory, Map.of());
-        client = cluster.client().build();
+        startCluster(directory, Map.of());
         List.of(
                         "CREATE TABLE r (meter INTEGER, wh INTEGER)",
                         "CREATE MATERIALIZED VIEW used AS SELECT meter, sum(wh) AS wh FROM r WHERE wh > 0 GROUP BY 1",
@@ -41,12 +36,6 @@ class IncrementsTest {
                 .forEach(client::query);
         cut = client.query("FROM r").cut();
         client.query("INSERT INTO r VALUES (1, 600)");
-    }
-
-    @AfterAll
-    static void stop() {
-        client.close();
-        cluster.close();
     }
 
     @ParameterizedTest

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.Query;
 import io.tidewater.client.QueryResult;
-import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Token;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -23,7 +22,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,11 +29,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each read that a mirror answers is compared with the general path's answer at the same cut, while rows keep coming. */
-class MirroredReadsTest {
+class MirroredReadsTest extends ClientFixture {
     private static final int KEYS = 20;
-
-    private static InProcessCluster cluster;
-    private static TidewaterClient client;
 
     private final Random random = new Random(7);
     private final LocalDateTime start =
@@ -44,14 +39,7 @@ class MirroredReadsTest {
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
-        cluster = new InProcessCluster(directory, Map.of("seal.interval", "500ms"));
-        client = cluster.client().build();
-    }
-
-    @AfterAll
-    static void stop() {
-        client.close();
-        cluster.close();
+        startCluster(directory, Map.of("seal.interval", "500ms"));
     }
 
     @ParameterizedTest

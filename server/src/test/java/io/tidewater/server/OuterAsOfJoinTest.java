@@ -3,13 +3,11 @@ package io.tidewater.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.client.TidewaterClient;
 import io.tidewater.server.sql.Answer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,24 +16,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The right side has keys that the left lacks. */
-class OuterAsOfJoinTest {
-    private static InProcessCluster cluster;
-    private static TidewaterClient client;
+class OuterAsOfJoinTest extends ClientFixture {
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
-        cluster = new InProcessCluster(directory, Map.of("query.threads", "1"));
-        client = cluster.client().build();
+        startCluster(directory, Map.of("query.threads", "1"));
         client.query("CREATE TABLE readings (k BIGINT, t INTEGER) WITH (partitions = 1)");
         client.query("CREATE TABLE tariffs (k BIGINT, t INTEGER) WITH (partitions = 1)");
         client.query("INSERT INTO readings VALUES (2, 5)");
         client.query("INSERT INTO tariffs VALUES (1, 1), (2, 1), (3, 1)");
-    }
-
-    @AfterAll
-    static void stop() {
-        client.close();
-        cluster.close();
     }
 
     @ParameterizedTest

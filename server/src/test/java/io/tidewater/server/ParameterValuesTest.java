@@ -3,8 +3,6 @@ package io.tidewater.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.client.TidewaterClient;
-import io.tidewater.server.sql.Answer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
@@ -13,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,24 +18,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Parameters and names mean what their writer meant, wherever they stand, or the statement is refused. */
-class ParameterValuesTest {
+class ParameterValuesTest extends ClientFixture {
     private static final String NOON_UTC = "2026-03-01T17:30:00+05:30";
-
-    private static InProcessCluster cluster;
-    private static TidewaterClient client;
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
-        cluster = new InProcessCluster(directory, Map.of());
-        client = cluster.client().build();
+        startCluster(directory, Map.of());
         rows("CREATE TABLE t (ts TIMESTAMP, tz TIMESTAMPTZ, note TEXT, wh BIGINT, price DECIMAL(6,1))");
         rows("INSERT INTO t VALUES ('2026-03-01 12:00', '2026-03-01 12:00', '" + NOON_UTC + "', 500, 2.5)");
-    }
-
-    @AfterAll
-    static void stop() {
-        client.close();
-        cluster.close();
     }
 
     @ParameterizedTest
@@ -418,9 +405,5 @@ class ParameterValuesTest {
         assertThat(rows("SELECT wh FROM t ORDER BY wh LIMIT 9223372036854775807 OFFSET 1"))
                 .isEqualTo("[]");
         assertThat(rows("SELECT wh FROM t LIMIT NULL OFFSET 0")).isEqualTo("[[500]]");
-    }
-
-    private static String rows(String sql, Object... parameters) {
-        return Answer.of(client.query(sql, parameters)).rows().toString();
     }
 }

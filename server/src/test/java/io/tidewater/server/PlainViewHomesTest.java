@@ -3,13 +3,10 @@ package io.tidewater.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.client.TidewaterClient;
-import io.tidewater.server.sql.Answer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,20 +15,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A plain view belongs to the table that it reads now, whichever had that name when it was made. */
-class PlainViewHomesTest {
-    private static InProcessCluster cluster;
-    private static TidewaterClient client;
+class PlainViewHomesTest extends ClientFixture {
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
-        cluster = new InProcessCluster(directory, Map.of());
-        client = cluster.client().build();
-    }
-
-    @AfterAll
-    static void stop() {
-        client.close();
-        cluster.close();
+        startCluster(directory, Map.of());
     }
 
     @BeforeEach
@@ -267,13 +255,5 @@ class PlainViewHomesTest {
 
     private static String homes() {
         return rows("SELECT #1, #3 FROM system.tables WHERE #1 IN ('archive', 'charges', 'dues') ORDER BY 1");
-    }
-
-    private static void run(String... statements) {
-        Stream.of(statements).forEach(client::query);
-    }
-
-    private static String rows(String sql) {
-        return Answer.of(client.query(sql)).rows().toString();
     }
 }

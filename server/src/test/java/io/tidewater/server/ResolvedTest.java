@@ -6,7 +6,6 @@ import io.tidewater.client.Producer;
 import io.tidewater.client.Query;
 import io.tidewater.client.QueryResult;
 import io.tidewater.client.Table;
-import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Token;
@@ -34,7 +33,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -43,7 +41,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads that use the lists of the stage {@code resolved}, against a plain DuckDB that applies the definition to all that was written. */
-class ResolvedTest {
+class ResolvedTest extends ClientFixture {
     private static final String COLUMNS =
             "meter BIGINT, ts TIMESTAMP, feeder INTEGER, wh BIGINT, volts DOUBLE, note TEXT, v INTEGER";
     private static final int PARTITIONS = 3;
@@ -69,9 +67,6 @@ class ResolvedTest {
             "SELECT sum(n), sum(wh) FROM sums WHERE feeder = 1",
             "FROM bare WHERE ts >= " + RECENT);
 
-    private static InProcessCluster cluster;
-    private static TidewaterClient client;
-
     private record Deleted(Cut cut, String condition) {}
 
     private final Random random = new Random(1);
@@ -83,15 +78,7 @@ class ResolvedTest {
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
-        cluster = new InProcessCluster(
-                directory, Map.of("view.save_interval", "500ms", "view.delete_after", "2s", "gc.grace", "300ms"));
-        client = cluster.client().build();
-    }
-
-    @AfterAll
-    static void stop() {
-        client.close();
-        cluster.close();
+        startCluster(directory, Map.of("view.save_interval", "500ms", "view.delete_after", "2s", "gc.grace", "300ms"));
     }
 
     @AfterEach

@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.Query;
 import io.tidewater.client.QueryResult;
-import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
-import io.tidewater.server.sql.Answer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -22,8 +20,6 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,7 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A read with {@code since} fails if retention or an ERASE has taken rows that it owes, and only then. */
-class SinceExpiryTest {
+class SinceExpiryTest extends ClientFixture {
     private static final String COLUMNS = "id INTEGER, ts TIMESTAMP, wh INTEGER, note TEXT";
     private static final List<String> SUMS = List.of(
             "SELECT sum(wh)::INTEGER FROM r",
@@ -40,21 +36,12 @@ class SinceExpiryTest {
             "SELECT sum(wh)::INTEGER FROM r WHERE matches(note, 'fuse')");
     private static final int EXPIRED_AGE = 40;
 
-    private static InProcessCluster cluster;
-    private static TidewaterClient client;
     private static LocalDate today;
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
         today = LocalDate.now(ZoneOffset.UTC);
-        cluster = new InProcessCluster(directory, Map.of());
-        client = cluster.client().build();
-    }
-
-    @AfterAll
-    static void stop() {
-        client.close();
-        cluster.close();
+        startCluster(directory, Map.of());
     }
 
     @BeforeEach
@@ -261,17 +248,9 @@ class SinceExpiryTest {
                         TidewaterException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.CUT_EXPIRED));
     }
 
-    private static void run(String... statements) {
-        Stream.of(statements).forEach(client::query);
-    }
-
     private static Token cut() {
         try (QueryResult result = client.query("SELECT count(*) FROM r")) {
             return result.cut();
         }
-    }
-
-    private static String rows(Query query) {
-        return Answer.of(client.query(query)).rows().toString();
     }
 }

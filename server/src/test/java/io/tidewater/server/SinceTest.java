@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.Query;
 import io.tidewater.client.QueryResult;
-import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
-import io.tidewater.server.sql.Answer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,20 +24,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Reading on from a cut, once or for ever. */
-class SinceTest {
-    private static InProcessCluster cluster;
-    private static TidewaterClient client;
+class SinceTest extends ClientFixture {
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
-        cluster = new InProcessCluster(directory, Map.of());
-        client = cluster.client().build();
-    }
-
-    @AfterAll
-    static void stop() {
-        client.close();
-        cluster.close();
+        startCluster(directory, Map.of());
     }
 
     @Test
@@ -125,9 +113,5 @@ class SinceTest {
                 }
             }
         }
-    }
-
-    private static String rows(Query query) {
-        return Answer.of(client.query(query)).rows().toString();
     }
 }

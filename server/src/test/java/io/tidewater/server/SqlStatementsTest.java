@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidewater.client.Query;
 import io.tidewater.client.QueryResult;
-import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.TidewaterException;
@@ -23,28 +22,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each kind of statement, as a user of a whole cluster sees it. */
-class SqlStatementsTest {
+class SqlStatementsTest extends ClientFixture {
     private static final String ENDLESS = "SELECT count(*) FROM range(1000000000000000) WHERE hash(range) = 7";
-
-    private static InProcessCluster cluster;
-    private static TidewaterClient client;
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
-        cluster = new InProcessCluster(directory, Map.of());
-        client = cluster.client().build();
-    }
-
-    @AfterAll
-    static void stop() {
-        client.close();
-        cluster.close();
+        startCluster(directory, Map.of());
     }
 
     @Test
@@ -411,10 +399,6 @@ class SqlStatementsTest {
         try (QueryResult endless = client.query("FROM range(1000000000000000)")) {
             assertThat(endless.nextBatch().rowCount()).isPositive();
         }
-    }
-
-    private static String rows(String sql, Object... parameters) {
-        return Answer.of(client.query(sql, parameters)).rows().toString();
     }
 
     private static TidewaterException failure(ErrorCode code, String sql) {

@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.Query;
-import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Token;
-import io.tidewater.server.sql.Answer;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;
@@ -15,8 +13,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,20 +20,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a DELETE means for the rows that are written after it. */
-class StoredDeletionsTest {
-    private static InProcessCluster cluster;
-    private static TidewaterClient client;
+class StoredDeletionsTest extends ClientFixture {
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
-        cluster = new InProcessCluster(directory, Map.of());
-        client = cluster.client().build();
-    }
-
-    @AfterAll
-    static void stop() {
-        client.close();
-        cluster.close();
+        startCluster(directory, Map.of());
     }
 
     @ParameterizedTest
@@ -144,13 +131,5 @@ class StoredDeletionsTest {
 
     private static Token tokenOf(String statement) {
         return Token.parse(cluster.sql(0, statement).get("token").asText());
-    }
-
-    private static void run(String... statements) {
-        Stream.of(statements).forEach(client::query);
-    }
-
-    private static String rows(Query query) {
-        return Answer.of(client.query(query)).rows().toString();
     }
 }

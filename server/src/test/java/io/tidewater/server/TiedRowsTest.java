@@ -3,15 +3,12 @@ package io.tidewater.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.client.Query;
-import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Level;
 import io.tidewater.core.Token;
-import io.tidewater.server.sql.Answer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each group's rows tie, and lie in both tiers of all nodes. In every row, {@code up + down} is 0. */
-class TiedRowsTest {
+class TiedRowsTest extends ClientFixture {
     private static final String LATEST = """
             SELECT g, arg_max(up, ts) AS up, max_by(down, ts) AS down, arg_min(up, -ts) AS least,
               argmax(sparse, ts) AS sparse, arg_max(up, (ts, version)) AS newest, min_by(down, (-ts, version)) AS oldest,
@@ -32,14 +29,11 @@ class TiedRowsTest {
               first(down ORDER BY ts DESC, version NULLS LAST, _partition, _position), count(DISTINCT version)
             FROM reads GROUP BY g ORDER BY g""";
 
-    private static InProcessCluster cluster;
-    private static TidewaterClient client;
     private static Token firstHalf;
 
     @BeforeAll
     static void load(@TempDir Path directory) throws IOException {
-        cluster = new InProcessCluster(directory, Map.of("seal.interval", "1h", "query.small_table_rows", "100"));
-        client = cluster.client().build();
+        startCluster(directory, Map.of("seal.interval", "1h", "query.small_table_rows", "100"));
         client.query("""
                 CREATE TABLE reads (id BIGINT, g INTEGER, ts INTEGER, version INTEGER, up BIGINT, down BIGINT, sparse BIGINT)
                 WITH (partitions = 6, key = 'id')""");
@@ -59,12 +53,6 @@ class TiedRowsTest {
         for (String stage : List.of("view:early", "view:late")) {
             client.whenReached(stage, List.of(firstHalf)).join();
         }
-    }
-
-    @AfterAll
-    static void stop() {
-        client.close();
-        cluster.close();
     }
 
     @ParameterizedTest
@@ -102,9 +90,5 @@ class TiedRowsTest {
         for (String sql : List.of(LATEST, "SELECT arg_max(up * sign, (ts, version)) FROM reads, signs")) {
             assertThat(rows(Query.of("EXPLAIN " + sql))).contains("partial aggregate");
         }
-    }
-
-    private static String rows(Query query) {
-        return Answer.of(client.query(query)).rows().toString();
     }
 }

@@ -3,8 +3,6 @@ package io.tidewater.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.client.TidewaterClient;
-import io.tidewater.server.sql.Answer;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.http.HttpRequest;
@@ -21,7 +19,6 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,20 +27,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A parameter that comes with its type has that type, on the native port and over HTTP. */
-class TypedParametersTest {
-    private static InProcessCluster cluster;
-    private static TidewaterClient client;
+class TypedParametersTest extends ClientFixture {
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
-        cluster = new InProcessCluster(directory, Map.of());
-        client = cluster.client().build();
-    }
-
-    @AfterAll
-    static void stop() {
-        client.close();
-        cluster.close();
+        startCluster(directory, Map.of());
     }
 
     @Test
@@ -228,9 +216,5 @@ class TypedParametersTest {
         String body = "{\"sql\": \"%s\", \"params\": [%s]}".formatted(sql, params.replace('\'', '"'));
         var answer = cluster.send(cluster.request(0, "/v1/sql").POST(HttpRequest.BodyPublishers.ofString(body)));
         return answer.status() == 200 ? answer.text().replaceAll("(?s).*\"rows\":(.*),\"cut\".*", "$1") : answer.text();
-    }
-
-    private static String rows(String sql, Object... parameters) {
-        return Answer.of(client.query(sql, parameters)).rows().toString();
     }
 }

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.Query;
-import io.tidewater.client.QueryResult;
-import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
@@ -25,7 +23,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,7 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The changes of a table or view lead from one cut's rows to the next's, or are refused. */
-class ViewChangesTest {
+class ViewChangesTest extends ClientFixture {
     private static final long SEED = Long.getLong("tidewater.seed", 1);
     private static final String COLUMNS = "meter BIGINT, day DATE, feeder INTEGER, tag TEXT, wh BIGINT, v INTEGER";
     private static final List<String> VIEWS = List.of(
@@ -48,19 +45,9 @@ class ViewChangesTest {
             "SELECT DISTINCT max(feeder) AS feeder FROM r GROUP BY meter",
             "SELECT DISTINCT feeder, tag FROM r");
 
-    private static InProcessCluster cluster;
-    private static TidewaterClient client;
-
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
-        cluster = new InProcessCluster(directory, Map.of());
-        client = cluster.client().build();
-    }
-
-    @AfterAll
-    static void stop() {
-        client.close();
-        cluster.close();
+        startCluster(directory, Map.of());
     }
 
     @BeforeEach
@@ -332,19 +319,5 @@ class ViewChangesTest {
                 .hasMessageContaining(reason)
                 .isInstanceOfSatisfying(
                         TidewaterException.class, e -> assertThat(e.code()).isEqualTo(code));
-    }
-
-    private static void run(String... statements) {
-        Stream.of(statements).forEach(client::query);
-    }
-
-    private static Token cutOf(String table) {
-        try (QueryResult result = client.query("SELECT count(*) FROM " + table)) {
-            return result.cut();
-        }
-    }
-
-    private static String rows(Query query) {
-        return Answer.of(client.query(query)).rows().toString();
     }
 }

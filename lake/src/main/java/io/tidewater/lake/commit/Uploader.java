@@ -82,28 +82,13 @@ public final class Uploader {
         }
     }
 
-    /** Gives each attempt a new name, so an object that a failed one leaves behind is an ordinary orphan. */
-    public DataFile upload(
-            long tableId, long basis, int level, ParquetFiles.Written written, ObjectStore.Priority priority) {
-        return upload(tableId, basis, level, written, priority, false, _ -> {});
-    }
-
     /**
+     * Gives each attempt a new name, so an object that a failed one leaves behind is an ordinary orphan.
+     *
      * @param isOffer whether it is only {@linkplain ObjectStore#offerFile offered}
      * @param onStart is told beforehand what this returns if it succeeds
+     * @param limit if given, it waits no longer, whatever the file's size
      */
-    public DataFile upload(
-            long tableId,
-            long basis,
-            int level,
-            ParquetFiles.Written written,
-            ObjectStore.Priority priority,
-            boolean isOffer,
-            Consumer<DataFile> onStart) {
-        return upload(tableId, basis, level, written, priority, isOffer, onStart, null);
-    }
-
-    /** @param limit if given, it waits no longer, whatever the file's size */
     public DataFile upload(
             long tableId,
             long basis,

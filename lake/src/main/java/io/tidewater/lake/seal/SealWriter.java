@@ -245,7 +245,8 @@ public final class SealWriter implements AutoCloseable {
                         written,
                         priority,
                         owner.isDivisible(),
-                        onStart));
+                        onStart,
+                        null));
         while (true) {
             try {
                 return uploads.run(owner.tableId(), written.sizeBytes(), upload);

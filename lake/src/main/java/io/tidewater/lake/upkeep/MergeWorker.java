@@ -203,7 +203,14 @@ public final class MergeWorker implements AutoCloseable {
     private DataFile upload(Order order, int level, ParquetFiles.Written file, boolean isOffer) {
         try {
             return uploader.upload(
-                    order.table().id(), order.basis(), level, file, ObjectStore.Priority.BACKGROUND, isOffer, _ -> {});
+                    order.table().id(),
+                    order.basis(),
+                    level,
+                    file,
+                    ObjectStore.Priority.BACKGROUND,
+                    isOffer,
+                    _ -> {},
+                    null);
         } catch (TidewaterException e) {
             if (!isOffer || e.code() != ErrorCode.TOO_LARGE) {
                 throw e;
