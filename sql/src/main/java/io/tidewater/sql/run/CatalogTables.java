@@ -85,6 +85,7 @@ final class CatalogTables {
     private List<ResultColumn> columnsOfQuery(Entry view, SqlDialect dialect, Access access, Deadline deadline) {
         String sql = dialect.mark("SELECT * FROM " + Identifiers.quote(view.name()));
         return selects.get()
+                .binder()
                 .describe(selects.get().parse(sql, 0, deadline), access, deadline)
                 .columns();
     }

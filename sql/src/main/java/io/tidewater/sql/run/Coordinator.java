@@ -315,7 +315,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
         Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
         try {
             List<Optional<List<MetType>>> found = sourcesOf(sql, access, deadline).stream()
-                    .map(source -> selects.findTypes(source, request, untyped, access, deadline))
+                    .map(source -> selects.binder().findTypes(source, request, untyped, access, deadline))
                     .toList();
             return found.isEmpty() || found.contains(Optional.empty())
                     ? Optional.empty()
@@ -408,7 +408,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
 
     private Description describe(QueryRequest request, int start, Access access, Deadline deadline) {
         Engine.Description found =
-                selects.describe(selects.parse(request.sql(), start, deadline), request, access, deadline);
+                selects.binder().describe(selects.parse(request.sql(), start, deadline), request, access, deadline);
         return new Description(found.parameters(), found.columns());
     }
 

@@ -400,8 +400,9 @@ final class Ddl {
             entry.require(ObjectKind.PLAIN_VIEW);
         });
         if (old.isPresent() || isFree(create.name(), create.ifNotExists(), ObjectKind.PLAIN_VIEW)) {
-            for (ResultColumn column :
-                    selects.describe(select, query.access(), query.deadline()).columns()) {
+            for (ResultColumn column : selects.binder()
+                    .describe(select, query.access(), query.deadline())
+                    .columns()) {
                 if (FunctionAllowlist.isClockWord(column.name())) {
                     throw SqlErrors.invalid("The name %s is reserved; give the column another with AS", column.name());
                 }
@@ -421,8 +422,8 @@ final class Ddl {
     private SpelledStars spelledStars(RunningQuery query) {
         return new SpelledStars(
                 sql -> parser.parse(sql, query.deadline()),
-                probe -> selects.describe(
-                                new ParsedSelect(probe, SqlDialect.POSTGRES), query.access(), query.deadline())
+                probe -> selects.binder()
+                        .describe(new ParsedSelect(probe, SqlDialect.POSTGRES), query.access(), query.deadline())
                         .columns());
     }
 

@@ -387,7 +387,8 @@ final class Deletes {
             public void requireOneColumn(ParsedSelect select) {
                 int columns;
                 try {
-                    columns = selects.describe(select, query.access(), query.deadline())
+                    columns = selects.binder()
+                            .describe(select, query.access(), query.deadline())
                             .columns()
                             .size();
                 } catch (TidewaterException e) {

@@ -216,7 +216,8 @@ final class Inserts {
                                 .filter(Expr.Cast.class::isInstance)
                                 .toList())
                 .orElseGet(() -> withTypedItems(source, columns));
-        return selects.describeSource(new ParsedSelect(typed, SqlDialect.of(sql)), request, access, deadline)
+        return selects.binder()
+                .describeSource(new ParsedSelect(typed, SqlDialect.of(sql)), request, access, deadline)
                 .parameters();
     }
 

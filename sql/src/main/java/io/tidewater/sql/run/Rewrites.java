@@ -292,7 +292,8 @@ final class Rewrites {
                     deadline);
         }
         Replacing replace = partsOf((ParsedCommand.Replace) command, table, request.sql(), deadline);
-        List<ResultColumn> ofOld = selects.describeSource(
+        List<ResultColumn> ofOld = selects.binder()
+                .describeSource(
                         new ParsedSelect(replace.oldRows, SqlDialect.of(request.sql())), request, access, deadline)
                 .parameters();
         List<ResultColumn> ofNew =

@@ -6,9 +6,6 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
-import io.tidewater.core.protocol.QueryRequest;
-import io.tidewater.core.schema.Column;
-import io.tidewater.core.schema.Identifiers;
 import io.tidewater.scan.QueryWait;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
@@ -23,16 +20,13 @@ import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.sql.Access;
-import io.tidewater.spi.sql.MetType;
 import io.tidewater.spi.sql.SqlDialect;
-import io.tidewater.spi.sql.Untyped;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
 import io.tidewater.sql.direct.BoundSteps;
 import io.tidewater.sql.direct.DirectStream;
 import io.tidewater.sql.plan.Arguments;
 import io.tidewater.sql.plan.DeletePlan;
-import io.tidewater.sql.plan.HarmlessReads;
 import io.tidewater.sql.plan.Literals;
 import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.plan.PlainSelect;
@@ -63,15 +57,12 @@ import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import java.time.Instant;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -92,9 +83,9 @@ final class Selects {
     private final Engine engine;
     private final QueryReaders readers;
     private final NameResolver names;
-    private final ViewCompiler views;
     private final SystemTables systemTables;
     private final Planner planner;
+    private final SelectBinder binder;
     private final PlanCache planCache;
     private final QueryAdmission admission;
     private final long smallRows;
@@ -110,9 +101,9 @@ final class Selects {
         this.engine = engine;
         this.readers = readers;
         this.names = names;
-        this.views = views;
         this.systemTables = systemTables;
         this.planner = new Planner(engine, cluster::featureLevel);
+        this.binder = new SelectBinder(readers, names, views, systemTables, planner);
         this.planCache = new PlanCache(cluster, this::planForCache, Threads.platform("short-plan", 1));
         this.admission = new QueryAdmission(node, cluster);
         this.smallRows = node.settings().get(SMALL_TABLE_ROWS);
@@ -144,13 +135,13 @@ final class Selects {
                 Set<Long> withDeleted) {
             this.query = query;
             Deadline deadline = query.deadline();
-            ParsedSelect parsed = expandViews(written, params, query.access(), deadline);
+            ParsedSelect parsed = binder.expandViews(written, params, query.access(), deadline);
             if (!parsed.sealedReferences().isEmpty()) {
                 query.seal();
                 SealedViews.requirePresent(query.request(), query.access());
             }
             arguments = new Arguments(params, parsed.parameterCount(), query.startedAt());
-            Map<String, Entry> entries = lookUp(parsed, query.access(), deadline);
+            Map<String, Entry> entries = binder.lookUp(parsed, query.access(), deadline);
             List<TableDefinition> tables =
                     entries.values().stream().map(Entry::table).toList();
             if (entries.size() < parsed.references().size()) {
@@ -163,14 +154,17 @@ final class Selects {
             SinceCuts.requireIncremental(
                     query.request(),
                     parsed,
-                    () -> signed(
-                            sources(parsed, entries, table -> table.schema().version(), deadline), query.request()));
+                    () -> binder.signed(
+                            binder.sources(
+                                    parsed, entries, table -> table.schema().version(), deadline),
+                            query.request()));
             query.beginStep(QueryWait.Cause.CUT);
             snapshot = new StatementSnapshot(
                     tables.stream().map(TableDefinition::id).toList(), readers, smallRows, query);
             query.beginStep(QueryWait.Cause.PLANNING);
-            sources = signed(
-                    sources(parsed, entries, table -> snapshot.cut(table.id()).schemaVersion(), deadline),
+            sources = binder.signed(
+                    binder.sources(
+                            parsed, entries, table -> snapshot.cut(table.id()).schemaVersion(), deadline),
                     query.request());
             statement = planner.settleTexts(
                     parsed, sources, params, arguments, target == null ? List.of() : target.types(), deadline);
@@ -465,6 +459,10 @@ final class Selects {
         return plan(parse(query.sql(), start, query.deadline()), query);
     }
 
+    SelectBinder binder() {
+        return binder;
+    }
+
     QueryAdmission admission() {
         return admission;
     }
@@ -484,7 +482,7 @@ final class Selects {
             return Optional.empty();
         }
         ParsedSelect statement = parse(text.sql(), start, deadline);
-        Map<String, Entry> entries = lookUp(statement, Access.ALL, deadline);
+        Map<String, Entry> entries = binder.lookUp(statement, Access.ALL, deadline);
         Entry only = entries.size() == 1 ? entries.values().iterator().next() : null;
         if (only == null
                 || only.kind() == ObjectKind.PLAIN_VIEW
@@ -495,7 +493,7 @@ final class Selects {
         int parameterCount = statement.parameterCount();
         Arguments arguments = new Arguments(text.params(), parameterCount, Instant.now());
         Map<String, Source> sources =
-                sources(statement, entries, _ -> table.schema().version(), deadline);
+                binder.sources(statement, entries, _ -> table.schema().version(), deadline);
         boolean hasDates = TextParameters.hasDates(statement, sources.values());
         return Optional.of(new CachedPlan(
                 table,
@@ -506,175 +504,5 @@ final class Selects {
                         .orElse(null),
                 planner.planForAnyValues(statement, sources, arguments, deadline)
                         .orElse(null)));
-    }
-
-    /** Under the tables' current schemas. */
-    Engine.Description describe(ParsedSelect written, Access access, Deadline deadline) {
-        return describe(written, table -> table.schema().version(), null, access, deadline);
-    }
-
-    /** Likewise, but with the signs that the request asks for. */
-    Engine.Description describeSource(ParsedSelect written, QueryRequest request, Access access, Deadline deadline) {
-        return describe(written, table -> table.schema().version(), request, access, deadline);
-    }
-
-    /** Under the schemas of the request's cut. */
-    Engine.Description describe(ParsedSelect written, QueryRequest request, Access access, Deadline deadline) {
-        return describe(written, table -> schemaVersionAt(table, request, deadline), request, access, deadline);
-    }
-
-    private Engine.Description describe(
-            ParsedSelect written,
-            ToIntFunction<TableDefinition> schemaVersion,
-            @Nullable QueryRequest request,
-            Access access,
-            Deadline deadline) {
-        ParsedSelect statement = expandViews(written, List.of(), access, deadline);
-        Map<String, Entry> entries = lookUp(statement, access, deadline);
-        return planner.describe(
-                statement, signed(sources(statement, entries, schemaVersion, deadline), request), deadline);
-    }
-
-    Optional<List<MetType>> findTypes(
-            Typed source, QueryRequest request, List<Untyped> untyped, Access access, Deadline deadline) {
-        ParsedSelect statement = expandViews(source.statement(), List.of(), access, deadline);
-        Map<String, Source> sources = sources(
-                statement,
-                lookUp(statement, access, deadline),
-                table -> schemaVersionAt(table, request, deadline),
-                deadline);
-        return planner.findTypes(
-                statement, signed(sources, request), request.params(), untyped, source.types(), deadline);
-    }
-
-    private int schemaVersionAt(TableDefinition table, QueryRequest request, Deadline deadline) {
-        int current = table.schema().version();
-        if (request.at().isEmpty()) {
-            return current;
-        }
-        // A write's token names no schema, so its cut must be chosen.
-        return request.at().stream()
-                .flatMap(token -> token.cuts().stream())
-                .filter(cut -> cut.tableId() == table.id())
-                .map(Cut::schemaVersion)
-                .max(Integer::compare)
-                .filter(version -> version <= current
-                        && request.at().stream().allMatch(token -> token.marks().isEmpty()))
-                .orElseGet(() -> deadline.await(
-                                readers.cuts().get().choose(table.id(), request.after(), request.at(), false, deadline))
-                        .cut()
-                        .schemaVersion());
-    }
-
-    /** The caller's own rights count for all that a view reads, unless it is sealed. */
-    private ParsedSelect expandViews(
-            ParsedSelect statement, List<@Nullable Object> params, Access access, Deadline deadline) {
-        // A view that is replaced meanwhile must have one text throughout the statement.
-        Map<String, Optional<Entry>> found = new HashMap<>();
-        Map<String, ParsedSelect.View> sealed = new HashMap<>();
-        return statement.expand((path, isWithinSealed) -> {
-            Entry entry = SystemTables.isNamedBy(path)
-                    ? null
-                    : found.computeIfAbsent(Identifiers.fold(CommandParser.tableName(path)), names::findKnown)
-                            .orElse(null);
-            if (entry != null && !isWithinSealed && names.isSealed(entry, access)) {
-                access.requireMeaning(entry.name(), entry.id());
-                return Optional.of(sealed.computeIfAbsent(entry.name(), _ -> seal(entry, statement, params, deadline)));
-            }
-            return Optional.ofNullable(entry)
-                    .filter(view -> view.kind() == ObjectKind.PLAIN_VIEW)
-                    .map(view -> isWithinSealed ? view : names.admit(view, access, Access.Right.READ))
-                    .map(view -> new ParsedSelect.View(
-                            planner.parseView(view.plainView().sql(), deadline), false));
-        });
-    }
-
-    private ParsedSelect.View seal(Entry view, ParsedSelect reader, List<@Nullable Object> params, Deadline deadline) {
-        List<ResultColumn> columns;
-        try {
-            // Once it is known to be sound, whatever does not bind is the reader's own.
-            columns = describe(parse(SealedViews.select(view, false), 0, deadline), Access.ALL, deadline)
-                    .columns();
-        } catch (TidewaterException e) {
-            throw SealedViews.concealed(e);
-        }
-        boolean isHarmless = reader.references().values().stream()
-                        .allMatch(path -> !SystemTables.isNamedBy(path)
-                                && Identifiers.same(CommandParser.tableName(path), view.name()))
-                && new HarmlessReads(columns, params).include(reader);
-        String select = SealedViews.select(view, !isHarmless && SealedViews.mayHideRows(view, names));
-        return new ParsedSelect.View(planner.parseView(select, deadline), true);
-    }
-
-    private Map<String, Entry> lookUp(ParsedSelect statement, Access access, Deadline deadline) {
-        Map<String, Entry> entries = new LinkedHashMap<>();
-        statement.references().forEach((reference, path) -> {
-            if (!SystemTables.isNamedBy(path)) {
-                String name = CommandParser.tableName(path);
-                if (!statement.sealedReferences().contains(reference)) {
-                    entries.put(reference, names.require(name, access, Access.Right.READ, deadline));
-                } else {
-                    entries.put(
-                            reference,
-                            names.findKnown(name)
-                                    .orElseThrow(() -> SealedViews.concealed(names.notFound(name, access))));
-                }
-            }
-        });
-        return entries;
-    }
-
-    /** Gives a hidden {@code _sign} to those of the sources whose changes the request reads. */
-    private Map<String, Source> signed(Map<String, Source> sources, @Nullable QueryRequest request) {
-        if (request != null && request.changes()) {
-            sources.replaceAll((_, source) -> switch (source) {
-                case Source.Table table
-                when SinceCuts.readsChanges(request, table.definition()) -> {
-                    requireNoSign(table.definition().name(), table.columns());
-                    yield new Source.Table(table.definition(), table.fields(), true);
-                }
-                case Source.View view
-                when SinceCuts.readsChanges(request, view.table()) -> {
-                    requireNoSign(view.definition().name(), view.columns());
-                    yield view.changes(!request.since().isEmpty());
-                }
-                default -> source;
-            });
-        }
-        return sources;
-    }
-
-    private static void requireNoSign(String name, List<ResultColumn> columns) {
-        if (columns.stream().anyMatch(column -> Identifiers.same(column.name(), Column.SIGN.name()))) {
-            throw new TidewaterException(
-                    ErrorCode.INVALID_REQUEST,
-                    "%s has a column named _sign, so its changes cannot be read".formatted(name));
-        }
-    }
-
-    private Map<String, Source> sources(
-            ParsedSelect statement,
-            Map<String, Entry> entries,
-            ToIntFunction<TableDefinition> schemaVersion,
-            Deadline deadline) {
-        Map<String, Source> sources = new HashMap<>();
-        statement.references().forEach((reference, path) -> {
-            Entry entry = entries.get(reference);
-            if (entry == null) {
-                sources.put(reference, systemTables.source(path.getLast()));
-            } else if (entry.kind() == ObjectKind.VIEW) {
-                sources.put(
-                        reference,
-                        new Source.View(
-                                entry.table(), entry.view(), views.compile(entry.table(), entry.view(), deadline)));
-            } else {
-                int version =
-                        schemaVersion.applyAsInt(entry.require(ObjectKind.TABLE).table());
-                TableDefinition table = names.withSchema(entry.table(), version, deadline);
-                sources.put(
-                        reference, new Source.Table(table, table.schema(version).columns()));
-            }
-        });
-        return sources;
     }
 }

@@ -96,7 +96,7 @@ final class ShowCreate {
         try {
             if (entry.kind() == ObjectKind.PLAIN_VIEW) {
                 ParsedSelect select = selects.parse(entry.plainView().sql(), 0, query.deadline());
-                selects.describe(select, query.access(), query.deadline());
+                selects.binder().describe(select, query.access(), query.deadline());
             }
             return statement(entry, query);
         } catch (TidewaterException e) {
