@@ -154,7 +154,7 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Untried by a tester | Placement by weight, slow disks and more than four nodes; the rule for reads; faults aimed at a big sort; JSON through Kafka, Java and `load`'s text files; DuckDB as an outside reader of sorted files | |
 | Not measured | 300 machines and 12M rows a second since the ring keeps still; 36 cold nodes; `halyard` at full size beside an import; an import from 3 to 12 nodes; a feeder's month; `bench/floods` on 24 small nodes | |
 | Tests | `check` never raises the level, and has no CREATE TABLE AS. No test fails without the LIMIT that keeps a reader's conditions out of a view that it may read alone. `MovedSearchTest` passes without the change that it came with | Reading |
-| Tests | None covers leaving reads out of the ring's growth, a floor's wait for a pending edit, or real rows across position 2^32. `FormatsTest` lacks the layout of `KeyDirectory`. The planted bugs `hub-hides-a-torn-batch` and `mirror-stops-within-a-batch` were not run in their present form | Reading |
+| Tests | None covers leaving reads out of the ring's growth, a floor's wait for a pending edit, or real rows across position 2^32 | Reading |
 | Tests | `DividedMirrorsTest` once counted three scans where it allows two. Two likely causes are mended. `check` once stalled on a view, at a load over 110 | Seen once each |
 | Log | The disk takes 88 bytes a row of the burst: logs 53, the store 21 and caches 14. Batches under 32 rows stay raw | Counted |
 | Reads | Leaders give no credits for the general path. A mirror is made whole and then divided, without asking whether its reads pay for its keys. Three of the classes that admit reads remain | Seen |
