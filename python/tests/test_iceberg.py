@@ -245,13 +245,6 @@ def test_erased_rows_leave_earlier_cuts_and_the_files_that_outside_readers_get(c
         "id",
         "2",
     ]
-    deadline = time.monotonic() + 60
-    while (
-        urllib3.request("GET", f"{cluster.urls[1]}/iceberg/v1/namespaces/default/tables/{table}", retries=False).status
-        == 503
-    ):
-        assert time.monotonic() < deadline
-        time.sleep(0.1)
     assert catalog.load_table(f"default.{table}").scan(selected_fields=("id",)).to_arrow().to_pylist() == [{"id": 2}]
 
 

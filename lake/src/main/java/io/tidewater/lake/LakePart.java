@@ -34,6 +34,7 @@ import io.tidewater.lake.upkeep.ErasingMerge;
 import io.tidewater.lake.upkeep.KeyProbe;
 import io.tidewater.lake.upkeep.MergeWorker;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.lake.ErasedRowFinder;
@@ -86,6 +87,7 @@ public final class LakePart implements AutoCloseable {
     private final MergeWorker mergeWorker;
     private final boolean compacting;
     private final long graceMillis;
+    private final KeyProbe probe;
     private final TableRoles roles;
     private final DroppedTableCleaner cleaner;
     private final LakeCatalog catalog;
@@ -142,9 +144,9 @@ public final class LakePart implements AutoCloseable {
                 settings,
                 threads,
                 sealWriter::isBehind);
+        this.probe = new KeyProbe(parquet, cache.at(ObjectStore.Priority.BACKGROUND));
         this.roles = new TableRoles(
-                new TableSealer.Services(node, cluster, versions, source, sealWriter, settings, threads),
-                new KeyProbe(parquet, cache.at(ObjectStore.Priority.BACKGROUND)));
+                new TableSealer.Services(node, cluster, versions, source, sealWriter, settings, threads), probe);
         this.cleaner = new DroppedTableCleaner(node, cluster, store, settings, threads);
         this.catalog = new LakeCatalog(
                 versions,
@@ -198,7 +200,7 @@ public final class LakePart implements AutoCloseable {
 
     /** Begins to publish the tables that have dead rows and this node as their committer. The caller closes the result. */
     public AutoCloseable startPublishing(PositionDeletes deletes) {
-        return new Publishers(node, cluster, versions, settings, deletes);
+        return new Publishers(node, cluster, versions, settings, deletes, probe);
     }
 
     /** Completes once {@link #lease} has a version at hand with every commit made before this call. */
@@ -255,11 +257,12 @@ public final class LakePart implements AutoCloseable {
                         tableId, versions.incarnation().number(), node, cluster)
                 .highestSeenCommit(deadline)
                 .records();
+        ClusterState before = cluster.state();
         try (PinnedVersion current = versions.pinCurrent(tableId, deadline)) {
             if (CommitHighWaterMark.countIn(current.root()) < leastRecords || catalog.lacksDurableRows(tableId)) {
                 throw CorruptObjects.ofOldCopy(store.address());
             }
-            String obstacle = publishing.obstacleTo(current.root());
+            String obstacle = publishing.obstacleTo(current.root(), before);
             if (!obstacle.isEmpty()) {
                 throw PublishCalls.notPublished(ErrorCode.UNAVAILABLE, current.root(), obstacle);
             }

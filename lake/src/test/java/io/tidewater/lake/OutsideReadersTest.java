@@ -29,6 +29,7 @@ import io.tidewater.spi.lake.PositionDeletes;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.SystemTable;
+import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.TableDefinition;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -158,6 +159,11 @@ class OutsideReadersTest {
                         return BitSet.valueOf(new long[] {1});
                     }
                 };
+            }
+
+            @Override
+            public Hidden erasedBy(TableDefinition table, Erasure erasure, Deadline deadline) {
+                throw new AssertionError("Nothing is erased");
             }
 
             @Override

@@ -23,6 +23,7 @@ import io.tidewater.sql.extension.Searches;
 import io.tidewater.sql.extension.Views;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.resolve.DeadLists;
+import io.tidewater.sql.resolve.UnerasedReaders;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -36,7 +37,7 @@ final class DerivedPart implements AutoCloseable {
     private final RawRows raw;
     private final ResolverService resolvers;
     private final ViewReads views;
-    private final DeadLists deadLists;
+    private final ListedReads deadLists;
     private final PositionDeletes positionDeletes;
 
     private DerivedPart(StageDependencies parts, ViewCompiler compiler, Supplier<Cuts> cuts) {
@@ -55,7 +56,11 @@ final class DerivedPart implements AutoCloseable {
         this.resolvers = new ResolverService(parts, cuts, stages);
         this.views = new ViewReads(stages.reader(), stages.route(), raw);
         this.deadLists = new ListedReads(parts, views);
-        this.positionDeletes = new ListedDeletes(parts, deadLists);
+        this.positionDeletes = new ListedDeletes(
+                parts,
+                deadLists,
+                table ->
+                        new UnerasedReaders(parts.scans(), views, searches(), parts.catalog(), engine, List.of(table)));
     }
 
     /** It does not wait for other nodes. */

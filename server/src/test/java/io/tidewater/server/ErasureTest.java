@@ -130,7 +130,7 @@ class ErasureTest {
             }
         };
 
-        String holder = holdBackRewrite(table);
+        String holder = RewriteHolder.start(cluster, table);
         Token erased = erase(80, "ERASE FROM %s WHERE meter = $1".formatted(table), 3);
         compare.run();
         assertThat(waitingFor(erased)).contains("finish query " + holder);
@@ -157,7 +157,7 @@ class ErasureTest {
         assertThat(before).contains("320");
         client.whenReached("published", List.of(cutOf(table))).join();
 
-        String holder = holdBackRewrite(table);
+        String holder = RewriteHolder.start(cluster, table);
         Token erased = erase(1, "ERASE FROM %s WHERE meter = 1".formatted(table));
         String pending = rows(total);
         run("CANCEL QUERY '%s'".formatted(holder));
@@ -178,7 +178,7 @@ class ErasureTest {
         // These rows lie in one file or batch that both days' scans meet.
         run("INSERT INTO large SELECT range // 4, DATE '2025-12-31' + (range % 4)::INTEGER, 2 FROM range(400)");
 
-        String holder = holdBackRewrite("large");
+        String holder = RewriteHolder.start(cluster, "large");
         erase(6, "ERASE FROM large WHERE meter = 7");
         String total = rows("FROM large_total");
         run("CANCEL QUERY '%s'".formatted(holder));
@@ -358,26 +358,6 @@ class ErasureTest {
         assertThat(new MarkerSearch("zqnamed").filesIn(directory)).isEmpty();
         assertThat(new MarkerSearch("98765432101").filesIn(directory)).isEmpty();
         assertThat(rows("SELECT count(*) FROM leavers")).isEqualTo("[[100000]]");
-    }
-
-    /** Starts a statement that waits for new rows, and returns its ID. No file is rewritten under it. */
-    private static String holdBackRewrite(String table) {
-        Map<String, ?> follow = Map.of(
-                "sql",
-                "SELECT 1 AS holder FROM " + table,
-                "since",
-                cutOf(table).toString(),
-                "follow",
-                "replicated",
-                "changes",
-                true,
-                "timeout_ms",
-                240_000);
-        Thread.startVirtualThread(() -> cluster.post(0, "/v1/sql", follow));
-        String running =
-                "SELECT query_id FROM system.queries WHERE state = 'planning' AND tables = ['%s']".formatted(table);
-        InProcessCluster.eventually(() -> !rows(running).equals("[]"));
-        return client.query(running).toList().getFirst().get(0).toString();
     }
 
     private static String waitingFor(Token token) {

@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the Iceberg catalog hands out for tables with dead rows. Each row has its own {@code n}. */
 class PublishedTest {
@@ -153,8 +155,10 @@ class PublishedTest {
         assertOutside(0, "people", LongStream.range(10, 20));
         String folder = folderOf("people");
 
+        String holder = RewriteHolder.start(cluster, "people");
         Token erased = write(1, "ERASE FROM people WHERE meter = 0", "published");
         assertOutside(2, "people", LongStream.range(11, 20));
+        cluster.sql(0, "CANCEL QUERY '%s'".formatted(holder));
         client.whenReached("erased", List.of(erased)).join();
         assertThat(new MarkerSearch("zqlentmark").filesIn(directory)).isEmpty();
         assertOutside(0, "people", LongStream.range(11, 20));
@@ -163,6 +167,52 @@ class PublishedTest {
         cluster.sql(0, "DROP TABLE people PURGE");
         client.whenReached("erased", List.of(erased)).join();
         assertThat(locationsIn(folder)).isEmpty();
+    }
+
+    @Test
+    void aRowThatLostOnlyToAnErasedOneIsLiveBeforeTheRewrite() throws Exception {
+        cluster.sql(0, KEYED.formatted("back"));
+        write(0, "INSERT INTO back SELECT range % 3, '2027-01-01', 100 + range, '' FROM range(6)", "published");
+        String holder = RewriteHolder.start(cluster, "back");
+
+        cluster.sql(1, "ERASE FROM back WHERE meter = 0");
+        assertOutside(2, "back", LongStream.of(104, 105));
+        write(0, "INSERT INTO back SELECT range % 3, '2027-01-01', range, '' FROM range(6)", "durable");
+        assertOutside(1, "back", LongStream.of(3, 104, 105));
+        Token erased = write(1, "ERASE FROM back WHERE meter = 1", "published");
+        assertOutside(0, "back", LongStream.of(3, 105));
+
+        cluster.sql(0, "CANCEL QUERY '%s'".formatted(holder));
+        client.whenReached("erased", List.of(erased)).join();
+        assertOutside(0, "back", LongStream.of(3, 105));
+    }
+
+    /** The larger ERASE has too many positions to store, so it keeps its condition. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 2_400_000})
+    void aPlainTableHidesErasedRowsUntilItsFilesLackThem(int rows) throws Exception {
+        String table = "plain" + rows;
+        cluster.sql(
+                0,
+                "CREATE TABLE %s (meter INTEGER, n INTEGER, ts DATE) WITH (partitions = 1, key = meter, time = ts)"
+                        .formatted(table));
+        write(
+                0,
+                "INSERT INTO %s SELECT range %% 16, range, if(range < 50, NULL, DATE '2999-01-01') FROM range(%s)"
+                        .formatted(table, rows),
+                "durable");
+        String holder = RewriteHolder.start(cluster, table);
+
+        Token erased = write(1, "ERASE FROM %s WHERE meter = 3".formatted(table), "durable");
+        write(0, "INSERT INTO %s VALUES (3, -1, NULL)".formatted(table), "durable");
+        assertThat(assertOutside(2, table, LongStream.range(-1, rows).filter(n -> n % 16 != 3))
+                        .deleteFiles())
+                .isNotEmpty();
+
+        cluster.sql(0, "CANCEL QUERY '%s'".formatted(holder));
+        client.whenReached("erased", List.of(erased)).join();
+        assertThat(OutsideTable.load(cluster, PublishedTest::bytesAt, 0, table).deleteFiles())
+                .isEmpty();
     }
 
     private static Token write(int node, String sql, String stage) {

@@ -54,12 +54,28 @@ public record ErasedRows(List<Column> columns, List<ColumnBatch> batches, Positi
      */
     public static ErasedRows find(
             StageDependencies parts, TableDefinition table, int last, Among among, List<Column> wanted) {
+        List<Erasure> erasures = table.erasures().pending().stream()
+                .filter(erasure -> erasure.schemaVersion() <= last)
+                .toList();
+        return find(parts, table, erasures, among, wanted);
+    }
+
+    /** The positions of one ERASE's rows, or at least of those that the newest files still have. It blocks, and can fail likewise. */
+    public static PositionSet positionsOf(
+            StageDependencies parts, TableDefinition table, Erasure erasure, Deadline deadline) {
+        byte[] stored = parts.catalog().conditionOf(erasure, deadline).positions();
+        Among all = new Among(erasure.footprint().rows(), Days.ALL, Floors.NONE, null);
+        return stored != null ? PositionSet.of(stored) : find(parts, table, List.of(erasure), all, List.of()).positions;
+    }
+
+    private static ErasedRows find(
+            StageDependencies parts, TableDefinition table, List<Erasure> erasures, Among among, List<Column> wanted) {
         List<Column> columns = SliceMaker.with(SliceMaker.with(wanted, Column.PARTITION), Column.POSITION);
         PositionSet.Builder seen = new PositionSet.Builder();
         BatchBuilder rows = new BatchBuilder(columns);
-        for (Erasure erasure : table.erasures().pending()) {
+        for (Erasure erasure : erasures) {
             PositionRanges ranges = erasure.footprint().rows().intersect(among.ranges);
-            if (erasure.schemaVersion() > last || ranges.isEmpty()) {
+            if (ranges.isEmpty()) {
                 continue;
             }
             try (BatchStream found = scan(parts, erasure, ranges, columns, table, among)) {

@@ -127,6 +127,27 @@ public final class ListedReads implements DeadLists {
             boolean isNarrow,
             Scans stored,
             Deadline deadline) {
+        return meetsErasedRows(table, filters)
+                ? null
+                : liveAmongWritten(table, cut, filters, isNarrow, stored, deadline);
+    }
+
+    /** The lists and their partial rows count erased rows until the files have been rewritten. */
+    private static boolean meetsErasedRows(TableDefinition table, List<ColumnFilter> filters) {
+        return table.erasures().pending().stream()
+                .map(Erasure::footprint)
+                .anyMatch(erased -> Footprints.mayMeet(erased, table, erased.rows(), filters));
+    }
+
+    /** As {@link #liveRows}, but the rows of pending ERASEs may count as any others do, and so may beat later ones. */
+    @Nullable
+    RowMask liveAmongWritten(
+            TableDefinition table,
+            Cut cut,
+            List<ColumnFilter> filters,
+            boolean isNarrow,
+            Scans stored,
+            Deadline deadline) {
         ResolverProtocol.Answer answer = ask(table, cut, filters, 0, null, true, deadline);
         UnlistedRows unlisted = answer == null ? null : lookUp(table, cut, filters, answer, isNarrow, stored, deadline);
         return answer == null || unlisted == null ? null : usable(unlisted.liveRows(answer.lists()));
@@ -140,7 +161,9 @@ public final class ListedReads implements DeadLists {
             Scans stored,
             Deadline deadline) {
         Buckets buckets = views.bucketsOf(read);
-        if (buckets == null || !DeadRowSubtraction.takes(read.plan())) {
+        if (buckets == null
+                || !DeadRowSubtraction.takes(read.plan())
+                || meetsErasedRows(read.table(), read.rowFilters())) {
             return null;
         }
         TableDefinition table = read.table();
@@ -267,12 +290,7 @@ public final class ListedReads implements DeadLists {
             @Nullable PieceSelection selection,
             boolean wantsLists,
             Deadline deadline) {
-        // The lists and their partial rows count erased rows until the files have been rewritten.
-        if (table.erasures().pending().stream()
-                .map(Erasure::footprint)
-                .anyMatch(erased -> Footprints.mayMeet(erased, table, erased.rows(), filters))) {
-            return null;
-        }
+
         Deadline patience = deadline.atMostMillis(deadline.remainingMillis() / 2);
         ResolvedBoundary wanted = ResolvedBoundary.of(table, cut, parts.resolveTools(), deadline);
         ResolverProtocol.Question question = new ResolverProtocol.Question(
@@ -366,7 +384,7 @@ public final class ListedReads implements DeadLists {
     }
 
     /** The others do not narrow a lookup, since a row that fails one can still beat one that passes. */
-    private static List<ColumnFilter> onKey(TableDefinition table, List<ColumnFilter> filters) {
+    static List<ColumnFilter> onKey(TableDefinition table, List<ColumnFilter> filters) {
         PrimaryKey key = table.primaryKey();
         return filters.stream()
                 .filter(filter -> key == null || key.fieldIds().contains(filter.fieldId()))

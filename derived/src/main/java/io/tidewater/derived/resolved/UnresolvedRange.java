@@ -31,10 +31,31 @@ record UnresolvedRange(ResolvedBoundary from, ResolvedBoundary to, TimeRange tim
     /** A sample can be this far off. */
     private static final double SAMPLED_FILL = 0.8;
 
-    /** Dead rows that have been found. One thread uses it. */
+    /** Rows that have been found. One thread uses it. */
     static final class Found {
         final PositionSet.Builder rows = new PositionSet.Builder();
         TimeRange times = TimeRange.NONE;
+
+        static List<Column> columnsIn(TableDefinition table) {
+            return Stream.concat(Stream.of(Column.PARTITION, Column.POSITION), table.timeColumn().stream())
+                    .toList();
+        }
+
+        /** Reads rows of {@linkplain #columnsIn those columns}, and closes them. */
+        void addAll(BatchStream found) {
+            try (found) {
+                ColumnValues rowTimes = new ColumnValues(false);
+                for (ColumnBatch batch = found.next(); batch != null; batch = found.next()) {
+                    addPositions(batch, rows);
+                    if (batch.columnCount() == 2 || batch.column(2).hasNulls()) {
+                        times = TimeRange.ALL;
+                    } else {
+                        rowTimes.reset(batch.column(2).type()).add(batch.column(2), 0, batch.rowCount());
+                        Arrays.stream(rowTimes.words, 0, rowTimes.size).forEach(time -> times = times.with(time));
+                    }
+                }
+            }
+        }
     }
 
     /** One of the lookups into which a large one is divided. */
@@ -53,24 +74,14 @@ record UnresolvedRange(ResolvedBoundary from, ResolvedBoundary to, TimeRange tim
             ResolveTools tools,
             Found found,
             Deadline deadline) {
-        List<Column> columns = Stream.concat(Stream.of(Column.PARTITION, Column.POSITION), table.timeColumn().stream())
-                .toList();
         ScanRequest request = new ScanRequest(
-                to.cut().withFloors(floors), to.since(from), columns, times.filters(table, filters), null);
+                to.cut().withFloors(floors),
+                to.since(from),
+                Found.columnsIn(table),
+                times.filters(table, filters),
+                null);
         LiveScans scans = new LiveScans(stored, tools, List.of(new LiveScans.Start(table, from.deletions())));
-        try (BatchStream dead = scans.newlyDead(request, deadline)) {
-            ColumnValues rowTimes = new ColumnValues(false);
-            for (ColumnBatch batch = dead.next(); batch != null; batch = dead.next()) {
-                addPositions(batch, found.rows);
-                if (batch.columnCount() == 2 || batch.column(2).hasNulls()) {
-                    found.times = TimeRange.ALL;
-                } else {
-                    rowTimes.reset(batch.column(2).type()).add(batch.column(2), 0, batch.rowCount());
-                    Arrays.stream(rowTimes.words, 0, rowTimes.size)
-                            .forEach(time -> found.times = found.times.with(time));
-                }
-            }
-        }
+        found.addAll(scans.newlyDead(request, deadline));
     }
 
     /**

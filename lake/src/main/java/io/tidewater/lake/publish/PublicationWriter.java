@@ -52,13 +52,16 @@ final class PublicationWriter {
     private final long incarnation;
     private final String location;
     private final Floors floors;
+    private final List<PendingErasure> erased;
     private final @Nullable String etag;
     private final long number;
 
     /** The one whose delete files may be used again. */
     private final @Nullable Publication base;
 
-    PublicationWriter(Publishers.Shared shared, KnownVersion version, StoredPublication stored) {
+    PublicationWriter(
+            Publishers.Shared shared, KnownVersion version, StoredPublication stored, List<PendingErasure> erased) {
+        this.erased = erased;
         this.shared = shared;
         this.store = shared.store();
         this.version = version;
@@ -122,7 +125,7 @@ final class PublicationWriter {
         if (base != null) {
             base.files().forEach(file -> earlier.put(file.dataKey(), file));
         }
-        return version.stream(root.manifests(), entry -> hidden.fingerprintOf(entry.file()) != null, deadline)
+        return version.stream(root.manifests(), entry -> fingerprintOf(entry, hidden) != null, deadline)
                 .gather(Gatherers.mapConcurrent(
                         shared.readerCount(),
                         entry -> Deadline.awaitWithoutLimit(
@@ -130,14 +133,24 @@ final class PublicationWriter {
                 .toList();
     }
 
+    private @Nullable UUID fingerprintOf(FileEntry entry, PositionDeletes.Hidden hidden) {
+        return Stream.concat(
+                        Stream.ofNullable(hidden.fingerprintOf(entry.file())),
+                        erased.stream().flatMap(erasure -> Stream.ofNullable(erasure.fingerprintOf(entry))))
+                .reduce((one, other) -> UUID.nameUUIDFromBytes((one + " " + other).getBytes(UTF_8)))
+                .orElse(null);
+    }
+
     private Checked check(FileEntry entry, PositionDeletes.Hidden hidden, @Nullable Checked earlier) {
-        UUID fingerprint = Objects.requireNonNull(hidden.fingerprintOf(entry.file()));
+        UUID fingerprint = Objects.requireNonNull(fingerprintOf(entry, hidden));
         if (earlier != null && earlier.fingerprint().equals(fingerprint)) {
             return earlier;
         }
-        BitSet rows = hidden.rowsOf(
-                entry.file(),
-                Deadline.afterMillis(Uploader.timeoutMillis(entry.file().sizeBytes())));
+        long millis = Uploader.timeoutMillis(entry.file().sizeBytes());
+        BitSet rows = hidden.fingerprintOf(entry.file()) == null
+                ? new BitSet()
+                : hidden.rowsOf(entry.file(), Deadline.afterMillis(millis));
+        erased.forEach(erasure -> rows.or(erasure.rowsOf(entry, Deadline.afterMillis(millis))));
         shared.filesRead().increment();
         return new Checked(
                 entry.key(),

@@ -14,6 +14,7 @@ import io.tidewater.lake.format.FileBounds;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.Root;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.table.TableDefinition;
@@ -28,6 +29,9 @@ public record PublishCalls(Peers peers, Cluster cluster, NodeCatalog catalog) {
     static final long TURN_MILLIS = 2_000;
 
     private static final long RETRY_MILLIS = 100;
+
+    /** Below this feature level, the committer may be of a release that publishes nothing while an ERASE is pending. */
+    private static final int ERASING_LEVEL = 7;
 
     /** Iceberg's Java client gives up after three minutes. */
     private static final long LOAD_MILLIS = 150_000;
@@ -47,7 +51,7 @@ public record PublishCalls(Peers peers, Cluster cluster, NodeCatalog catalog) {
 
     /** If not, every version can be handed out as it is. */
     static boolean mayNeedDeletes(TableDefinition table) {
-        return hasDeadRows(table) || table.floorCount() > 0;
+        return hasDeadRows(table) || table.floorCount() > 0 || table.erasures().latest() > 0;
     }
 
     private static boolean hasDeadRows(TableDefinition table) {
@@ -57,7 +61,9 @@ public record PublishCalls(Peers peers, Cluster cluster, NodeCatalog catalog) {
     /** If not, this version can be handed out as it is. Retention hides rows before it removes them, but mostly not for long. */
     public static boolean needsDeletes(KnownVersion version, Deadline deadline) {
         TableDefinition table = version.root().table();
-        return hasDeadRows(table) || (mayNeedDeletes(table) && mayStoreExpiredRows(version, deadline));
+        return hasDeadRows(table)
+                || version.root().mayStoreErasedRows()
+                || (table.floorCount() > 0 && mayStoreExpiredRows(version, deadline));
     }
 
     private static boolean mayStoreExpiredRows(KnownVersion version, Deadline deadline) {
@@ -77,14 +83,17 @@ public record PublishCalls(Peers peers, Cluster cluster, NodeCatalog catalog) {
                 .isPresent();
     }
 
-    /** Why no outside reader may have this version, even with position deletes, or empty. */
-    public String obstacleTo(Root root) {
+    /**
+     * Why no outside reader may have this version, even with position deletes, or empty.
+     *
+     * @param before from before the version was read, so that a statement which came meanwhile is no obstacle
+     */
+    public String obstacleTo(Root root, ClusterState before) {
         TableDefinition stored = root.table();
-        TableDefinition known = cluster.state()
-                .findLiveTable(stored.id())
+        TableDefinition known = before.findLiveTable(stored.id())
                 .map(TablePlacement::definition)
                 .orElse(stored);
-        if (root.mayStoreErasedRows()
+        if ((root.mayStoreErasedRows() && cluster.featureLevel() < ERASING_LEVEL)
                 || stored.erasures().latest() < known.erasures().latest()) {
             return "its files still hold erased rows, and are being rewritten";
         }
@@ -101,9 +110,10 @@ public record PublishCalls(Peers peers, Cluster cluster, NodeCatalog catalog) {
         while (true) {
             Root root;
             String obstacle;
+            ClusterState before = cluster.state();
             try (PinnedVersion current = catalog.pinCurrent(tableId, deadline)) {
                 root = current.root();
-                obstacle = obstacleTo(root);
+                obstacle = obstacleTo(root, before);
                 if (obstacle.isEmpty() && !needsDeletes(current.known(), deadline)) {
                     return;
                 }

@@ -7,10 +7,13 @@ import io.tidewater.lake.format.Publication;
 import io.tidewater.lake.publish.PublishCalls.Answer;
 import io.tidewater.lake.publish.PublishCalls.Request;
 import io.tidewater.lake.upkeep.ClusterClock;
+import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Task;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +22,9 @@ import java.util.concurrent.TimeUnit;
 final class Publisher implements AutoCloseable {
     private static final long POLL_MILLIS = 100;
 
+    /** Erased rows that have been found are kept this long for the next caller. */
+    private static final long KEEP_ERASED_MILLIS = 60_000;
+
     private final Publishers.Shared shared;
     private final long tableId;
     private final Task publishing;
@@ -26,6 +32,9 @@ final class Publisher implements AutoCloseable {
 
     /** Like requests share an answer, and each is gone within a turn. */
     private final Map<Request, CompletableFuture<String>> waiting = new ConcurrentHashMap<>();
+
+    /** By pending ERASE, oldest first, and empty for one that is too large. Only rounds use it. */
+    private final Map<Erasure, Optional<PendingErasure>> erased = new LinkedHashMap<>();
 
     Publisher(Publishers.Shared shared, long tableId) {
         this.shared = shared;
@@ -56,6 +65,7 @@ final class Publisher implements AutoCloseable {
 
     private long round() {
         if (waiting.isEmpty()) {
+            erased.clear();
             return Task.SLEEP;
         }
         // A position delete holds only for the location that the manifests give its file.
@@ -69,10 +79,18 @@ final class Publisher implements AutoCloseable {
         try (PinnedVersion current = shared.catalog().pinCurrent(tableId, Publishers.soon())) {
             TableDefinition known = shared.cluster().state().table(tableId).definition();
             // A definition gets to the catalog just before it comes in force.
-            if (current.root().mayStoreErasedRows() || known.schema().version() < current.schemaVersion()) {
+            if (known.schema().version() < current.schemaVersion()) {
                 return POLL_MILLIS;
             }
-            Publication published = new PublicationWriter(shared, current.known(), stored).publish();
+            if (findErasedRows(current.root().table())) {
+                return 0;
+            }
+            if (erased.containsValue(Optional.empty())) {
+                return POLL_MILLIS;
+            }
+            List<PendingErasure> pending =
+                    erased.values().stream().flatMap(Optional::stream).toList();
+            Publication published = new PublicationWriter(shared, current.known(), stored, pending).publish();
             sweeping.wake();
             List<Map.Entry<Request, CompletableFuture<String>>> served = waiting.entrySet().stream()
                     .filter(waiter -> waiter.getKey().leastVersion() <= current.version())
@@ -87,7 +105,18 @@ final class Publisher implements AutoCloseable {
             }
             served.forEach(waiter -> waiter.getValue().complete(published.metadataKey()));
         }
-        return Task.SLEEP;
+        return erased.isEmpty() ? Task.SLEEP : KEEP_ERASED_MILLIS;
+    }
+
+    /** Whether any had to be looked for. The pinned version may then have rows that were gone from the files in which it looked. */
+    private boolean findErasedRows(TableDefinition table) {
+        List<Erasure> pending = table.erasures().pending().stream()
+                .filter(erasure -> !erasure.footprint().rows().isEmpty())
+                .toList();
+        erased.keySet().retainAll(pending);
+        int before = erased.size();
+        pending.forEach(erasure -> erased.computeIfAbsent(erasure, _ -> PendingErasure.find(shared, table, erasure)));
+        return erased.size() > before;
     }
 
     @Override

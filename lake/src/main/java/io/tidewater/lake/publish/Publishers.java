@@ -3,6 +3,7 @@ package io.tidewater.lake.publish;
 import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.settings.LakeSettings;
+import io.tidewater.lake.upkeep.KeyProbe;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
@@ -18,7 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 
-/** Runs a {@link Publisher} for each table that can have dead or expired rows and has this node as its committer. */
+/** Runs a {@link Publisher} for each table that can have dead, expired or erased rows and has this node as its committer. */
 public final class Publishers implements AutoCloseable {
     static final long REQUEST_MILLIS = 30_000;
 
@@ -29,6 +30,7 @@ public final class Publishers implements AutoCloseable {
             NodeCatalog catalog,
             LakeSettings settings,
             PositionDeletes deletes,
+            KeyProbe probe,
             Threads threads,
             Threads readers,
             int readerCount,
@@ -44,7 +46,12 @@ public final class Publishers implements AutoCloseable {
     private boolean closed;
 
     public Publishers(
-            NodeContext node, Cluster cluster, NodeCatalog catalog, LakeSettings settings, PositionDeletes deletes) {
+            NodeContext node,
+            Cluster cluster,
+            NodeCatalog catalog,
+            LakeSettings settings,
+            PositionDeletes deletes,
+            KeyProbe probe) {
         int readerCount = Math.max(2, node.cores() / 4);
         this.shared = new Shared(
                 node,
@@ -52,6 +59,7 @@ public final class Publishers implements AutoCloseable {
                 catalog,
                 settings,
                 deletes,
+                probe,
                 Threads.virtual("publish"),
                 Threads.platform("publish-read", readerCount),
                 readerCount,

@@ -13,12 +13,12 @@ import java.util.List;
 /** Asks a file's footer whether it may have some keys. Calls block. */
 public record KeyProbe(ParquetFiles parquet, FileCache cache) {
     /** Whether its footer may tell more than its bounds do. */
-    static boolean helps(TableDefinition table, FileEntry entry) {
+    public static boolean helps(TableDefinition table, FileEntry entry) {
         return Sorting.leavesKeyOrder(table) && ObjectKeys.isSorted(entry.file());
     }
 
     /** @param conditions the filters of each */
-    boolean mayMatchAny(
+    public boolean mayMatchAny(
             TableDefinition table, FileEntry entry, List<List<ColumnFilter>> conditions, Deadline deadline) {
         return conditions.stream()
                 .anyMatch(filters -> parquet.mayHaveKeys(table, entry.file(), filters, cache, deadline));
