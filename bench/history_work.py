@@ -1,4 +1,4 @@
-"""For `bench/measure --history`: a table of past days that is sorted, and gets new views, beside a workload."""
+"""For `bench/measure --history` and `--imports`: work on past days, beside a workload."""
 
 import subprocess
 import threading
@@ -13,6 +13,11 @@ VIEW = """CREATE MATERIALIZED VIEW history_load AS
     SELECT date_trunc('hour', ts) AS hour, feeder_id, count(*) AS n, sum(energy_wh) AS wh FROM history GROUP BY 1, 2"""
 SORTED = """SELECT coalesce(sum(row_count) FILTER (sorted), 0), sum(row_count)
     FROM system.files WHERE table_name = 'history'"""
+# Its meters and feeders are none of the workload's.
+QUARTER_HOUR = """SELECT -1 - range * 1000003 % 3000000 AS meter_id, (meter_id % 2000 - 1)::INTEGER AS feeder_id,
+    TIMESTAMP '2025-01-01' + INTERVAL (15 * {n}) MINUTE AS ts, (hash(range, {n}) % 1000)::BIGINT AS energy_wh,
+    (220 + hash({n}, range) % 2000 / 100)::REAL AS voltage, (hash(range + {n}) % 9000 / 1000)::REAL AS current,
+    0 AS quality FROM range(3000000)"""
 
 
 def load(up: list[Any], folder: Path, size: str) -> None:
@@ -62,3 +67,37 @@ class Backfills:
     def finish(self) -> None:
         self.ending.set()
         print("history: % sorted", " ".join(self.sorted_shares), "| seconds for each view", self.seconds)
+
+
+class Imports:
+    """Imports files into `halyard`'s table of meters again and again, from the first `step` until `finish`."""
+
+    def __init__(self, address: str, files: int) -> None:
+        self.url = f"http://{address}/v1/sql"
+        self.ending = threading.Event()
+        self.done: list[str] = []
+        self.thread = threading.Thread(target=self.repeat, daemon=True)
+        for n in range(files):
+            self.sql(f"COPY ({QUARTER_HOUR.format(n=n)}) TO 's3://files/meters/{n}/'")
+
+    def sql(self, text: str) -> Any:
+        return call(self.url, {"sql": text, "timeout_ms": 300_000})
+
+    def step(self) -> None:
+        if not self.thread.ident:
+            self.thread.start()
+
+    def repeat(self) -> None:
+        while not self.ending.is_set():
+            start = time.monotonic()
+            try:
+                rows = self.sql("COPY meter_readings FROM 's3://files/meters/'")["rows"]
+            except OSError as failure:
+                self.done.append(str(failure))
+                return
+            self.done.append(f"{rows / 1e6:.0f}:{time.monotonic() - start:.1f}")
+
+    def finish(self) -> None:
+        """The last one fails if the workload has dropped its tables."""
+        self.ending.set()
+        print("imports, as millions of rows:seconds", " ".join(self.done))

@@ -102,6 +102,11 @@ public abstract class BenchCommand implements Callable<Integer> {
     private String shardText = "1/1";
 
     @Option(
+            names = "--shared",
+            description = "Others add rows of other keys and groups to the tables, which reads leave out.")
+    private boolean shared;
+
+    @Option(
             names = "--threads",
             paramLabel = "N",
             description = "Threads that make rows, and as many that send them. Default: ${DEFAULT-VALUE}.")
@@ -116,6 +121,7 @@ public abstract class BenchCommand implements Callable<Integer> {
         Workload workload;
         try {
             shard = Shard.parse(shardText);
+            shard = shared ? new Shard(shard.index(), shard.count(), true) : shard;
             verifyOptions(shard);
             workload = chooseWorkload(shard);
             verifyFileLimit(workload);
