@@ -1,7 +1,6 @@
 """An outside Iceberg reader sees exactly the durable rows."""
 
 import random
-import time
 import uuid
 from decimal import Decimal
 
