@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 /** Rows on their way into a batch. Each is checked as it comes, since a node would refuse them all for one bad row. */
 final class OpenBatch {
     private final List<Column> columns;
-    private final boolean hasJson;
     private final BatchBuilder builder;
     private CompletableFuture<WriteAck> acknowledged = new CompletableFuture<>();
 
@@ -32,12 +31,11 @@ final class OpenBatch {
     OpenBatch(Schema schema) {
         columns = schema.columns();
         builder = new BatchBuilder(schema);
-        hasJson = columns.stream().anyMatch(column -> column.syntax() != null);
     }
 
     void add(@Nullable Object[] values) {
         int row = rowCount;
-        builder.addRow(hasJson ? withJsonSpelled(values, row) : values);
+        builder.addRow(values);
         try {
             for (int index = 0; index < values.length; index++) {
                 verify(values[index], columns.get(index), row);
@@ -78,23 +76,16 @@ final class OpenBatch {
         return builder.buildForWrite();
     }
 
-    private @Nullable Object[] withJsonSpelled(@Nullable Object[] values, int row) {
-        @Nullable Object[] spelled = values.clone();
-        for (int index = 0; index < Math.min(values.length, columns.size()); index++) {
-            Object value = values[index];
-            Column.Syntax syntax = columns.get(index).syntax();
-            try {
-                spelled[index] = value == null || syntax == null ? value : JsonText.of(value, syntax);
-            } catch (IllegalArgumentException e) {
-                throw BatchCheck.invalidValue(row, columns.get(index), String.valueOf(e.getMessage()));
-            }
-        }
-        return spelled;
-    }
-
     private static void verify(@Nullable Object value, Column column, int row) {
         if (value == null && !column.nullable()) {
             throw BatchCheck.invalidValue(row, column, "a value is required");
+        }
+        if (value instanceof String text && column.syntax() != null) {
+            try {
+                JsonText.of(text, column.syntax());
+            } catch (IllegalArgumentException e) {
+                throw BatchCheck.invalidValue(row, column, String.valueOf(e.getMessage()));
+            }
         }
         if (value == null || value instanceof Number || value instanceof String) {
             return;

@@ -80,7 +80,10 @@ public final class BatchBuilder {
         return sizeBytes(columns) + trailerBytes();
     }
 
-    /** Adds one value for each column, or fails with {@link ErrorCode#INVALID_ROW} and adds nothing. */
+    /**
+     * Adds one value for each column, or fails with {@link ErrorCode#INVALID_ROW} and adds nothing. A column of JSON takes its text, or
+     * a value that {@link JsonText} can spell.
+     */
     public BatchBuilder addRow(@Nullable Object... values) {
         int row = rowCount();
         if (values.length != columns.size()) {
@@ -90,10 +93,15 @@ public final class BatchBuilder {
         }
         for (int index = 0; index < values.length; index++) {
             try {
-                if (values[index] instanceof String text && !Utf8.canEncode(text)) {
+                Object value = values[index];
+                Column.Syntax syntax = builtFor.get(index).syntax();
+                if (syntax != null && value != null && !(value instanceof String)) {
+                    value = JsonText.of(value, syntax);
+                }
+                if (value instanceof String text && !Utf8.canEncode(text)) {
                     throw new IllegalArgumentException("it has half of a surrogate pair");
                 }
-                columns.get(index).add(values[index]);
+                columns.get(index).add(value);
             } catch (IllegalArgumentException e) {
                 truncate(row);
                 throw BatchCheck.invalidValue(row, columns.get(index).column(), String.valueOf(e.getMessage()));

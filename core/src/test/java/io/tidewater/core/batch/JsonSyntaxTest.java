@@ -11,6 +11,7 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +60,21 @@ class JsonSyntaxTest {
         assertThatThrownBy(() -> BatchCheck.verify(rows.build(), schema))
                 .hasMessageStartingWith("Row 3, column doc: the text is not valid JSON")
                 .hasMessageEndingWith("at byte 3");
+    }
+
+    @Test
+    void aBuilderSpellsNestedValues() {
+        BatchBuilder rows = new BatchBuilder(
+                new Schema(1, List.of(new Column(3, "doc", ColumnType.TEXT, true, null, Column.Syntax.JSON)), 3));
+        assertThatThrownBy(() -> rows.addRow(List.of(Double.NaN))).hasMessageContaining("not valid JSON");
+        assertThatThrownBy(() -> rows.addRow(List.of("\ud83c"))).hasMessageContaining("half of a surrogate pair");
+
+        ColumnBatch batch =
+                rows.addRow(Map.of("a", List.of(1, "b"))).addRow("[1.50]").build();
+
+        assertThat(batch.rowCount()).isEqualTo(2);
+        assertThat(batch.column(0).textAt(0)).isEqualTo("{\"a\":[1,\"b\"]}");
+        assertThat(batch.column(0).textAt(1)).isEqualTo("[1.50]");
     }
 
     /** What lies after the text must not count. */
