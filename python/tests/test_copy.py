@@ -194,6 +194,35 @@ def test_a_damaged_file_is_named(client, table, folder):
             client.query(f"COPY {table} FROM '{folder.address}{name}'", timeout=20)
 
 
+NANOS = pa.timestamp("ns")
+INT96_SHAPES = {
+    "plain": ("TIMESTAMP", NANOS, lambda time: time),
+    "text": ("TEXT", NANOS, lambda time: time),
+    "struct": ("JSON", pa.struct({"n": pa.int32(), "a": NANOS, "b": NANOS}), lambda time: {"n": 1, "b": time}),
+    "lists": ("JSON", pa.list_(pa.list_(NANOS)), lambda time: [[], None, [0, None, time]]),
+    "map": ("JSON", pa.map_(pa.string(), NANOS), lambda time: [("a", 0), ("b", time)]),
+}
+
+
+@pytest.mark.parametrize("shape", INT96_SHAPES)
+def test_int96_is_cut_only_if_that_is_asked_for(client, table, folder, shape):
+    declared, kind, holding = INT96_SHAPES[shape]
+    client.query(f"CREATE TABLE {table} (first TIMESTAMP, v {declared}) WITH (partitions = 1)")
+    for name, last in {"whole": NOON_NANOS, "fine": NOON_NANOS + 1}.items():
+        times = pa.array([holding(NOON_NANOS), None, holding(-1000)] * 1666 + [None, holding(last)], kind)
+        columns = {"first": pa.array([0] * 5000, NANOS), "unread": pa.array([1] * 5000, NANOS), "v": times}
+        options = {"use_dictionary": shape != "text", "row_group_size": 3000}
+        folder.put(name, columns, use_deprecated_int96_timestamps=True, **options)
+    copy = f"COPY {table} (first, v) FROM '{folder.address}"
+
+    with pytest.raises(TidewaterError, match=f"{folder.address}fine, row 5000, column v: the time has nanoseconds"):
+        client.query(f"{copy}fine'")
+    client.query(f"{copy}whole'")
+    client.query(f"{copy}fine' (CUT_NANOSECONDS)")
+
+    assert values(client, f"SELECT count(*), count(v), count(DISTINCT v) FROM {table}") == [(10_000, 6666, 2)]
+
+
 def test_load_adds_only_the_files_that_are_new(cluster, client, table, folder):
     client.query(f"CREATE TABLE {table} (ts TIMESTAMP)")
     folder.put("2024/b.parquet", {"ts": pa.array([-1], pa.timestamp("ns"))})

@@ -70,8 +70,11 @@ public final class ForeignFile {
      */
     public record Field(String name, @Nullable String fault) {}
 
-    /** @param lostIndex the name of a pandas index for which no column was written, or null */
-    public record Fields(List<Field> stored, @Nullable String lostIndex) {}
+    /**
+     * @param lostIndex the name of a pandas index for which no column was written, or null
+     * @param rawTimes the copy's further columns, which follow the stored ones
+     */
+    public record Fields(List<Field> stored, @Nullable String lostIndex, List<RawTimes> rawTimes) {}
 
     private final String name;
     private final long sizeBytes;
@@ -112,7 +115,7 @@ public final class ForeignFile {
                 groups.add(group);
             }
         });
-        Fields fields = fieldsOf(footer);
+        Fields own = fieldsOf(footer);
         footer.unsetKey_value_metadata();
         long start = groups.stream().mapToLong(this::startOf).min().orElse(0);
         long end = Math.min(
@@ -121,6 +124,12 @@ public final class ForeignFile {
                         .map(group -> moved(group, Integer.BYTES - start))
                         .toList())
                 .setNum_rows(groups.stream().mapToLong(RowGroup::getNum_rows).sum());
+        Fields fields;
+        try {
+            fields = new Fields(own.stored, own.lostIndex, RawTimes.addTo(footer));
+        } catch (IndexOutOfBoundsException _) {
+            throw invalid("has a damaged footer");
+        }
         ByteArrayOutputStream footerBytes = new ByteArrayOutputStream();
         try {
             Util.writeFileMetaData(footer, footerBytes);
@@ -204,7 +213,7 @@ public final class ForeignFile {
                 fields.add(new Field(fields.removeLast().name, "a decimal of over 38 digits would be rounded"));
             }
         }
-        return new Fields(fields, index);
+        return new Fields(fields, index, List.of());
     }
 
     /** The result has no row groups. */

@@ -1,6 +1,7 @@
 package io.tidewater.sql.bulk;
 
 import io.tidewater.columns.parquet.ForeignFile;
+import io.tidewater.columns.parquet.RawTimes;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -38,8 +39,19 @@ final class RowGroupReader {
     private static final Pattern ROW_IN_BATCH = Pattern.compile("(?s)Row (\\d+)(, column .*)");
     private static final long NO_LIMIT_MILLIS = Integer.MAX_VALUE;
 
-    /** A table's column, and where its values come from. */
-    private record Source(Column column, String type, ValueCast cast) {}
+    private static final String HAS_NANOSECONDS =
+            "the time has nanoseconds. The option CUT_NANOSECONDS, or --cut-nanoseconds, cuts times to the microsecond";
+
+    /**
+     * A table's column, and where its values come from.
+     *
+     * @param rawTimes each gives a BLOB with a row's INT96 times, which must have no nanoseconds
+     */
+    private record Source(Column column, String type, ValueCast cast, List<String> rawTimes) {
+        Stream<String> checks() {
+            return Stream.concat(rawTimes.stream(), Stream.ofNullable(cast.isKept()));
+        }
+    }
 
     private final Engine engine;
     private final ImportJob.Piece piece;
@@ -82,14 +94,14 @@ final class RowGroupReader {
         String from = " FROM read_parquet(%s, hive_partitioning = false) AS file(%s)"
                 .formatted(
                         SqlText.pathLiteral(copy),
-                        IntStream.range(0, names.size())
+                        IntStream.range(0, names.size() + fields.rawTimes().size())
                                 .mapToObj(index -> "c" + index)
                                 .collect(Collectors.joining(", ")));
         List<Source> sources = match(
                 engine.describe(EngineStatement.of("SELECT *" + from), deadline).columns());
         String select = Stream.concat(
                         sources.stream().map(source -> source.cast.converted()),
-                        sources.stream().flatMap(source -> Stream.ofNullable(source.cast.isKept())))
+                        sources.stream().flatMap(Source::checks))
                 .collect(Collectors.joining(", ", "SELECT ", from));
         BatchBuilder rows =
                 new BatchBuilder(sources.stream().map(Source::column).toList());
@@ -130,10 +142,10 @@ final class RowGroupReader {
                     throw invalid("in column %s, %s. Write it as another type, or leave it out with SKIP or --skip"
                             .formatted(column.name(), fault));
                 }
-                sources.add(sourceOf("c" + place, types.get(place).sqlType(), column));
+                sources.add(sourceOf("c" + place, types.get(place).sqlType(), column, rawTimesOf(place)));
             } else if (!inFolders.isEmpty()) {
                 folderValues.add(inFolders.getLast());
-                sources.add(sourceOf("CAST($%s AS TEXT)".formatted(folderValues.size()), "VARCHAR", column));
+                sources.add(sourceOf("CAST($%s AS TEXT)".formatted(folderValues.size()), "VARCHAR", column, List.of()));
             } else if (options.reads(column.name())
                     && fields.lostIndex() != null
                     && Identifiers.same(fields.lostIndex(), column.name())) {
@@ -154,18 +166,52 @@ final class RowGroupReader {
         return sources;
     }
 
-    private Source sourceOf(String value, String type, Column column) {
-        return new Source(column, type, ValueCast.of(value, type, column, options.cutsNanoseconds()));
+    private Source sourceOf(String value, String type, Column column, List<String> rawTimes) {
+        return new Source(column, type, ValueCast.of(value, type, column, options.cutsNanoseconds()), rawTimes);
+    }
+
+    private List<String> rawTimesOf(int place) {
+        List<RawTimes> all = options.cutsNanoseconds() ? List.of() : fields.rawTimes();
+        return IntStream.range(0, all.size())
+                .filter(index -> all.get(index).field() == place)
+                .mapToObj(index ->
+                        bytesIn("c" + (names.size() + index), all.get(index).steps()))
+                .toList();
+    }
+
+    private static String bytesIn(String value, List<RawTimes.Step> steps) {
+        if (steps.isEmpty()) {
+            return value;
+        }
+        List<RawTimes.Step> rest = steps.subList(1, steps.size());
+        String element = "element" + rest.size();
+        return switch (steps.getFirst()) {
+            case STRUCT -> bytesIn("struct_extract(%s, '%s')".formatted(value, RawTimes.INNER), rest);
+            case LIST ->
+                "unhex(list_aggr(list_transform(%s, lambda %s: hex(%s)), 'string_agg', ''))"
+                        .formatted(value, element, bytesIn(element, rest));
+        };
     }
 
     private void add(ColumnBatch batch, List<Source> sources, long rowsBefore, BatchBuilder rows) {
         int flags = sources.size();
         for (int index = 0; index < sources.size(); index++) {
             Source source = sources.get(index);
+            for (int left = source.rawTimes.size(); left > 0; left--) {
+                requireMicroseconds(batch.column(flags++), source, rowsBefore);
+            }
             if (source.cast.isKept() != null) {
                 requireKept(batch.column(flags++), source, rowsBefore);
             }
             rows.column(index).addRows(batch.column(index).as(source.column.type()), 0, batch.rowCount());
+        }
+    }
+
+    private void requireMicroseconds(ColumnVector times, Source source, long rowsBefore) {
+        for (int row = 0; row < times.rowCount(); row++) {
+            if (!times.isNull(row) && RawTimes.haveNanoseconds(times.sliceAt(row))) {
+                throw invalidRow(rowsBefore + row, ", column %s: %s".formatted(source.column.name(), HAS_NANOSECONDS));
+            }
         }
     }
 
@@ -174,7 +220,7 @@ final class RowGroupReader {
             if (!isKept.booleanAt(row)) {
                 String cause =
                         source.type.endsWith("_NS") && source.column.type().kind() != ColumnType.Kind.DATE
-                                ? "the time has nanoseconds. The option CUT_NANOSECONDS, or --cut-nanoseconds, cuts times to the microsecond"
+                                ? HAS_NANOSECONDS
                                 : "the file's %s has no equal in %s".formatted(source.type, source.column.sqlType());
                 throw invalidRow(rowsBefore + row, ", column %s: %s".formatted(source.column.name(), cause));
             }
