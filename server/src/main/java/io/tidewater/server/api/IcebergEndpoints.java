@@ -115,11 +115,24 @@ public final class IcebergEndpoints {
             return Json.object();
         }
         LakePart.Metadata metadata = lake.lease(table.id(), deadline);
+        announceEdits(table.id());
         ObjectNode body = Json.object()
                 .put("metadata-location", metadata.location())
                 .putRawValue("metadata", new RawValue(metadata.json()));
         body.putObject("config");
         return body;
+    }
+
+    /** The catalog has an edit before other reads do. No read may lack one that an outside reader has had. */
+    private void announceEdits(long tableId) {
+        if (services.cluster().state().table(tableId).definition().isEdited()) {
+            Deadline deadline = Deadline.afterMillis(TIMEOUT_MILLIS);
+            // The committer may have published a later version than this node knows.
+            deadline.await(lake.catalog().whenCurrent(tableId, deadline));
+            services.stages()
+                    .editCommits()
+                    .confirm(tableId, lake.catalog().edits().known(tableId).count(), deadline);
+        }
     }
 
     private static void notFound(Exchange exchange, boolean isTable, String message) {
