@@ -7,11 +7,13 @@ import io.tidewater.client.Producer;
 import io.tidewater.client.Query;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.PartitionId;
 import java.nio.charset.StandardCharsets;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -98,6 +100,53 @@ class StaleWritesTest extends PostgresFixture {
             }
         }
         assertThat(run("SELECT n FROM j_old ORDER BY n")).containsExactly("0", "2");
+    }
+
+    /** No promise covers the second name, which the writer never used. */
+    @Test
+    void aProducerChecksOnlyTheNameThatItWasOpenedUnder() throws SQLException {
+        run("CREATE TABLE opened (n BIGINT) WITH (partitions = 1)");
+        try (TidewaterClient client = cluster.client().build();
+                Producer producer = client.table("opened").producer("p")) {
+            run("ALTER TABLE opened RENAME TO later; ALTER TABLE later RENAME TO retired");
+            run("CREATE TABLE later (n BIGINT) WITH (partitions = 1)");
+            producer.add(1L);
+        }
+        assertThat(run("SELECT n FROM retired")).containsExactly("1");
+        assertThat(run("SELECT n FROM later")).isEmpty();
+    }
+
+    /** A retry and the next run of a job that makes its table anew have the same bytes. */
+    @Test
+    void aSequenceWithoutATableIdIsNewToTheTableThatHasTakenTheName() throws SQLException {
+        Map<String, Object> insert = Map.of("sql", "INSERT INTO night VALUES (1)", "producer", "p", "sequence", 0);
+        run("CREATE TABLE night (n BIGINT) WITH (partitions = 1)");
+        cluster.post(0, "/v1/sql", insert).ok();
+        run("ALTER TABLE night RENAME TO last_night; CREATE TABLE night (n BIGINT) WITH (partitions = 1)");
+
+        cluster.post(0, "/v1/sql", insert).ok();
+
+        assertThat(run("SELECT n FROM night UNION ALL SELECT n FROM last_night"))
+                .containsExactly("1", "1");
+    }
+
+    @Test
+    void ofEqualVersionsABatchWinsOverAnEarlierEditOnlyInTheLastPartition() throws SQLException {
+        run("CREATE TABLE e (id BIGINT, v BIGINT, n BIGINT, PRIMARY KEY (id)) WITH (partitions = 2, version = 'v')");
+        for (int id = 0; id < 2; id++) {
+            int partition = id;
+            String producer = IntStream.range(0, 100)
+                    .mapToObj(number -> "p" + number)
+                    .filter(name -> PartitionId.ofProducer(name, 2) == partition)
+                    .findFirst()
+                    .orElseThrow();
+            String insert = "INSERT INTO e VALUES (%s, 1, 0)".formatted(id);
+            cluster.post(0, "/v1/sql", Map.of("sql", insert, "producer", producer, "sequence", 0))
+                    .ok();
+            cluster.write(0, "e", "sequence=1&producer=" + producer, "{\"id\":%s,\"v\":1,\"n\":1}".formatted(id))
+                    .ok();
+        }
+        assertThat(run("SELECT n FROM e ORDER BY id")).containsExactly("0", "1");
     }
 
     @Test
