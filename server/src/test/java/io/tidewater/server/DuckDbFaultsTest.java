@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements that some release of DuckDB gets wrong. A plain DuckDB cannot be the judge, so their answers are written down. */
 class DuckDbFaultsTest extends ClientFixture {
@@ -73,11 +74,38 @@ class DuckDbFaultsTest extends ClientFixture {
         assertThat(rowsOf("FROM rates")).isEqualTo("[[1.234], [1.234]]");
     }
 
-    /** A known issue. It should be 1.234. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0.0000000001234e10", "0.0001234e4", "0.123351e1", "12340e-4", " +.000_1234E4 "})
+    void scaledTextKeepsItsDigitsAsAConstantAndAsAParameter(String text) {
+        String one = "(SELECT 1.234::DECIMAL(4,3) AS d)";
+        for (String sql : List.of(
+                "SELECT coalesce(NULL::DECIMAL(4,3), $1)::DECIMAL(4,3)",
+                "SELECT $1::DECIMAL(4,3)",
+                "SELECT TRY_CAST($1::TEXT AS DECIMAL(4,3))",
+                "SELECT s::DECIMAL(4,3) FROM (SELECT $1 AS s)",
+                "SELECT ([$1]::DECIMAL(4,3)[])[1]",
+                "SELECT d FROM %s WHERE d = $1::DECIMAL(4,3)".formatted(one),
+                "SELECT least(d + 1, $1)::DECIMAL(4,3) FROM %s GROUP BY least(d + 1, $1)".formatted(one))) {
+            assertThat(rowsOf(sql.replace("$1", "'" + text + "'"))).as(sql).isEqualTo("[[1.234]]");
+            assertThat(Answer.of(client.query(sql, text)).rows()).as(sql).hasToString("[[1.234]]");
+        }
+    }
+
     @Test
-    void expectedFailureOfScaledTextThatBecomesADecimalWithoutACast() {
-        assertThat(rowsOf("SELECT coalesce(NULL::DECIMAL(4,3), '0.0000000001234e10')"))
-                .isEqualTo("[[0.000]]");
+    void scaledTextPicksAndSetsTheRightRows() {
+        String text = "0.00001234e5";
+        client.query("CREATE TABLE fees (id INT PRIMARY KEY, fee DECIMAL(4,3), note TEXT) WITH (partitions = 1)");
+        client.query("CREATE MATERIALIZED VIEW due AS SELECT sum(id) FROM fees WHERE fee = '%s'".formatted(text));
+        client.query("INSERT INTO fees VALUES (1, 0, ''), (2, $1, $1), (4, 0, '')", text);
+        client.query("UPDATE fees SET fee = $1, note = $1 WHERE id = 4", text);
+        assertThat(rowsOf("FROM due")).isEqualTo("[[6]]");
+
+        client.query("UPDATE fees SET note = 'seen' WHERE fee IN ('%s', 2) AND id < 4".formatted(text));
+        client.query("DELETE FROM fees WHERE fee = '%1$s' AND note = '%1$s'".formatted(text));
+
+        assertThat(rowsOf("FROM fees ORDER BY id")).isEqualTo("[[1, 0.000, ], [2, 1.234, seen]]");
+        client.query("ERASE FROM fees WHERE id = (SELECT id FROM fees WHERE fee = '%s')".formatted(text));
+        assertThat(rowsOf("SELECT id FROM fees")).isEqualTo("[[1]]");
     }
 
     @Test
@@ -130,6 +158,10 @@ class DuckDbFaultsTest extends ClientFixture {
             WITH words AS (SELECT 'a' COLLATE en AS w) SELECT w > ANY (SELECT unnest(['Z', 'f'])) FROM words | EXISTS
             SELECT regexp_extract('abcd', '(z)', ['g'], 'k').g | number of a group
             SELECT 5 + ~2 & 12 | (~x)
+            SELECT '[0.00001234e5]'::DECIMAL(4,3)[] | by itself
+            SELECT json_transform('{"a": 0.00001234e5}', '{"a": "DECIMAL(4,3)"}') | by itself
+            SELECT cast_to_type(concat('0.00001234e', 5), 1.234) | by itself
+            SELECT s, s = 1.234 FROM (SELECT '0.00001234e5' AS s) | without an exponent
             FROM range(TIMESTAMPTZ '2024-03-31', '2024-02-01', INTERVAL '-1 month -1 hour') | Use TIMESTAMP
             """)
     void aRareFormIsRefusedWithAnotherThatIsRight(String sql, String advice) {

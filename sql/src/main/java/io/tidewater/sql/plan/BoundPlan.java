@@ -63,7 +63,8 @@ final class BoundPlan {
             reach(
                     column,
                     index < targets.size()
-                            ? new TextConversion(How.CAST, targets.get(index), column.isOrdered())
+                            ? new TextConversion(
+                                    How.CAST, targets.get(index).replace("JSONB", "TEXT"), column.isOrdered())
                             : TextConversion.SHOWN);
         }
     }

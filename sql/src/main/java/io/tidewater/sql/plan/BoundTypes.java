@@ -11,13 +11,20 @@ import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.SqlErrors;
 import io.tidewater.sql.tree.SqlPrinter;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** What DuckDB's binder knows of a query without parameters, beyond the names of its result's types. */
-record BoundTypes(Engine engine, Map<String, Source> sources, Deadline deadline) {
+record BoundTypes(Engine engine, Parser parser, Map<String, Source> sources, Deadline deadline)
+        implements TextUses.Binding {
     static final String DEPENDS_ON_DAY =
             "cannot convert a TIMETZ to a named zone, whose offset depends on the day. Convert the timestamp instead";
+
+    BoundTypes(Engine engine, Map<String, Source> sources, Deadline deadline) {
+        this(engine, new Parser(engine), sources, deadline);
+    }
 
     /** A TIMETZ has no date, so DuckDB takes a named zone's offset of the present. */
     boolean dependsOnDay(Query query) {
@@ -75,9 +82,23 @@ record BoundTypes(Engine engine, Map<String, Source> sources, Deadline deadline)
     }
 
     private JsonNode bind(Query query) {
-        Query alone = Planner.withStubs(query, sources, new Binder(engine, 0, List.of(), deadline));
-        return new Parser(engine)
-                .bind(SqlPrinter.print(alone), deadline)
+        return planOf(SqlPrinter.print(withoutTables(query)))
                 .orElseThrow(() -> SqlErrors.invalid("The types of this statement cannot be worked out"));
+    }
+
+    @Override
+    public Query withoutTables(Query query) {
+        return Planner.withStubs(query, sources, new Binder(engine, 0, List.of(), deadline));
+    }
+
+    @Override
+    public Optional<JsonNode> planOf(String sql) {
+        return parser.bind(sql, deadline);
+    }
+
+    @Override
+    public void requireBinds(Query query) {
+        Binder binder = new Binder(engine, 0, List.of(), deadline);
+        binder.describe(Planner.declare(query, new HashMap<>(sources), binder));
     }
 }

@@ -93,7 +93,7 @@ final class Dialects {
     Query definition(TableDefinition table, ViewDefinition view, Deadline deadline) {
         SqlDialect dialect = SqlDialect.of(view.sql());
         if (dialect == SqlDialect.DUCKDB) {
-            Query written = FunctionAllowlist.apply(parser.parse(view.sql(), deadline), dialect);
+            Query written = FunctionAllowlist.apply(parser.parseView(view.sql(), deadline), dialect);
             if (!IntervalCalls.in(written).arePossible(List.of())) {
                 return written;
             }
@@ -115,7 +115,7 @@ final class Dialects {
     }
 
     private Translator.Defined defined(TableDefinition table, ViewDefinition view, Deadline deadline) {
-        Query written = FunctionAllowlist.apply(parser.parse(view.sql(), deadline), SqlDialect.of(view.sql()));
+        Query written = FunctionAllowlist.apply(parser.parseView(view.sql(), deadline), SqlDialect.of(view.sql()));
         Relation.Table named = ViewCompiler.tableOf(written);
         Relation rows =
                 Relation.Table.of(INPUT, named.alias().orNamed(named.name()).name());

@@ -8,17 +8,13 @@ import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Gives other forms, of the same types, to the expressions that DuckDB gets wrong. See journal/duckdb-wrong-answers.md. */
 final class FaultyExpressions {
-    private static final Pattern SCALED_UP = Pattern.compile(" *[-+]?\\d{0,80}\\.\\d{1,80}[eE]\\+?\\d{1,2} *");
-
     /**
      * For the first rows of each group of a join, DuckDB fetches the other columns afterwards. It then gives the join's key for a column
      * that a window or an unnest has added.
@@ -72,12 +68,6 @@ final class FaultyExpressions {
             case Expr.Cast(Expr value, String type, boolean orNull)
             when type.matches("(?i)timetz|time with time zone") && value.contains(Expr.Name.class::isInstance) ->
                 new Expr.Cast(opaque(value), type, orNull);
-            // Digits that the type has no room for are dropped before the exponent has moved them.
-            case Expr.Cast(Expr.Literal(var kind, String text), String type, boolean orNull)
-            when kind == Expr.Literal.Kind.STRING
-                    && type.matches("(?i)(decimal|numeric)[^\\[]*")
-                    && SCALED_UP.matcher(text).matches() ->
-                new Expr.Cast(Expr.Literal.of(new BigDecimal(text.strip()).toPlainString()), type, orNull);
             // The test of a time's day becomes an AND of one term, which an OR around it can lose.
             case Expr.Operation(Operator operator, List<Expr> operands)
             when operator == Operator.EQUAL && operands.stream().anyMatch(FaultyExpressions::isInfinity) ->

@@ -83,12 +83,12 @@ final class KeyFlow {
     private final Map<String, Relation.Table> tables = new HashMap<>();
     private final IdentityHashMap<Query, Block> blocks = new IdentityHashMap<>();
     private final List<Map.Entry<ColumnOrigin, Expr>> comparisons = new ArrayList<>();
-    private final KeyFlowFacts facts;
+    private final Rows result;
 
     KeyFlow(Query statement, Map<String, Source> sources) {
         this.sources = sources;
         mentions = tableNames(statement).collect(Collectors.groupingBy(name -> name, Collectors.counting()));
-        facts = query(statement, null, false).facts();
+        result = query(statement, null, false);
     }
 
     /** Each time that FROM has a table or a CTE, at any depth. */
@@ -102,7 +102,12 @@ final class KeyFlow {
 
     /** Of the whole statement. */
     KeyFlowFacts facts() {
-        return facts;
+        return result.facts();
+    }
+
+    /** The statement's columns. */
+    RelationFields outputs() {
+        return result.fields();
     }
 
     /** Null unless this very object is one of the statement's SELECT blocks. */
@@ -119,7 +124,7 @@ final class KeyFlow {
 
     List<Inferred> inferred() {
         return comparisons.stream()
-                .flatMap(found -> facts.withFollowers(found.getKey()).stream()
+                .flatMap(found -> facts().withFollowers(found.getKey()).stream()
                         .map(target -> new Inferred(
                                 target,
                                 Objects.requireNonNull(tables.get(target.source())),

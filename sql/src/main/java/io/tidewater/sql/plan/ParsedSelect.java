@@ -1,6 +1,7 @@
 package io.tidewater.sql.plan;
 
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.spi.sql.SqlDialect;
@@ -51,6 +52,7 @@ public final class ParsedSelect {
     private final boolean joins;
     private final boolean makesDates;
     private final boolean makesRows;
+    private final boolean hasScaledText;
     private final IntervalCalls intervalCalls;
     private final boolean remembered;
     private final List<String> postgresTypes;
@@ -103,6 +105,7 @@ public final class ParsedSelect {
                 .anyMatch(block -> block.body() instanceof Select select && select.from() instanceof Relation.Join);
         makesDates = query.allNodes().anyMatch(TextParameters::makesDate);
         makesRows = query.allNodes().anyMatch(TextParameters::makesRow);
+        hasScaledText = query.allNodes().anyMatch(ScaledText::is);
         intervalCalls = IntervalCalls.in(query);
         query.blocks().forEach(this::findShapingParameters);
     }
@@ -121,6 +124,7 @@ public final class ParsedSelect {
         joins = original.joins;
         makesDates = original.makesDates;
         makesRows = original.makesRows;
+        hasScaledText = original.hasScaledText;
         intervalCalls = IntervalCalls.NONE;
         this.remembered = remembered;
     }
@@ -163,6 +167,10 @@ public final class ParsedSelect {
 
     boolean makesRows() {
         return makesRows;
+    }
+
+    boolean hasScaledText() {
+        return hasScaledText;
     }
 
     /** Whether the same text will give this same object again, so that its plans are worth keeping. */
@@ -226,6 +234,22 @@ public final class ParsedSelect {
                         .mapToObj(index -> columns.get(index).withPostgresType(postgresTypes.get(index)))
                         .toList()
                 : columns;
+    }
+
+    /** Its result's columns for a new table. One that shows a JSONB column unchanged is JSONB in either dialect. */
+    public List<ResultColumn> asStored(List<ResultColumn> columns, Map<String, Source> sources) {
+        List<RelationFields.Field> shown = columns.stream().anyMatch(ResultColumn::json)
+                ? new KeyFlow(query, sources).outputs().all()
+                : List.of();
+        return IntStream.range(0, columns.size())
+                .mapToObj(index -> {
+                    ColumnOrigin origin =
+                            shown.size() == columns.size() ? shown.get(index).origin() : null;
+                    return origin != null && origin.column().syntax() == Column.Syntax.JSONB
+                            ? columns.get(index).withPostgresType(Column.Syntax.JSONB.name())
+                            : columns.get(index);
+                })
+                .toList();
     }
 
     ClockWords clockWords() {

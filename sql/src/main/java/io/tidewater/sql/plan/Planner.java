@@ -1,6 +1,5 @@
 package io.tidewater.sql.plan;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
@@ -90,7 +89,7 @@ public final class Planner {
 
     /** Parses the text of a plain view that exists. */
     public ParsedSelect parseView(String sql, Deadline deadline) {
-        Supplier<ParsedSelect> parse = () -> new ParsedSelect(parser.parse(sql, deadline), SqlDialect.of(sql));
+        Supplier<ParsedSelect> parse = () -> new ParsedSelect(parser.parseView(sql, deadline), SqlDialect.of(sql));
         return sql.length() > MAX_CACHED_CHARS ? parse.get() : views.get(sql, deadline, parse);
     }
 
@@ -158,7 +157,7 @@ public final class Planner {
     /** Empty if the plan would hold for these values alone, or is not worth keeping. */
     public Optional<Plan> planForAnyValues(
             ParsedSelect statement, Map<String, Source> sources, Arguments arguments, Deadline deadline) {
-        return statement.isRemembered() && statement.shapingParameters().isEmpty()
+        return statement.isRemembered() && statement.shapingParameters().isEmpty() && !statement.hasScaledText()
                 ? Optional.of(plan(statement, sources, Set.of(), arguments, deadline))
                 : Optional.empty();
     }
@@ -166,7 +165,9 @@ public final class Planner {
     /** A plan that only reads rows, and leaves all else to the coordinator. Empty if it would hold for these values alone. */
     public Optional<Plan> planPlainly(
             ParsedSelect statement, Map<String, Source> sources, Arguments arguments, Deadline deadline) {
-        if (!statement.shapingParameters().isEmpty() || (statement.makesRows() && statement.parameterCount() > 0)) {
+        if (!statement.shapingParameters().isEmpty()
+                || statement.hasScaledText()
+                || (statement.makesRows() && statement.parameterCount() > 0)) {
             return Optional.empty();
         }
         Shape shape = new Shape(inDuckDb(statement, sources, List.of(), deadline), Map.of(), sources, Set.of(), false);
@@ -187,7 +188,7 @@ public final class Planner {
     }
 
     /**
-     * See {@link TextUses}.
+     * See {@link TextUses} and {@link ScaledText}.
      *
      * @param targets the types that the result's columns are inserted as, or none if it is shown
      */
@@ -198,13 +199,32 @@ public final class Planner {
             Arguments arguments,
             List<String> targets,
             Deadline deadline) {
-        ParsedSelect statement = inDuckDb(written, sources, targets, deadline);
+        ParsedSelect statement = settleParameters(
+                inDuckDb(written, sources, targets, deadline), sources, given, arguments, targets, deadline);
+        return statement.hasScaledText() || given.stream().anyMatch(ScaledText::is)
+                ? statement.with(ScaledText.settle(
+                        statement.query(),
+                        given,
+                        arguments,
+                        new BoundTypes(engine, parser, sources, deadline),
+                        targets))
+                : statement;
+    }
+
+    private ParsedSelect settleParameters(
+            ParsedSelect statement,
+            Map<String, Source> sources,
+            List<@Nullable Object> given,
+            Arguments arguments,
+            List<String> targets,
+            Deadline deadline) {
         Function<@Nullable Object, @Nullable Kind> kinds = kindsIn(statement, sources);
         if (given.stream().allMatch(value -> kinds.apply(value) == null)) {
             return statement;
         }
         TextUses uses = new TextUses(statement.query(), given, arguments, kinds);
-        Supplier<Map<Integer, Reading>> settle = () -> uses.settle(new Binding(sources, deadline), targets);
+        Supplier<Map<Integer, Reading>> settle =
+                () -> uses.settle(new BoundTypes(engine, parser, sources, deadline), targets);
         String signature = statement.isRemembered() ? uses.signature() : null;
         Map<Integer, Reading> found = signature != null && signature.length() <= MAX_CACHED_CHARS
                 ? readings.get(new Texts(statement, sources, targets, signature), deadline, settle)
@@ -220,7 +240,7 @@ public final class Planner {
             List<Untyped> untyped,
             List<String> targets,
             Deadline deadline) {
-        Binding binding = new Binding(sources, deadline);
+        BoundTypes binding = new BoundTypes(engine, parser, sources, deadline);
         return Binder.unlessInvalid(() -> new MetTypes(
                                 inDuckDb(statement, sources, List.of(), deadline)
                                         .query(),
@@ -338,7 +358,7 @@ public final class Planner {
         return OuterAsOfJoins.apply(UnsignedZeros.apply(planned, reads, columns, binder), binder);
     }
 
-    private static Query declare(Query query, Map<String, Source> sources, Binder binder) {
+    static Query declare(Query query, Map<String, Source> sources, Binder binder) {
         Query named = query.rewrite(block -> block.body() instanceof Select select
                 ? block.withBody(select.withFrom(select.from().rewrite(from -> withDistinctColumns(from, sources))))
                 : block);
@@ -399,32 +419,5 @@ public final class Planner {
                 .map(column -> new Item(Expr.Cast.of(Expr.Literal.NULL, column.sqlType()), column.name()))
                 .toList();
         return new Query.Cte(name, List.of(), Query.of(Select.of(items, new Relation.None(), null)), false, "");
-    }
-
-    /** Serves one statement's {@link TextUses} or {@link MetTypes}. */
-    private final class Binding implements TextUses.Binding {
-        private final Map<String, Source> sources;
-        private final Deadline deadline;
-
-        Binding(Map<String, Source> sources, Deadline deadline) {
-            this.sources = sources;
-            this.deadline = deadline;
-        }
-
-        @Override
-        public Query withoutTables(Query query) {
-            return withStubs(query, sources, new Binder(engine, 0, List.of(), deadline));
-        }
-
-        @Override
-        public Optional<JsonNode> planOf(String sql) {
-            return parser.bind(sql, deadline);
-        }
-
-        @Override
-        public void requireBinds(Query query) {
-            Binder binder = new Binder(engine, 0, List.of(), deadline);
-            binder.describe(declare(query, new HashMap<>(sources), binder));
-        }
     }
 }

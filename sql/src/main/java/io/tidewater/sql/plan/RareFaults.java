@@ -53,16 +53,17 @@ final class RareFaults {
                             node -> Call.of("json_extract", node.children().toArray(Expr[]::new)))));
 
     private static final TypedRewrite SCALED_TEXT =
-            new TypedRewrite(Expr::children, "VARCHAR", cast -> cast.mapChildren(ScaledText::normalized));
+            new TypedRewrite(RareFaults::sourceOfCast, "VARCHAR|JSON", cast -> cast.mapChildren(ScaledText::plain));
 
     /** Matches every other type. */
-    private static final TypedRewrite NOT_TEXT = new TypedRewrite(Expr::children, "[^V].*", UnaryOperator.identity());
+    private static final TypedRewrite NOT_TEXT =
+            new TypedRewrite(RareFaults::sourceOfCast, "[^VJ].*", UnaryOperator.identity());
 
     private RareFaults() {}
 
     /** The query must bind. */
     static Query apply(Query query, Binder binder) {
-        Query mended = query;
+        Query mended = rewrite(query, RareFaults::withCheckedParts);
         for (Rule rule : BY_TYPE) {
             mended = rule.rewrite.apply(
                     mended, mended.allNodes().filter(rule.mayBeFaulty).toList(), binder);
@@ -202,16 +203,56 @@ final class RareFaults {
 
     private static boolean mayCastTextToDecimal(Expr node) {
         return node instanceof Expr.Cast(Expr value, String type, boolean _)
-                && type.matches("(?i)(decimal|numeric)[^\\[]*")
+                && isDecimal(type)
                 // PostgreSQL's exact numbers are plain text, without an exponent.
                 && !value.contains(part -> Functions.isVolatile(part) || Exprs.isCall(part, "pg_numeric"))
-                && switch (value) {
-                    case Literal _, Expr.Parameter _ -> false;
-                    // A number's own text has no such zeros.
-                    case Expr.Cast _ -> false;
+                && switch (sourceOfCast(node).getFirst()) {
+                    case Literal literal -> ScaledText.is(literal);
+                    case Expr.Parameter _, Expr.Cast _ -> false;
                     case Call call -> !call.name().matches("[-+*/%]+|sum|avg|count|count_star|round|abs");
                     default -> true;
                 };
+    }
+
+    private static boolean isDecimal(String type) {
+        return type.matches("(?i)(decimal|numeric)[^\\[]*");
+    }
+
+    /** What a cast's operand was before it became text. A number's own text loses nothing. */
+    private static List<Expr> sourceOfCast(Expr cast) {
+        Expr value = cast.children().getFirst();
+        return value instanceof Expr.Cast inner && inner.type().matches("(?i)\"?(text|varchar|json)\"?")
+                ? sourceOfCast(inner)
+                : List.of(value);
+    }
+
+    /** Text that becomes a DECIMAL within a list, a struct or a function cannot be spelled anew. */
+    private static Expr withCheckedParts(Expr node) {
+        if (node instanceof Expr.Cast(Expr value, String type, boolean _)) {
+            int width = isDecimal(type) || value.equals(Literal.NULL) ? 0 : ScaledText.widthIn(type);
+            return width == 0 ? node : node.mapChildren(_ -> ScaledText.checked(value, Literal.of(true), width));
+        }
+        if (!(node instanceof Call call) || call.arguments().size() != 2) {
+            return node;
+        }
+        Expr model = call.argument(1);
+        Expr types = switch (call.name()) {
+            // A rewrite uses it to give a value its own type back.
+            case "cast_to_type" -> call.argument(0).contains(model::equals) ? null : Call.of("typeof", model);
+            case "from_json", "from_json_strict", "json_transform", "json_transform_strict" ->
+                Expr.Cast.of(model, "TEXT");
+            default -> null;
+        };
+        int width = Math.max(1, model instanceof Literal structure ? ScaledText.widthIn(structure.text()) : 0);
+        return types == null
+                ? node
+                : Call.of(
+                        call.name(),
+                        ScaledText.checked(
+                                call.argument(0),
+                                Call.of("regexp_matches", types, Literal.of("(?i)decimal|numeric")),
+                                width),
+                        model);
     }
 
     private static boolean mayBeNumericKey(Expr key) {

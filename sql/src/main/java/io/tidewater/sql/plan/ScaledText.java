@@ -1,41 +1,152 @@
 package io.tidewater.sql.plan;
 
+import io.tidewater.sql.plan.TextParameters.Kind;
+import io.tidewater.sql.plan.TextParameters.Reading;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Expr.Call;
 import io.tidewater.sql.tree.Expr.Literal;
 import io.tidewater.sql.tree.Operator;
-import java.util.function.IntFunction;
+import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Select;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** In text such as {@code 0.0001e4}, DuckDB lets the zeros use up a DECIMAL's digits before the exponent has moved them. */
+/**
+ * Text with an exponent, such as {@code 0.0001e4}. DuckDB drops the digits that a DECIMAL has no room for before the exponent has moved
+ * them, so such text is spelled without one first. See journal/duckdb-wrong-answers.md.
+ */
 public final class ScaledText {
-    /** What comes before the number, its zeros after the point, its first digit, its other digits, its exponent, and what follows. */
-    private static final Expr FORM = Literal.of("^(\\D*)0*\\.(0+)([1-9])(\\d*)[eE]\\+?(\\d{1,9})(\\D*)$");
+    /** What comes before the number, its digits before and after the point, its exponent, and what follows. */
+    private static final String FORM = "^([^\\d.]*)(\\d*)\\.?(\\d*)[eE]([-+]?\\d{1,9})(\\D*)$";
+
+    private static final Pattern PARTS = Pattern.compile(FORM);
+
+    /** DuckDB reads a whole number with a positive exponent rightly, and many codes and hashes look like one. */
+    private static final String SCALED = "[\\s\"]*[-+]?((DIGITS)?\\.DIGITS[eE][-+]?|DIGITS\\.?[eE]-)\\d{1,9}[\\s\"]*";
+
+    private static final String IN_SQL = SCALED.replace("DIGITS", "\\d+(_\\d+)*");
+    private static final Pattern IN_JAVA = Pattern.compile(SCALED.replace("DIGITS", "\\d++(_\\d++)*+"));
+
+    /** A digit that moves beyond these overflows every DECIMAL, or counts in none. */
+    private static final String MARGIN = "0".repeat(40);
+
+    private static final Pattern WIDTH = Pattern.compile("(?i)(?:decimal|numeric)(?:\\s*\\(\\s*(\\d\\d?))?");
+    private static final int DEFAULT_WIDTH = 18;
 
     private ScaledText() {}
 
-    /** The same value, of any type, but such text begins with its first digit. It is for SQL that is not planned. */
-    public static Expr normalizedIfText(Expr value) {
+    /** Whether a parameter's value or a node of a statement is such text. */
+    static boolean is(@Nullable Object value) {
+        return value instanceof Literal(Literal.Kind kind, String text)
+                ? kind == Literal.Kind.STRING && is(text)
+                : value instanceof String given && IN_JAVA.matcher(given).matches();
+    }
+
+    /** The query with plain digits wherever such a constant or parameter becomes a DECIMAL. */
+    static Query settle(
+            Query query, List<@Nullable Object> given, Arguments arguments, BoundTypes types, List<String> targets) {
+        Query filled = query.rewrite(ScaledText::withNames)
+                .rewriteExpressions(node -> node instanceof Expr.Parameter parameter && is(arguments.value(parameter))
+                        ? arguments.literal(parameter)
+                        : node);
+        TextUses uses = new TextUses(
+                filled, given, arguments, value -> value instanceof Literal && is(value) ? Kind.SCALED : null);
+        Map<Integer, Reading> readings = uses.settle(types, targets);
+        return readings.isEmpty() && given.stream().noneMatch(ScaledText::is) ? query : uses.apply(readings);
+    }
+
+    private static Query withNames(Query block) {
+        return block.body() instanceof Select select
+                ? block.withBody(select.withItems(select.items().stream()
+                        .map(item -> item.namedBefore(value -> value.rewrite(node -> is(node) ? Literal.NULL : node)))
+                        .toList()))
+                : block;
+    }
+
+    /** How many digits such text has before its exponent. A DECIMAL of that width loses none. */
+    static int digitsIn(String text) {
+        Matcher parts = partsOf(text);
+        return parts.group(2).length() + parts.group(3).length();
+    }
+
+    /** The least width of the DECIMALs that a type names, or 0 if it names none. */
+    static int widthIn(String type) {
+        return WIDTH.matcher(type)
+                .results()
+                .mapToInt(found -> found.group(1) == null ? DEFAULT_WIDTH : Integer.parseInt(found.group(1)))
+                .min()
+                .orElse(0);
+    }
+
+    /** What {@link #plain(Expr)} computes. */
+    static String plain(String text) {
+        Matcher parts = partsOf(text);
+        String digits = MARGIN + parts.group(2) + parts.group(3) + MARGIN;
+        int point = Math.clamp(
+                MARGIN.length() + parts.group(2).length() + Long.parseLong(parts.group(4)), 0, digits.length());
+        String whole = digits.substring(0, point).replaceFirst("^0+", "");
+        String places = digits.substring(point, Math.min(digits.length(), point + MARGIN.length()))
+                .replaceFirst("0+$", "");
+        return parts.group(1)
+                + (whole.isEmpty() ? "0" : whole)
+                + (places.isEmpty() ? "" : "." + places)
+                + parts.group(5);
+    }
+
+    private static Matcher partsOf(String text) {
+        Matcher parts = PARTS.matcher(text.replace("_", ""));
+        if (!parts.matches()) {
+            throw new IllegalArgumentException("The text has no exponent");
+        }
+        return parts;
+    }
+
+    /** The same value, of any type, but such text is spelled without its exponent. It is for SQL that is not planned. */
+    public static Expr plainIfText(Expr value) {
+        return Operator.CASE.of(isText(value), plain(value), value);
+    }
+
+    /** For TEXT or JSON, whose type it keeps. */
+    static Expr plain(Expr value) {
+        Expr text = Expr.Cast.of(value, "TEXT");
+        Expr bare = Call.of("replace", text, Literal.of("_"), Literal.of(""));
+        Expr digits = part(bare, MARGIN + "\\2\\3" + MARGIN);
+        Expr moved =
+                Call.of("+", Call.of("length", part(bare, MARGIN + "\\2")), Expr.Cast.of(part(bare, "\\4"), "BIGINT"));
+        Expr point = Call.of("greatest", moved, Literal.of(0));
+        Expr number = Call.of(
+                "concat",
+                Literal.of("0"),
+                Call.of("left", digits, point),
+                Literal.of("."),
+                Call.of("substr", digits, Call.of("+", point, Literal.of(1))),
+                Literal.of("0"));
+        Expr trimmed = Call.of("regexp_replace", number, Literal.of("^0*(\\d+\\.\\d+?)0*$"), Literal.of("\\1"));
+        Expr whole = Call.of("concat", part(bare, "\\1"), trimmed, part(bare, "\\5"));
         return Operator.CASE.of(
-                Operator.EQUAL.of(Call.of("typeof", value), Literal.of("VARCHAR")),
-                Call.of("cast_to_type", normalized(Expr.Cast.of(value, "TEXT")), value),
+                Call.of("regexp_full_match", text, Literal.of(IN_SQL)), Call.of("cast_to_type", whole, value), value);
+    }
+
+    private static Expr part(Expr text, String groups) {
+        return Call.of("regexp_replace", text, Literal.of(FORM), Literal.of(groups));
+    }
+
+    /** For a value whose parts become DECIMALs of this width if the condition holds. It fails if one could lose digits. */
+    static Expr checked(Expr value, Expr condition, int width) {
+        Expr mayLose = Call.of(
+                "regexp_matches",
+                Expr.Cast.of(value, "TEXT"),
+                Literal.of("[\\d_.]{%s}[eE]\\+?\\d".formatted(width + 2)));
+        return RareFaults.failingIf(
+                Operator.AND.of(condition, isText(value), mayLose),
+                "Text with an exponent could lose digits here. Cast each such value to DECIMAL by itself",
                 value);
     }
 
-    static Expr normalized(Expr text) {
-        IntFunction<Expr> group = number -> Call.of("regexp_extract", text, FORM, Literal.of(number));
-        Expr exponent = Call.of(
-                "-",
-                Call.of("-", Expr.Cast.of(group.apply(5), "BIGINT"), Call.of("length", group.apply(2))),
-                Literal.of(1));
-        Expr moved = Call.of(
-                "concat",
-                group.apply(1),
-                group.apply(3),
-                Literal.of("."),
-                group.apply(4),
-                Literal.of("0e"),
-                exponent,
-                group.apply(6));
-        return Operator.CASE.of(Call.of("regexp_matches", text, FORM), moved, text);
+    private static Expr isText(Expr value) {
+        return Call.of("regexp_matches", Call.of("typeof", value), Literal.of("VARCHAR|JSON"));
     }
 }

@@ -32,12 +32,16 @@ public final class TextParameters {
         /** A time with a word such as PM. */
         WORDED,
         /** A time whose zone DuckDB reads rightly, and which counts only beside an instant. */
-        ZONED
+        ZONED,
+        /** A constant that is {@link ScaledText}. It means what DuckDB means by it, so it never becomes a value. */
+        SCALED
     }
 
     /** What stands in the place of a use. */
     enum Reading {
         AS_GIVEN,
+        /** The same number, spelled without its exponent. */
+        PLAIN,
         /** The same time, spelled so that it needs no offset. */
         IN_UTC,
         /** The same time, spelled without its word. */
@@ -80,7 +84,7 @@ public final class TextParameters {
 
     /** Whether any value is such a text, in a statement that {@linkplain #hasDates has dates} or not. */
     public static boolean areIn(List<@Nullable Object> given, boolean hasDates) {
-        return given.stream().anyMatch(value -> kindOf(value, hasDates) != null);
+        return given.stream().anyMatch(value -> kindOf(value, hasDates) != null || ScaledText.is(value));
     }
 
     /** False if no value in the statement can be a DATE, which spares most times a look at their uses. */
@@ -129,6 +133,9 @@ public final class TextParameters {
         if (kind == Kind.WORDED || kind == Kind.ZONED) {
             return readWorded(kind, destinations);
         }
+        if (kind == Kind.SCALED) {
+            return readScaled(((Expr.Literal) value).text(), destinations);
+        }
         Reading wanted = Reading.AS_GIVEN;
         boolean loses = false;
         boolean isRead = false;
@@ -145,6 +152,19 @@ public final class TextParameters {
             return Optional.of(loses ? Reading.TYPED : Reading.AS_GIVEN);
         }
         return Optional.of(wanted);
+    }
+
+    /** A cast of the text on its way has a guard of its own. */
+    private static Optional<Reading> readScaled(String text, Set<TextConversion> destinations) {
+        if (destinations.stream().noneMatch(to -> to.type().equals("TEXT"))) {
+            return Optional.of(
+                    destinations.stream().anyMatch(TextConversion::isDecimal) ? Reading.PLAIN : Reading.AS_GIVEN);
+        }
+        boolean loses = destinations.stream()
+                .anyMatch(to -> to.isDecimal()
+                        && to.how() == How.CONVERTED
+                        && ScaledText.widthIn(to.type()) < ScaledText.digitsIn(text));
+        return loses ? Optional.empty() : Optional.of(Reading.AS_GIVEN);
     }
 
     private static Optional<Reading> readWorded(Kind kind, Set<TextConversion> destinations) {
@@ -175,6 +195,7 @@ public final class TextParameters {
             return destinations.stream().anyMatch(TextConversion::hasClock);
         }
         return kind != Kind.ZONED
+                && kind != Kind.SCALED
                 && destinations.stream()
                         .anyMatch(to -> readingFor(kind, to) != Reading.AS_GIVEN
                                 && (to.how() == How.MET
@@ -201,7 +222,7 @@ public final class TextParameters {
     /** The type that keeps all of a text that is computed from one of this kind. */
     static String widestType(Kind kind) {
         return switch (kind) {
-            case FRACTION -> "DECIMAL(38,18)";
+            case FRACTION, SCALED -> "DECIMAL(38,18)";
             case TIME, DAY, WORDED -> "TIMESTAMP";
             case TIME_WITH_OFFSET, MIDNIGHT_WITH_OFFSET, ZONED -> "TIMESTAMPTZ";
         };
@@ -209,7 +230,7 @@ public final class TextParameters {
 
     static String partAtRisk(Kind kind) {
         return switch (kind) {
-            case FRACTION -> "fraction";
+            case FRACTION, SCALED -> "fraction";
             case TIME, DAY, WORDED -> "time of day";
             case TIME_WITH_OFFSET, MIDNIGHT_WITH_OFFSET, ZONED -> "offset";
         };
@@ -280,6 +301,9 @@ public final class TextParameters {
     static Expr typed(Object value, Kind kind) {
         if (value instanceof WordedText worded) {
             return Expr.Cast.of(unworded(value), typeOf(worded));
+        }
+        if (value instanceof Expr.Literal scaled) {
+            return Expr.Cast.of(scaled, "DOUBLE");
         }
         if (value instanceof TimeText(String given, String inUtc)) {
             return Expr.Cast.of(Expr.Literal.of(inUtc == null ? given : inUtc), "TIMESTAMPTZ");

@@ -60,7 +60,7 @@ final class TextUses {
     private final List<@Nullable Object> given;
     private final Arguments arguments;
     private final Function<@Nullable Object, @Nullable Kind> kinds;
-    /** By use, a parameter or the empty string. */
+    /** By use, a parameter, the empty string, or a constant that has a kind. */
     private final List<Expr> written = new ArrayList<>();
     /** By use, what it is an operand of. */
     private final Map<Integer, Expr> parents = new HashMap<>();
@@ -68,7 +68,7 @@ final class TextUses {
     /** The uses of which only functions of text compute a value that is then cast or compared. */
     private final Set<Integer> computedInPlace = new HashSet<>();
 
-    private final Map<Integer, Optional<Kind>> kindsByParameter = new HashMap<>();
+    private final Map<Expr, Optional<Kind>> kindsByNode = new HashMap<>();
     /** The statement with {@code $n} for the use {@code n - 1}. */
     private final Query numbered;
 
@@ -81,7 +81,7 @@ final class TextUses {
         this.arguments = arguments;
         this.kinds = kinds;
         numbered = query.rewriteExpressions(node -> {
-            if (useOf(node) >= 0 || node.equals(BLANK)) {
+            if (useOf(node) >= 0 || node.equals(BLANK) || (node instanceof Expr.Literal && kinds.apply(node) != null)) {
                 written.add(node);
                 return new Expr.Parameter(written.size());
             }
@@ -234,7 +234,8 @@ final class TextUses {
                             ? use
                             : unit.stream().filter(source::has).findFirst().orElse(use);
                     if (!Reading.isValue(readings.get(use))) {
-                        found.put(use, isValue ? Reading.TYPED_IN_UTC : read(use, source, seen));
+                        Reading ofValue = kindOf(use) == Kind.SCALED ? Reading.PLAIN : Reading.TYPED_IN_UTC;
+                        found.put(use, isValue ? ofValue : read(use, source, seen));
                     }
                 }
             }
@@ -281,8 +282,9 @@ final class TextUses {
                 for (int use : some.getFirst()) {
                     others.remove(use);
                     // Whether its operand has a zone is that function's whole meaning, so it is not guessed.
-                    boolean isOpen = (kindOf(use) == Kind.TIME || kindOf(use) == Kind.DAY)
-                            && Exprs.isCall(parents.getOrDefault(use, BLANK), "timezone");
+                    boolean isOpen = kindOf(use) == Kind.SCALED
+                            || ((kindOf(use) == Kind.TIME || kindOf(use) == Kind.DAY)
+                                    && Exprs.isCall(parents.getOrDefault(use, BLANK), "timezone"));
                     readings.put(use, isOpen ? Reading.AS_GIVEN : Reading.TYPED);
                 }
             }
@@ -340,6 +342,11 @@ final class TextUses {
     }
 
     private TidewaterException ambiguous(int use) {
+        if (written.get(use) instanceof Expr.Literal scaled) {
+            return SqlErrors.invalid(
+                    "%s could be a number or text here, and as text it could lose digits; write it without an exponent, or cast it",
+                    SqlPrinter.print(scaled));
+        }
         Kind kind = Objects.requireNonNull(kindOf(use));
         return SqlErrors.invalid(
                 "$%1$s could be a %2$s or text here, and as text it would lose its %3$s; write $%1$s::%4$s or $%1$s::TEXT",
@@ -354,14 +361,15 @@ final class TextUses {
     }
 
     private Object valueOf(int use) {
-        return Objects.requireNonNull(given.get(useOf(written.get(use))));
+        int index = useOf(written.get(use));
+        return index < 0 ? written.get(use) : Objects.requireNonNull(given.get(index));
     }
 
     private @Nullable Kind kindOf(int use) {
-        return kindsByParameter
+        return kindsByNode
                 .computeIfAbsent(
-                        useOf(written.get(use)),
-                        index -> Optional.ofNullable(index < 0 ? null : kinds.apply(given.get(index))))
+                        written.get(use),
+                        node -> Optional.ofNullable(kinds.apply(useOf(node) < 0 ? node : given.get(useOf(node)))))
                 .orElse(null);
     }
 
@@ -369,6 +377,9 @@ final class TextUses {
         Kind kind = kindOf(use);
         if (kind == Kind.FRACTION) {
             return "text of " + digitsOf(TextParameters.numberOf(valueOf(use)));
+        }
+        if (kind == Kind.SCALED) {
+            return "SCALED " + ScaledText.digitsIn(((Expr.Literal) valueOf(use)).text());
         }
         if (kind == Kind.WORDED) {
             return "WORDED " + TextParameters.typeOf((WordedText) valueOf(use));
@@ -392,12 +403,13 @@ final class TextUses {
     }
 
     private Expr literal(int use) {
-        return written.get(use) instanceof Expr.Parameter parameter ? arguments.literal(parameter) : BLANK;
+        return written.get(use) instanceof Expr.Parameter parameter ? arguments.literal(parameter) : written.get(use);
     }
 
     private Expr constant(int use, Reading reading) {
         return switch (reading) {
             case AS_GIVEN, COMPUTED_TYPED -> literal(use);
+            case PLAIN -> Expr.Literal.of(ScaledText.plain(((Expr.Literal) valueOf(use)).text()));
             case IN_UTC -> TextParameters.inUtc(valueOf(use));
             case UNWORDED -> TextParameters.unworded(valueOf(use));
             case AS_TIME -> Expr.Cast.of(constant(use, Reading.UNWORDED), "TIME");

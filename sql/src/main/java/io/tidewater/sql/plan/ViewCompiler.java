@@ -18,6 +18,7 @@ import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import io.tidewater.sql.tree.SqlErrors;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -101,13 +102,13 @@ public final class ViewCompiler {
         Source source = new Source.Table(table, fields);
         binder.declare(INPUT, source.columns());
         requireDistinctNames(binder.describe(block).columns());
-        NotPushable.unless(
-                !new BoundTypes(engine, Map.of(INPUT, new Source.Internal(INPUT, source.columns())), deadline)
-                        .dependsOnDay(block),
-                "it " + BoundTypes.DEPENDS_ON_DAY);
+        BoundTypes types =
+                new BoundTypes(engine, Map.of(INPUT, new Source.Internal(INPUT, source.columns())), deadline);
+        NotPushable.unless(!types.dependsOnDay(block), "it " + BoundTypes.DEPENDS_ON_DAY);
 
         // An earlier view goes on as it began, since nodes of two releases may make its pieces.
         if (Objects.requireNonNullElse(view.featureLevel(), Build.FIRST_LEVEL) >= GUARDED_LEVEL) {
+            block = ScaledText.settle(block, List.of(), new Arguments(List.of(), 0, Instant.EPOCH), types, List.of());
             block = FaultyExpressions.apply(FaultyCollations.apply(
                     RareFaults.apply(MixedIntervals.applyByType(block, List.of(source), binder), binder)));
             select = (Select) block.body();

@@ -104,16 +104,24 @@ final class SelectTranslator {
     }
 
     /** The query, ready for its columns to be cast to these types. */
-    Query beforeStoring(Block block, List<String> types) {
-        if (dialect == SqlDialect.DUCKDB
-                || types.isEmpty()
-                || block.columns().list().size() != types.size()) {
+    Query beforeStoring(Block block, List<String> targets) {
+        List<Column> columns = dialect == SqlDialect.DUCKDB || targets.isEmpty()
+                ? List.of()
+                : block.columns().list();
+        if (columns.isEmpty() || columns.size() != targets.size()) {
             return block.query();
         }
+        // A jsonb keeps its spelling in a column of that type, which takes any other value as text.
+        List<String> types = IntStream.range(0, targets.size())
+                .mapToObj(index -> TypeKind.of(targets.get(index)) == TypeKind.JSONB
+                                && columns.get(index).value().kind() != TypeKind.JSONB
+                        ? "TEXT"
+                        : targets.get(index))
+                .toList();
         boolean hasStars = block.items().stream().anyMatch(item -> hasStar(item.expr()));
         Query source = hasStars ? block.query() : ShownNumerics.of(block.query(), block.items(), terms, types);
         List<Item> items = new ArrayList<>();
-        for (Column column : block.columns().list()) {
+        for (Column column : columns) {
             Term value = column.value().referredToAs(new Expr.Positional(items.size() + 1), true);
             if (!hasStars
                     && source.body() instanceof Select select

@@ -106,7 +106,7 @@ final class CreateTableAs {
     private Source open() {
         Selects.Planned planned = services.selects.planStored(query.sql(), command.start(), query);
         TableDefinition table = StagingTables.openToEdits(
-                TableDefinitions.createFor(command.table(), planned.plan().columns(), tableId));
+                TableDefinitions.createFor(command.table(), planned.storedColumns(), tableId));
         if (!query.tables().isEmpty()) {
             // The readers of its sources alone must not see its text.
             query.addTables(List.of(table));

@@ -26,12 +26,13 @@ final class InsertCasts {
     static Expr byDigits(Expr value, ColumnType type) {
         // A result's column is converted outside the plan, and so without its guards.
         Expr checked = type.kind() == ColumnType.Kind.DECIMAL && value instanceof Expr.Positional
-                ? ScaledText.normalizedIfText(value)
+                ? ScaledText.plainIfText(value)
                 : value;
         if (type.kind() != ColumnType.Kind.DECIMAL
                 || type.scale() == 0
                 || value instanceof Expr.Parameter
-                || (value instanceof Expr.Literal literal && !literal.text().matches("[-\\d._]+[eE].*"))) {
+                || (value instanceof Expr.Literal(Expr.Literal.Kind kind, String text)
+                        && (kind == Expr.Literal.Kind.STRING || !text.matches("[-\\d._]+[eE].*")))) {
             return plain(checked, type);
         }
         return Operator.CASE.of(

@@ -251,7 +251,9 @@ final class Inserts {
                 values.isPresent()
                         ? List.of()
                         : columns.stream()
-                                .map(column -> column.type().toString())
+                                .map(column -> column.syntax() == Column.Syntax.JSONB
+                                        ? column.syntax().name()
+                                        : column.type().toString())
                                 .toList());
     }
 

@@ -248,6 +248,10 @@ final class Selects {
                     query.deadline());
         }
 
+        List<ResultColumn> storedColumns() {
+            return statement.asStored(plan.columns(), sources);
+        }
+
         Plan plan() {
             return plan;
         }

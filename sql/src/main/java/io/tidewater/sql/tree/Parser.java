@@ -48,6 +48,18 @@ public final class Parser {
         return inTurn(sql.length(), deadline, () -> read(sql, SqlDialect.unmarked(sql), 0, false, deadline));
     }
 
+    /** The same for a view's, which is refused if DuckDB would get it wrong. Only an earlier release can have taken such a one. */
+    public Query parseView(String sql, Deadline deadline) {
+        Query query = parse(sql, deadline);
+        try {
+            FaultySyntax.refuse(SqlDialect.unmarked(sql), query);
+        } catch (TidewaterException e) {
+            throw SqlErrors.invalid(
+                    "A view's SELECT must be changed. %s", e.problem().message());
+        }
+        return query;
+    }
+
     /** Parses the SELECT that starts at this index of a longer statement. */
     public Query parse(String sql, int start, Deadline deadline) {
         return inTurn(
