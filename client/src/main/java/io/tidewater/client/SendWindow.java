@@ -35,6 +35,9 @@ final class SendWindow {
     /** A deposed leader may report a gap that is none. One that persists means that replicated batches are gone. */
     private static final int MAX_GAPS = 20;
 
+    /** An attempt that leaves just before a deadline is given this long, since a status call costs as much as many writes. */
+    private static final long ANSWER_NANOS = Boolean.getBoolean("xG") ? MILLISECONDS.toNanos(1_000) : 0;
+
     private enum State {
         UNSENT,
         SENT,
@@ -70,7 +73,7 @@ final class SendWindow {
     /** Consecutive sequences that have been sent at least once, oldest first. */
     private final List<Slot> window = new ArrayList<>();
 
-    private final InFlightLimit inFlightLimit = new InFlightLimit();
+    private final InFlightLimit inFlightLimit;
     private final Deque<SendStep> steps = new ArrayDeque<>(4);
 
     private ProducerClaim hold;
@@ -80,6 +83,7 @@ final class SendWindow {
     private boolean paused;
     private long resumeNanos;
     private long suspectNanos;
+    private long lastSentNanos;
     private boolean confirming;
     private @Nullable Problem settlingAfter;
     private @Nullable Problem stoppedBy;
@@ -88,6 +92,7 @@ final class SendWindow {
         this.firstLevel = level == Level.ACCEPTED ? Level.ACCEPTED : Level.REPLICATED;
         this.hold = hold;
         this.deliveryNanos = deliveryNanos;
+        this.inFlightLimit = new InFlightLimit(deliveryNanos);
         this.random = random;
     }
 
@@ -123,7 +128,7 @@ final class SendWindow {
             return OptionalLong.empty();
         }
         long wake = paused ? resumeNanos : suspectNanos;
-        long deadline = window.getFirst().deadlineNanos;
+        long deadline = giveUpNanos();
         return OptionalLong.of(deadline - wake < 0 ? deadline : wake);
     }
 
@@ -239,6 +244,9 @@ final class SendWindow {
             paused = false;
             suspectNanos = nowNanos + SILENCE_NANOS;
         }
+        if (Boolean.getBoolean("xG") && window.isEmpty() && !queued.isEmpty() && nowNanos - queued.getFirst().deadlineNanos >= 0) {
+            window.add(queued.remove());
+        }
         if (!window.isEmpty() && !attendTo(window.getFirst(), nowNanos)) {
             return;
         }
@@ -268,7 +276,7 @@ final class SendWindow {
             }
             retry(problem, nowNanos);
         }
-        if (nowNanos - oldest.deadlineNanos >= 0) {
+        if (nowNanos - giveUpNanos() >= 0) {
             giveUp(
                     Problem.of(
                             ErrorCode.TIMEOUT,
@@ -288,6 +296,17 @@ final class SendWindow {
         return true;
     }
 
+    /** The oldest batch's deadline, or a little later while an answer may still settle what is in doubt. */
+    private long giveUpNanos() {
+        long deadline = window.getFirst().deadlineNanos;
+        long answeredBy = lastSentNanos + Math.min(ANSWER_NANOS, deliveryNanos / 4);
+        return answeredBy - deadline > 0 && isInDoubt() ? answeredBy : deadline;
+    }
+
+    private boolean isInDoubt() {
+        return window.stream().anyMatch(slot -> slot.doubts != 0);
+    }
+
     /** One wait covers the accepted batches at the front, as long as they are of one epoch. */
     private void confirm() {
         if (confirming || window.isEmpty() || window.getFirst().state != State.ACCEPTED) {
@@ -305,6 +324,9 @@ final class SendWindow {
     }
 
     private void send(long nowNanos) {
+        if (!window.isEmpty() && nowNanos - window.getFirst().deadlineNanos >= 0) {
+            return;
+        }
         long bytes = 0;
         for (int index = 0; index < inFlightLimit.batches() && bytes < inFlightLimit.bytes(); index++) {
             boolean first = index == window.size();
@@ -323,7 +345,9 @@ final class SendWindow {
                 slot.state = State.SENT;
                 slot.sentNanos = nowNanos;
                 slot.doubts++;
-                steps.add(new SendStep.Write(slot.batch, first ? firstLevel : Level.REPLICATED, round));
+                lastSentNanos = nowNanos;
+                Level level = first ? firstLevel : Level.REPLICATED;
+                steps.add(new SendStep.Write(slot.batch, level, round, slot.deadlineNanos - nowNanos));
             }
         }
     }
@@ -354,7 +378,7 @@ final class SendWindow {
         round++;
         // If another writer uses this very generation, "written" could be about its rows.
         boolean shared = problem.code() == ErrorCode.SEQUENCE_REUSED || problem.code() == ErrorCode.ALREADY_WRITTEN;
-        if (shared || (!isRestore(problem) && window.stream().allMatch(slot -> slot.doubts == 0))) {
+        if (shared || (!isRestore(problem) && !isInDoubt())) {
             stop(problem, nowNanos);
         } else {
             settlingAfter = problem;

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class FairQueue<T> {
     private static final int TURN_BYTES = 16 << 10;
 
+    static volatile int least;
     private final ToIntFunction<T> sizeBytes;
     private final Map<Object, Sender<T>> senders = new HashMap<>();
 
@@ -49,7 +50,7 @@ final class FairQueue<T> {
 
     boolean isQuiet(Object key, T item) {
         Sender<T> sender = senders.get(key);
-        return sizeBytes.applyAsInt(item)
+        return creditFor(item)
                 <= (sender == null ? TURN_BYTES : sender.items.isEmpty() ? sender.creditBytes : 0);
     }
 
@@ -73,7 +74,7 @@ final class FairQueue<T> {
             Sender<T> sender = quiet.isEmpty() ? round.getFirst() : quiet.getFirst();
             if (sender.creditBytes > 0 && !sender.items.isEmpty()) {
                 T item = sender.items.remove();
-                sender.creditBytes -= sizeBytes.applyAsInt(item);
+                sender.creditBytes -= creditFor(item);
                 waitingBytes -= sizeBytes.applyAsInt(item);
                 return item;
             }
@@ -100,5 +101,9 @@ final class FairQueue<T> {
         senders.values().forEach(sender -> sender.items.removeIf(item -> test.test(item) && removed.add(item)));
         removed.forEach(item -> waitingBytes -= sizeBytes.applyAsInt(item));
         return removed;
+    }
+
+    private int creditFor(T item) {
+        return Math.max(least, sizeBytes.applyAsInt(item));
     }
 }
