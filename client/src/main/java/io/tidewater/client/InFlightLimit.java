@@ -13,16 +13,11 @@ final class InFlightLimit {
     private static final long FIRST_BYTES = 64 << 10;
     private static final long TOLERATED_NANOS = MILLISECONDS.toNanos(100);
 
-    private final long lateNanos;
-    private int batches = Integer.getInteger("xS", MAX_BATCHES);
+    private int batches = MAX_BATCHES;
     private long bytes = FIRST_BYTES;
     private long quickestNanos = Long.MAX_VALUE;
     private boolean cut;
     private long cutNanos;
-
-    InFlightLimit(long deliveryNanos) {
-        this.lateNanos = deliveryNanos / Integer.getInteger("xL", 1);
-    }
 
     int batches() {
         return batches;
@@ -41,7 +36,7 @@ final class InFlightLimit {
     void onReplicated(long sentNanos, long nowNanos, int inFlight, long batchBytes) {
         long tookNanos = nowNanos - sentNanos;
         quickestNanos = Math.min(quickestNanos, tookNanos);
-        if (tookNanos <= lateNanos && tookNanos - quickestNanos <= quickestNanos / 2 + TOLERATED_NANOS) {
+        if (tookNanos - quickestNanos <= quickestNanos / 2 + TOLERATED_NANOS) {
             batches = Math.min(MAX_BATCHES, batches + 1);
             bytes += batchBytes;
         } else if (batches == 1) {

@@ -6,8 +6,8 @@ import io.tidewater.core.protocol.WriteAck;
 
 /** What a {@link SendWindow} wants done. The three that are calls are reported back with their answers. */
 sealed interface SendStep {
-    /** Send the batch to the leader. Its delivery timeout ends in {@code leftNanos}. */
-    record Write(HeldBatch batch, Level level, int round, long leftNanos) implements SendStep {}
+    /** Send the batch to the leader. */
+    record Write(HeldBatch batch, Level level, int round) implements SendStep {}
 
     /** Wait until this accepted position is replicated. */
     record Confirm(long sequence, WriteAck accepted, int round) implements SendStep {}

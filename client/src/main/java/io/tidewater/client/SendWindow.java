@@ -35,9 +35,6 @@ final class SendWindow {
     /** A deposed leader may report a gap that is none. One that persists means that replicated batches are gone. */
     private static final int MAX_GAPS = 20;
 
-    /** An attempt that leaves just before a deadline is given this long, since a status call costs as much as many writes. */
-    private static final long ANSWER_NANOS = Boolean.getBoolean("xG") ? MILLISECONDS.toNanos(1_000) : 0;
-
     private enum State {
         UNSENT,
         SENT,
@@ -73,7 +70,7 @@ final class SendWindow {
     /** Consecutive sequences that have been sent at least once, oldest first. */
     private final List<Slot> window = new ArrayList<>();
 
-    private final InFlightLimit inFlightLimit;
+    private final InFlightLimit inFlightLimit = new InFlightLimit();
     private final Deque<SendStep> steps = new ArrayDeque<>(4);
 
     private ProducerClaim hold;
@@ -83,7 +80,6 @@ final class SendWindow {
     private boolean paused;
     private long resumeNanos;
     private long suspectNanos;
-    private long lastSentNanos;
     private boolean confirming;
     private @Nullable Problem settlingAfter;
     private @Nullable Problem stoppedBy;
@@ -92,7 +88,6 @@ final class SendWindow {
         this.firstLevel = level == Level.ACCEPTED ? Level.ACCEPTED : Level.REPLICATED;
         this.hold = hold;
         this.deliveryNanos = deliveryNanos;
-        this.inFlightLimit = new InFlightLimit(deliveryNanos);
         this.random = random;
     }
 
@@ -128,7 +123,7 @@ final class SendWindow {
             return OptionalLong.empty();
         }
         long wake = paused ? resumeNanos : suspectNanos;
-        long deadline = giveUpNanos();
+        long deadline = window.getFirst().deadlineNanos;
         return OptionalLong.of(deadline - wake < 0 ? deadline : wake);
     }
 
@@ -244,9 +239,6 @@ final class SendWindow {
             paused = false;
             suspectNanos = nowNanos + SILENCE_NANOS;
         }
-        if (Boolean.getBoolean("xG") && window.isEmpty() && !queued.isEmpty() && nowNanos - queued.getFirst().deadlineNanos >= 0) {
-            window.add(queued.remove());
-        }
         if (!window.isEmpty() && !attendTo(window.getFirst(), nowNanos)) {
             return;
         }
@@ -276,7 +268,7 @@ final class SendWindow {
             }
             retry(problem, nowNanos);
         }
-        if (nowNanos - giveUpNanos() >= 0) {
+        if (nowNanos - oldest.deadlineNanos >= 0) {
             giveUp(
                     Problem.of(
                             ErrorCode.TIMEOUT,
@@ -296,17 +288,6 @@ final class SendWindow {
         return true;
     }
 
-    /** The oldest batch's deadline, or a little later while an answer may still settle what is in doubt. */
-    private long giveUpNanos() {
-        long deadline = window.getFirst().deadlineNanos;
-        long answeredBy = lastSentNanos + Math.min(ANSWER_NANOS, deliveryNanos / 4);
-        return answeredBy - deadline > 0 && isInDoubt() ? answeredBy : deadline;
-    }
-
-    private boolean isInDoubt() {
-        return window.stream().anyMatch(slot -> slot.doubts != 0);
-    }
-
     /** One wait covers the accepted batches at the front, as long as they are of one epoch. */
     private void confirm() {
         if (confirming || window.isEmpty() || window.getFirst().state != State.ACCEPTED) {
@@ -324,9 +305,6 @@ final class SendWindow {
     }
 
     private void send(long nowNanos) {
-        if (!window.isEmpty() && nowNanos - window.getFirst().deadlineNanos >= 0) {
-            return;
-        }
         long bytes = 0;
         for (int index = 0; index < inFlightLimit.batches() && bytes < inFlightLimit.bytes(); index++) {
             boolean first = index == window.size();
@@ -345,9 +323,7 @@ final class SendWindow {
                 slot.state = State.SENT;
                 slot.sentNanos = nowNanos;
                 slot.doubts++;
-                lastSentNanos = nowNanos;
-                Level level = first ? firstLevel : Level.REPLICATED;
-                steps.add(new SendStep.Write(slot.batch, level, round, slot.deadlineNanos - nowNanos));
+                steps.add(new SendStep.Write(slot.batch, first ? firstLevel : Level.REPLICATED, round));
             }
         }
     }
@@ -378,7 +354,7 @@ final class SendWindow {
         round++;
         // If another writer uses this very generation, "written" could be about its rows.
         boolean shared = problem.code() == ErrorCode.SEQUENCE_REUSED || problem.code() == ErrorCode.ALREADY_WRITTEN;
-        if (shared || (!isRestore(problem) && !isInDoubt())) {
+        if (shared || (!isRestore(problem) && window.stream().allMatch(slot -> slot.doubts == 0))) {
             stop(problem, nowNanos);
         } else {
             settlingAfter = problem;

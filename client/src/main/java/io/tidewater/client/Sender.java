@@ -36,9 +36,6 @@ final class Sender implements Router.Follower {
      */
     private static final int ATTEMPT_MILLIS = 10_000;
 
-    /** A write names the time that its batch has left, so that a full leader refuses it in time, but no less than this. */
-    private static final int LEAST_ATTEMPT_MILLIS = 1_000;
-
     /** The router names a dead leader's successor as soon as there is one, so this is only for a leader that comes back. */
     private static final int UNREACHABLE_MILLIS = 250;
 
@@ -226,7 +223,7 @@ final class Sender implements Router.Follower {
                 window.hold().generation(),
                 window.hold().incarnation(),
                 write.level(),
-                Boolean.getBoolean("xA") ? Math.clamp(NANOSECONDS.toMillis(write.leftNanos()), LEAST_ATTEMPT_MILLIS, ATTEMPT_MILLIS) : ATTEMPT_MILLIS,
+                ATTEMPT_MILLIS,
                 // Anew for each attempt, since a restore can lower the cluster's level.
                 router.takesPacked()
                         ? BatchPacker.packToSend(write.batch().rows())

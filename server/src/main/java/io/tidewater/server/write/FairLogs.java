@@ -269,9 +269,7 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
         }
     }
 
-    static volatile boolean half;
     private void tick() {
-        try { String[] x = java.nio.file.Files.readString(java.nio.file.Path.of("/work/team/tmp/overload/x")).trim().split(" "); FairQueue.least = Integer.parseInt(x[0]); half = x[1].equals("1"); } catch (Exception e) {}
         refuseAfter(MAX_WAIT_MILLIS);
         synchronized (this) {
             window.advance(System.nanoTime());
@@ -290,7 +288,7 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
         List<Waiting> late;
         synchronized (this) {
             late = queue.remove(waiting -> waiting.waitedMillis(nowNanos)
-                    >= Math.min(millis, half ? waiting.request().timeoutMillis() / 2 : waiting.request().timeoutMillis() - tickMillis));
+                    >= Math.min(millis, waiting.request().timeoutMillis() - tickMillis));
         }
         late.forEach(waiting -> waiting.answer().completeExceptionally(refusal()));
     }

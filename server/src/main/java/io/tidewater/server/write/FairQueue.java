@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class FairQueue<T> {
     private static final int TURN_BYTES = 16 << 10;
 
-    static volatile int least;
     private final ToIntFunction<T> sizeBytes;
     private final Map<Object, Sender<T>> senders = new HashMap<>();
 
@@ -50,7 +49,7 @@ final class FairQueue<T> {
 
     boolean isQuiet(Object key, T item) {
         Sender<T> sender = senders.get(key);
-        return creditFor(item)
+        return sizeBytes.applyAsInt(item)
                 <= (sender == null ? TURN_BYTES : sender.items.isEmpty() ? sender.creditBytes : 0);
     }
 
@@ -74,7 +73,7 @@ final class FairQueue<T> {
             Sender<T> sender = quiet.isEmpty() ? round.getFirst() : quiet.getFirst();
             if (sender.creditBytes > 0 && !sender.items.isEmpty()) {
                 T item = sender.items.remove();
-                sender.creditBytes -= creditFor(item);
+                sender.creditBytes -= sizeBytes.applyAsInt(item);
                 waitingBytes -= sizeBytes.applyAsInt(item);
                 return item;
             }
@@ -101,9 +100,5 @@ final class FairQueue<T> {
         senders.values().forEach(sender -> sender.items.removeIf(item -> test.test(item) && removed.add(item)));
         removed.forEach(item -> waitingBytes -= sizeBytes.applyAsInt(item));
         return removed;
-    }
-
-    private int creditFor(T item) {
-        return Math.max(least, sizeBytes.applyAsInt(item));
     }
 }
