@@ -35,6 +35,11 @@ final class SendWindow {
     /** A deposed leader may report a gap that is none. One that persists means that replicated batches are gone. */
     private static final int MAX_GAPS = 20;
 
+    /** A status call costs the cluster as much as many writes, so an attempt that left just before a deadline gets this long. */
+    private static final long ANSWER_NANOS = MILLISECONDS.toNanos(1_000);
+
+    private static final long BEHIND_HINT_MILLIS = 1_000;
+
     private enum State {
         UNSENT,
         SENT,
@@ -61,13 +66,17 @@ final class SendWindow {
             this.batch = batch;
             this.deadlineNanos = deadlineNanos;
         }
+
+        boolean isOverdue(long nowNanos) {
+            return nowNanos - deadlineNanos >= 0;
+        }
     }
 
     private final Level firstLevel;
     private final long deliveryNanos;
     private final RandomGenerator random;
     private final Deque<Slot> queued = new ArrayDeque<>(0);
-    /** Consecutive sequences that have been sent at least once, oldest first. */
+    /** Consecutive sequences that have been sent at least once, or one that is too late to be sent. Oldest first. */
     private final List<Slot> window = new ArrayList<>();
 
     private final InFlightLimit inFlightLimit = new InFlightLimit();
@@ -80,6 +89,7 @@ final class SendWindow {
     private boolean paused;
     private long resumeNanos;
     private long suspectNanos;
+    private long lastSentNanos;
     private boolean confirming;
     private @Nullable Problem settlingAfter;
     private @Nullable Problem stoppedBy;
@@ -89,6 +99,10 @@ final class SendWindow {
         this.hold = hold;
         this.deliveryNanos = deliveryNanos;
         this.random = random;
+        if (hold.generation() > 1) {
+            // The ID's last holder may have given up on a full leader, and a whole window would add to that load.
+            inFlightLimit.restart();
+        }
     }
 
     /** What a step's request must carry, when the step is taken. */
@@ -123,7 +137,7 @@ final class SendWindow {
             return OptionalLong.empty();
         }
         long wake = paused ? resumeNanos : suspectNanos;
-        long deadline = window.getFirst().deadlineNanos;
+        long deadline = giveUpNanos();
         return OptionalLong.of(deadline - wake < 0 ? deadline : wake);
     }
 
@@ -239,12 +253,17 @@ final class SendWindow {
             paused = false;
             suspectNanos = nowNanos + SILENCE_NANOS;
         }
+        if (window.isEmpty() && !queued.isEmpty() && queued.getFirst().isOverdue(nowNanos)) {
+            window.add(queued.remove());
+        }
         if (!window.isEmpty() && !attendTo(window.getFirst(), nowNanos)) {
             return;
         }
         if (!paused) {
             confirm();
-            send(nowNanos);
+            if (window.isEmpty() || !window.getFirst().isOverdue(nowNanos)) {
+                send(nowNanos);
+            }
         }
     }
 
@@ -268,17 +287,8 @@ final class SendWindow {
             }
             retry(problem, nowNanos);
         }
-        if (nowNanos - oldest.deadlineNanos >= 0) {
-            giveUp(
-                    Problem.of(
-                            ErrorCode.TIMEOUT,
-                            "Batch %s was not replicated within the delivery timeout: %s"
-                                    .formatted(
-                                            oldest.batch.sequence(),
-                                            oldest.problem == null
-                                                    ? "its leader did not answer"
-                                                    : oldest.problem.message())),
-                    nowNanos);
+        if (nowNanos - giveUpNanos() >= 0) {
+            giveUp(timeoutOf(oldest), nowNanos);
             return false;
         }
         if (!paused && nowNanos - suspectNanos >= 0) {
@@ -286,6 +296,31 @@ final class SendWindow {
             steps.add(new SendStep.FindLeader(true));
         }
         return true;
+    }
+
+    /** The oldest batch's deadline, or a little later while answers may still settle what is in doubt. */
+    private long giveUpNanos() {
+        long deadline = window.getFirst().deadlineNanos;
+        long answeredBy = lastSentNanos + Math.min(ANSWER_NANOS, deliveryNanos / 4);
+        return answeredBy - deadline > 0 && isInDoubt() ? answeredBy : deadline;
+    }
+
+    private boolean isInDoubt() {
+        return window.stream().anyMatch(slot -> slot.doubts != 0);
+    }
+
+    private static Problem timeoutOf(Slot slot) {
+        String start = "Batch %s was not replicated within the delivery timeout: ".formatted(slot.batch.sequence());
+        Problem last = slot.problem;
+        if (last != null) {
+            Problem timeout = Problem.of(ErrorCode.TIMEOUT, start + last.message());
+            Long hintMillis = last.retryAfterMillis();
+            return hintMillis == null ? timeout : timeout.withRetryAfterMillis(hintMillis);
+        }
+        return slot.doubts > 0
+                ? Problem.of(ErrorCode.TIMEOUT, start + "its leader did not answer")
+                : Problem.of(ErrorCode.TIMEOUT, start + "its leader took the batches before it too slowly")
+                        .withRetryAfterMillis(BEHIND_HINT_MILLIS);
     }
 
     /** One wait covers the accepted batches at the front, as long as they are of one epoch. */
@@ -322,6 +357,7 @@ final class SendWindow {
             if (slot.state == State.UNSENT) {
                 slot.state = State.SENT;
                 slot.sentNanos = nowNanos;
+                lastSentNanos = nowNanos;
                 slot.doubts++;
                 steps.add(new SendStep.Write(slot.batch, first ? firstLevel : Level.REPLICATED, round));
             }
@@ -354,7 +390,7 @@ final class SendWindow {
         round++;
         // If another writer uses this very generation, "written" could be about its rows.
         boolean shared = problem.code() == ErrorCode.SEQUENCE_REUSED || problem.code() == ErrorCode.ALREADY_WRITTEN;
-        if (shared || (!isRestore(problem) && window.stream().allMatch(slot -> slot.doubts == 0))) {
+        if (shared || (!isRestore(problem) && !isInDoubt())) {
             stop(problem, nowNanos);
         } else {
             settlingAfter = problem;

@@ -2,12 +2,14 @@ package io.tidewater.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.Token;
+import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,11 +23,7 @@ class SendWindowTest {
     private static final Problem CUT_OFF =
             Problem.of(ErrorCode.UNAVAILABLE, "Cut off").withOutcome(Outcome.UNKNOWN);
 
-    private final SendWindow window = new SendWindow(
-            Level.REPLICATED,
-            new ProducerClaim(1, 0, 1),
-            MILLISECONDS.toNanos(DELIVERY_MILLIS),
-            new SplittableRandom(1));
+    private SendWindow window = windowOf(0);
 
     @Test
     void aRefusedBatchWaitsOutItsHintAndThenGoesAlone() {
@@ -88,6 +86,72 @@ class SendWindowTest {
                 new WriteStatus(true, Level.REPLICATED, TOKEN, 90, 1, 1, false, null), MILLISECONDS.toNanos(100));
 
         assertThat(stepsAt(100)).singleElement().isInstanceOf(SendStep.Replicated.class);
+    }
+
+    @Test
+    void aProducerThatIsOpenedAgainSendsOneBatchAndThenTwo() {
+        window = windowOf(2);
+        List<SendStep.Write> first = send(5);
+        assertThat(first).hasSize(1);
+
+        acknowledge(first.getFirst(), 5);
+        assertThat(stepsAt(5)).filteredOn(SendStep.Write.class::isInstance).hasSize(2);
+    }
+
+    @Test
+    void aBatchWhoseTimeRanOutBehindOthersIsNotSentAndFailsWithAHint() {
+        window = windowOf(2);
+        acknowledge(send(3).getFirst(), DELIVERY_MILLIS);
+
+        List<SendStep> steps = stepsAt(DELIVERY_MILLIS);
+        assertThat(steps).hasSize(3).first().isInstanceOf(SendStep.Replicated.class);
+        assertThat(steps.subList(1, 3))
+                .map(step -> ((SendStep.Failed) step).problem())
+                .allSatisfy(problem -> {
+                    assertThat(problem.code()).isEqualTo(ErrorCode.TIMEOUT);
+                    assertThat(problem.outcome()).isEqualTo(Outcome.NOT_WRITTEN);
+                    assertThat(problem.retryAfterMillis()).isPositive();
+                });
+    }
+
+    @Test
+    void anAnswerJustAfterTheDeadlineSparesTheStatusCall() {
+        SendStep.Write last = sentJustBeforeTheDeadline();
+
+        window.onFailure(last, refusal(ErrorCode.OVERLOADED).withRetryAfterMillis(800), 0);
+        assertThat(failuresAt(DELIVERY_MILLIS + 100))
+                .extracting(Problem::outcome, Problem::retryAfterMillis)
+                .containsExactly(tuple(Outcome.NOT_WRITTEN, 800L));
+    }
+
+    @Test
+    void anAttemptJustBeforeTheDeadlineIsSettledAfterASecond() {
+        sentJustBeforeTheDeadline();
+
+        assertThat(stepsAt(DELIVERY_MILLIS + 989)).containsExactly(new SendStep.FindLeader(true));
+        assertThat(window.wakeNanos()).hasValue(MILLISECONDS.toNanos(DELIVERY_MILLIS + 990));
+        assertThat(stepsAt(DELIVERY_MILLIS + 990)).containsExactly(new SendStep.Settle(1));
+    }
+
+    private SendStep.Write sentJustBeforeTheDeadline() {
+        window = windowOf(2);
+        acknowledge(send(2).getFirst(), DELIVERY_MILLIS - 10);
+        SendStep last = stepsAt(DELIVERY_MILLIS - 10).getLast();
+        assertThat(stepsAt(DELIVERY_MILLIS)).isEmpty();
+        return (SendStep.Write) last;
+    }
+
+    private void acknowledge(SendStep.Write write, long millis) {
+        WriteAck ack = new WriteAck(Level.REPLICATED, ModelPartition.TABLE_ID, 0, 1, 1, false);
+        window.onAck(write, ack, MILLISECONDS.toNanos(millis));
+    }
+
+    private static SendWindow windowOf(int generation) {
+        return new SendWindow(
+                Level.REPLICATED,
+                new ProducerClaim(1, generation, 1),
+                MILLISECONDS.toNanos(DELIVERY_MILLIS),
+                new SplittableRandom(1));
     }
 
     private SendStep.Write retryOfFirst() {

@@ -17,6 +17,12 @@ import org.jspecify.annotations.Nullable;
 final class FairQueue<T> {
     private static final int TURN_BYTES = 16 << 10;
 
+    /**
+     * A round serves about this many items at most, or one for each sender. Whole turns of tiny items would make a crowd's
+     * round take seconds, and hide from each sender that sending more only makes it wait longer. See journal/giving-up.md.
+     */
+    private static final int ROUND_ITEMS = 512;
+
     private final ToIntFunction<T> sizeBytes;
     private final Map<Object, Sender<T>> senders = new HashMap<>();
 
@@ -49,8 +55,7 @@ final class FairQueue<T> {
 
     boolean isQuiet(Object key, T item) {
         Sender<T> sender = senders.get(key);
-        return sizeBytes.applyAsInt(item)
-                <= (sender == null ? TURN_BYTES : sender.items.isEmpty() ? sender.creditBytes : 0);
+        return creditFor(item) <= (sender == null ? TURN_BYTES : sender.items.isEmpty() ? sender.creditBytes : 0);
     }
 
     void add(Object key, T item) {
@@ -73,7 +78,7 @@ final class FairQueue<T> {
             Sender<T> sender = quiet.isEmpty() ? round.getFirst() : quiet.getFirst();
             if (sender.creditBytes > 0 && !sender.items.isEmpty()) {
                 T item = sender.items.remove();
-                sender.creditBytes -= sizeBytes.applyAsInt(item);
+                sender.creditBytes -= creditFor(item);
                 waitingBytes -= sizeBytes.applyAsInt(item);
                 return item;
             }
@@ -100,5 +105,9 @@ final class FairQueue<T> {
         senders.values().forEach(sender -> sender.items.removeIf(item -> test.test(item) && removed.add(item)));
         removed.forEach(item -> waitingBytes -= sizeBytes.applyAsInt(item));
         return removed;
+    }
+
+    private int creditFor(T item) {
+        return Math.max(sizeBytes.applyAsInt(item), TURN_BYTES * Math.min(senders.size(), ROUND_ITEMS) / ROUND_ITEMS);
     }
 }

@@ -45,6 +45,19 @@ class FairQueueTest {
     }
 
     @Test
+    void aCrowdOfTinySendersIsServedOneItemEachInTurn() {
+        for (int number = 0; number < 10; number++) {
+            for (int sender = 0; sender < 1_000; sender++) {
+                add("tiny" + sender, number, 600);
+            }
+        }
+
+        for (int served = 0; served < 10_000; served++) {
+            assertThat(queue.poll(false).number()).isEqualTo(served / 1_000);
+        }
+    }
+
+    @Test
     void removedItemsAreNeverServed() {
         add("a", 0, 10);
         add("a", 1, 10);
