@@ -92,6 +92,13 @@ class DuckDbFaultsTest extends ClientFixture {
     }
 
     @Test
+    void scaledTextTakesTheTypeOfAParameterBesideIt() {
+        String sql = "SELECT count(*) FROM bills WHERE id < coalesce($1, $2)";
+
+        assertThat(Answer.of(client.query(sql, "0.015e2", 9.5)).rows()).hasToString("[[1]]");
+    }
+
+    @Test
     void scaledTextPicksAndSetsTheRightRows() {
         String text = "0.00001234e5";
         client.query("CREATE TABLE fees (id INT PRIMARY KEY, fee DECIMAL(4,3), note TEXT) WITH (partitions = 1)");

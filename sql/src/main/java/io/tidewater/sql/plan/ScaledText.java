@@ -48,14 +48,15 @@ public final class ScaledText {
     /** The query with plain digits wherever such a constant or parameter becomes a DECIMAL. */
     static Query settle(
             Query query, List<@Nullable Object> given, Arguments arguments, BoundTypes types, List<String> targets) {
+        // All become literals, since text would give its own type to a parameter beside it.
+        boolean isGiven = given.stream().anyMatch(ScaledText::is);
         Query filled = query.rewrite(ScaledText::withNames)
-                .rewriteExpressions(node -> node instanceof Expr.Parameter parameter && is(arguments.value(parameter))
-                        ? arguments.literal(parameter)
-                        : node);
+                .rewriteExpressions(node ->
+                        isGiven && VariantBinder.useOf(node) >= 0 ? arguments.literal((Expr.Parameter) node) : node);
         TextUses uses = new TextUses(
                 filled, given, arguments, value -> value instanceof Literal && is(value) ? Kind.SCALED : null);
         Map<Integer, Reading> readings = uses.settle(types, targets);
-        return readings.isEmpty() && given.stream().noneMatch(ScaledText::is) ? query : uses.apply(readings);
+        return readings.isEmpty() && !isGiven ? query : uses.apply(readings);
     }
 
     private static Query withNames(Query block) {
