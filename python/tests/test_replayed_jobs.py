@@ -155,6 +155,23 @@ def test_a_difference_in_the_piece_of_a_call_that_went_on_is_noticed():
     assert partition.rows == list(range(16))
 
 
+@pytest.mark.parametrize("calls", [2, 12, MAX_PIECES, 2 * MAX_PIECES])
+def test_a_difference_after_any_piece_of_a_long_series_of_calls_is_noticed(calls):
+    faults = iter([None, "refused"] * calls + ["killed after"])
+    partition = Partition(lambda _: next(faults, None))
+    producer, done = partition.open(), 0
+    with pytest.raises(Killed):
+        while True:
+            done += write(producer, as_arrow(range(done, 400)))
+
+    for changed in partition.rows:
+        with pytest.raises(TidewaterError, match="allow_duplicates"):
+            partition.open().write(as_arrow(-1 if row == changed else row for row in range(400)))
+    partition.open().write(as_arrow(range(400)))
+
+    assert partition.rows == list(range(400))
+
+
 def test_a_difference_in_the_first_of_many_parts_is_noticed():
     partition = Partition(lambda rows: "killed after" if 200 in rows and len(partition.batches) < 60 else None)
     with pytest.raises(Killed):

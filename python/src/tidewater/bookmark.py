@@ -8,11 +8,13 @@ from tidewater.encoding import Sliceable
 from tidewater.errors import TidewaterError
 
 _MAX_CHARACTERS = 512
+_DIGEST_CHARACTERS = 11
 # As many as fit in them.
 MAX_PIECES = 20
 # Earlier releases pass over an item without rows.
 _UNWRITTEN = "0:u"
-_CONTINUED = "-"
+# Without a digest, it stands for every piece.
+_CONTINUED = "0:u-"
 
 
 @dataclass(frozen=True)
@@ -73,8 +75,9 @@ class Bookmark:
     #: Those that this process has written or repeated since it last finished a write. The last one grows.
     own: tuple[Piece, ...] = ()
     #: Digests of the rows that failed calls left unwritten. A call with just these rows repeats no piece.
-    #: After `_CONTINUED`, those of pieces whose call another went on with, in the next piece.
     unwritten: tuple[str, ...] = ()
+    #: Digests of the pieces whose call another may have gone on with, in the next piece. None may be left out.
+    continued: frozenset[str] = frozenset()
 
     @staticmethod
     def parse(text: str, batches: int) -> "Bookmark":
@@ -87,14 +90,22 @@ class Bookmark:
             if rows != "0":
                 inherited.append(Piece(int(rows), digest, origin=origin))
             origin = Origin.parse(item)
-        unwritten = tuple(item.removeprefix(_UNWRITTEN) for item in items if item.startswith(_UNWRITTEN))
-        bookmark = Bookmark(int(extra_batches), int(last_write), tuple(inherited), unwritten=unwritten)
+        notes = [item for item in items if item.startswith(_UNWRITTEN)]
+        unwritten = tuple(
+            note.removeprefix(_UNWRITTEN) for note in notes if len(note) == len(_UNWRITTEN) + _DIGEST_CHARACTERS
+        )
+        continued = frozenset(
+            piece.digest for piece in inherited if _CONTINUED in notes or _CONTINUED + piece.digest in notes
+        )
+        bookmark = Bookmark(int(extra_batches), int(last_write), tuple(inherited), (), unwritten, continued)
         return bookmark.after_writes(batches - int(extra_batches))
 
     def __str__(self) -> str:
         pieces = self.pieces[-MAX_PIECES:]
         items = ["split", str(self.extra_batches), str(self.last_write)]
         items += [f"{piece.rows}:{piece.digest}" for piece in pieces]
+        notes = [_CONTINUED + piece.digest for piece in pieces if piece.digest in self.continued]
+        items[3:3] = notes if not notes or len(",".join([*items, *notes])) <= _MAX_CHARACTERS else [_CONTINUED]
         for back, piece in enumerate(reversed(pieces), 1):
             if piece.origin and len(",".join([*items, str(piece.origin)])) <= _MAX_CHARACTERS:
                 items[-back] = f"{piece.origin},{items[-back]}"
@@ -133,7 +144,7 @@ class Bookmark:
     def after_writes(self, finished: int) -> "Bookmark":
         if finished <= self.last_write:
             return replace(self, own=())
-        return replace(self, inherited=(), own=(), unwritten=())
+        return replace(self, inherited=(), own=(), unwritten=(), continued=frozenset())
 
     def after_failure(self, rest: Sliceable) -> "Bookmark":
         digest = _digest_of(rest)
@@ -142,11 +153,12 @@ class Bookmark:
         return replace(self, unwritten=(*self.unwritten[-MAX_PIECES:], digest))
 
     def with_last_piece_continued(self) -> "Bookmark":
-        return replace(self, unwritten=(*self.unwritten[-MAX_PIECES:], _CONTINUED + self.own[-1].digest))
+        kept = self.continued & {piece.digest for piece in self.pieces}
+        return replace(self, continued=kept | {self.own[-1].digest})
 
     @property
     def is_last_piece_continued(self) -> bool:
-        return bool(self.own) and _CONTINUED + self.own[-1].digest in self.unwritten
+        return bool(self.own) and self.own[-1].digest in self.continued
 
     def was_left_unwritten(self, rows: Sliceable) -> bool:
         return bool(self.unwritten) and _digest_of(rows) in self.unwritten
