@@ -87,7 +87,24 @@ That work showed that **materialized views had only the macros**, and none of th
 A tester (a model) found that the first version broke more than it mended. It made such text fail, also in a TRY_CAST and where DuckDB was right. Its `strip_accents` had a lambda, which lost a collation and which no materialized view may have.
 That and `list_select` are now macros, which the planner does not see.
 
-One sliver is left: text such as `0.0000000001234e10` that becomes a DECIMAL without a cast in the statement, or as a parameter. Only a cast function of our own would reach that, and all text would then pass through Java.
+### Text with an exponent
+
+That left text such as `0.0000000001234e10` as a parameter, or without a cast. We had thought that only a cast function of our own could reach it. But the bound plan, which `TextUses` reads for fractions and times, shows where any constant goes.
+
+The fault was also wider than its name. Of 42,000 random texts with exponents, cast to seven DECIMALs, 2,968 with leading zeros were off by more than the last place. Others without zeros were cut in place of rounded (`94.0978e2` gave 9409),
+and 1,661 with a negative exponent, such as `39858e-5`, gave NULL. None went wrong in an INTEGER or BIGINT. So beginning the text at its first digit was not enough, and it is now spelled without any exponent.
+
+| Where the text is | Now |
+|---|---|
+| A constant or parameter | Spelled plainly if the bound plan makes it a DECIMAL. If it is also read as text and could lose digits, the statement is refused |
+| A column or JSON under a cast, also by way of TEXT | Spelled plainly in SQL. Forty zeros on each side make one formula serve every exponent |
+| In a list or struct, or under `json_transform` or `cast_to_type` | The row fails if its text has an exponent and more digits than the DECIMAL |
+
+A cast function of our own would be the one closed rule. It takes a registration for each of 779 types and DuckDB's whole grammar of numbers, puts a call into Java on every such cast, and still misses JSON. It was not built.
+
+The first version made only the scaled parameter a literal. `DifferentialSqlTest` found that `coalesce($1, $2)` then gave its text type to the open parameter, so all of that statement's parameters become literals.
+
+**Views of earlier releases** with one of the five refused forms went on with DuckDB's answer. Their reads are now refused as a new statement is (`FaultyViewsTest`).
 
 Two entries of the first list had no wrong answer to pin. TIMESTAMP_NS to TIMESTAMP_S (`a7c4f8ccfc6`) is an error, and we could not show the text of `-nan` (`b9a4326224b`) without a table of DuckDB's own.
 

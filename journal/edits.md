@@ -44,7 +44,10 @@ With `stale_ok` and the count's partition down, a read first took the catalog's 
 
 `EditCommitterTest` fails without it, first at seed 33. The price is real. Blocks of 120 DELETEs alternated between this build and the one before UPDATE, on an overloaded machine. The last four medians were 73, 60, 58 and 42 ms, against 54, 44, 41 and 34.
 
-**What is left open.** The Iceberg catalog can show an edit some milliseconds before it is announced. Each edit also leaves a tenure of about 25 bytes in the producers' state, which is paged out as any producer's are.
+**Outside readers.** The Iceberg catalog at first showed an edit some milliseconds before it was announced. Such an edit was never lost, since the commit is final and a pending edit is not shown. But a later read on a node that had not heard of it could lack it.
+Handing out the version before it would need publications of old versions. So a load now confirms the edits that its node knows of, after one more look at the pointer, and fails if it cannot. `UnannouncedEditTest` shows that.
+
+**What is left open.** Each edit leaves a tenure of about 25 bytes in the producers' state, which is paged out as any producer's are.
 
 ### Testing the steps
 

@@ -31,7 +31,16 @@ The first design let a step end within a file. A bad row late in a large file wo
 ## Values
 
 DuckDB decodes the files, and a conversion is checked by converting back. That missed what DuckDB changes before any SQL sees it. A tester found three such cases: it reads a decimal of over 38 digits as a DOUBLE, `25/12/26` as a day of the year 25, and a duration as a bare count.
-They are now refused, from the footer or the text. It also cuts the nanoseconds of INT96, which is still so.
+They are now refused, from the footer or the text. It also cuts the nanoseconds of INT96, which COPY at first let pass in silence.
+
+| Way to see an INT96's nanoseconds | Verdict |
+|---|---|
+| Refuse the type without `CUT_NANOSECONDS` | Spark writes it by default, and nearly always in whole microseconds |
+| Decode its pages in Java | A second reader for every codec and page version |
+| Call it `FIXED_LEN_BYTE_ARRAY(12)` in the copy's footer, and convert in SQL | The encodings are the same. But nested values would have to be rebuilt around it |
+| Add a column of that type on the same pages, and test its bytes in Java | Chosen. A chain of as many optional and repeated groups gives it the levels of any nested path. Such columns are decoded twice, which was not timed |
+
+`load` of a local file still cuts all nanoseconds, and says so. `test_int96_is_cut_only_if_that_is_asked_for` has five shapes.
 
 ## Measurements
 

@@ -21,6 +21,16 @@ The chosen rank needs the basis of an added row's edit. Reading the log's pages 
 In DuckDB the search is unrolled over a list, one projection for each halving. An `ASOF` join would be shorter, but DuckDB may plan it as a nested loop when it takes the input for small. The two were not compared.
 In the resolver only added rows pay a word for it.
 
+**A producer's batch can lose to its own earlier INSERT, at equal versions.** That was weighed as a bug, and is now stated where the promises end. No rank can mend it: an edit must beat a streamed row of the last partition that it has read,
+and that row beats every row of a lower partition, so a later batch there cannot beat the edit without a cycle. Ranking by time would change what stored cuts give. Refusing the INSERT would stop most producers' statements on such tables,
+and refusing the batch would take a lookup for every row. `StaleWritesTest` pins both partitions.
+
+## Values that are not set
+
+On the PostgreSQL port, an UPDATE respelled every `jsonb` of its rows: `{"b":1.50e1, "a":1, "a":2}` lost its order and a member, which other ports show. The translator knew the target only as TEXT, and so cast the value as PostgreSQL does to text.
+It now knows a JSONB target, which also mends REPLACE WHERE and INSERT of a SELECT. `UntouchedValuesTest` takes extreme values of every type through five statements in both dialects. No other type changed.
+CREATE TABLE AS keeps JSONB in DuckDB's dialect by the column's origin, which `KeyFlow` already knew. A computed or united column is JSON there.
+
 ## Marks
 
 A mark hides every row of its key and version. So an UPDATE marks nothing, and its old rows lose as any others do. REPLACE WHERE marks only the old rows whose key has no new one, found by an anti join.

@@ -17,7 +17,13 @@ A tester (a model) found that a producer which was opened before the level was r
 A client with open producers now asks every 2 s until the route announces level 7.
 
 **Not covered.** Java clients of earlier releases send no name. Rows that arrive between the two renames go to the old table. A producer that has followed a plain rename keeps its first name,
-so a later swap of the second name does not stop it.
+so a later swap of the second name does not stop it. That holds for Java and Python, and was ruled no fault: the writer never used that name, and its rows reach the table that it opened.
+
+| Way to stop it all the same | Why not |
+|---|---|
+| It takes the new name in place of the old | Between a swap's two renames it would take the retired table's, and lose the guard that matters |
+| It sends every name that it has followed, and retries once to learn each | Exact, but it changes the meaning of a write on two ports, after level 7 was frozen |
+| Nodes remember former names | They are stored nowhere, so a restart would forget them |
 
 ## Statements
 
@@ -31,6 +37,9 @@ A DELETE with a producer and a sequence named its table only in its text. Retrie
 
 Three more ways led to the same loss. The node itself started a waiting statement again on the name's new table. The caller's own retry asked for the target afresh. And a status call went by the name.
 So a statement with a sequence never changes its table, and a client keeps the ID of each one that it has left in doubt.
+
+**A retry without the ID cannot be told.** A node could ask every other table whether it has that sequence with that checksum, which needs no former names. But a nightly job that makes its table anew and starts at 0 sends the same bytes, and would be refused
+for as long as yesterday's table is kept. A purged table could not answer, and each statement would depend on all tables' leaders. Demanding the ID does not help either, since another process would look it up afresh. So the promises end there, and `StaleWritesTest` pins it.
 
 ## Equal versions
 
