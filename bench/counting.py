@@ -76,6 +76,12 @@ class CountedCluster(scenery.Cluster):
             quiet = 0 if self.counters()["lake_compaction_debt_bytes"] else quiet + 1
             time.sleep(1)
 
+    def await_last_scan(self) -> None:
+        """A stage can be reached before its pieces are made."""
+        read = -1.0
+        while read != (read := self.counters()["scan_rows_total"]):
+            time.sleep(3)
+
     def counters(self) -> dict[str, float]:
         """The nodes' metrics, their `cpu` seconds with their engines', and the store's `gets` of anything."""
         sums: dict[str, float] = collections.defaultdict(float)

@@ -215,7 +215,8 @@ RESOLVER_BUGS = {
     "failed-lookups-resolved": ("StepResolver", "unresolved = unresolved.span(sought);", ""),
     "saved-piece-divides": ("ResolvedPiece", "summary.touched(), true", "summary.unresolved(), true"),
     "settles-all-times": ("ResolvedPiece", "unresolved.intersect(TimeRange.before(settled.first()))", "TimeRange.NONE"),
-    "removed-rows-still-win": ("UnlistedRows", "old.lists(late.removeAll(dead).build())", "List.of()"),
+    "removed-rows-still-win": ("UnlistedRows", "old.lists(late.removeAll(found.rows.build()).build())", "List.of()"),
+    "later-deaths-count": ("ListedAhead", ".removeAll(diedLater.rows.build())", ""),
     "subtracts-twice": ("UnlistedRows", "dead, listed, true", "dead, List.of(), true"),
 }
 

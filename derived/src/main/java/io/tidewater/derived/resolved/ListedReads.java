@@ -21,6 +21,7 @@ import io.tidewater.derived.view.DeadRowSubtraction;
 import io.tidewater.derived.view.ViewKind;
 import io.tidewater.derived.view.ViewReads;
 import io.tidewater.scan.OpenLists;
+import io.tidewater.scan.RowList;
 import io.tidewater.scan.RowMask;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.cache.Caches;
@@ -369,6 +370,7 @@ public final class ListedReads implements DeadLists {
                     cut,
                     lookup == null ? filters : lookup.filters,
                     gap,
+                    lookup == null ? null : listedAhead(table, lookup, answer.lists(), deadline),
                     answer.floorMicros(),
                     isNarrow,
                     stored,
@@ -380,6 +382,36 @@ public final class ListedReads implements DeadLists {
             return found;
         } finally {
             lookingUp.release(hasGap ? 1 : 0);
+        }
+    }
+
+    /** Null unless the piece in which the gap lies is saved, and its rest is the shorter lookup. */
+    private @Nullable ListedAhead listedAhead(
+            TableDefinition table, Lookup lookup, List<RowList> known, Deadline deadline) {
+        if (table.primaryKey() == null || parts.store().isSlow()) {
+            return null;
+        }
+        try (OpenLists open = new OpenLists(parts.cache(), deadline)) {
+            Stream<ResolvedBoundary> ends = parts
+                    .store()
+                    .get(lookup.stage.manifestKey(), deadline.atMostMillis(SILENT_MILLIS))
+                    .flatMap(stored -> ResolvedManifest.parse(stored.bytes()))
+                    .filter(manifest -> manifest.historyId()
+                            == parts.cluster().state().history().id())
+                    .stream()
+                    .flatMap(manifest -> manifest.pieces().stream())
+                    .map(piece -> piece.summary().to());
+            ResolvedBoundary end = ListedAhead.nearerEnd(lookup.gap, ends).orElse(null);
+            ResolverProtocol.Answer later =
+                    end == null || end.cut().schemaVersion() > table.schema().version()
+                            ? null
+                            : ask(table, end.cut(), lookup.filters, 0, null, true, deadline);
+            return end == null || later == null || later.gap() != null || later.floorMicros() > lookup.floorMicros
+                    ? null
+                    : ListedAhead.of(lookup.gap.to(), end, known, later.lists(), open);
+        } catch (TidewaterException _) {
+            // The gap itself can still be looked up.
+            return null;
         }
     }
 

@@ -33,6 +33,7 @@ record UnlistedRows(int timeFieldId, List<RowList> dead, TimeRange times, List<R
     /**
      * Null if the read had better do without the lists.
      *
+     * @param ahead if given, it stands in for the gap
      * @param floorMicros the lists say nothing about rows before this retention floor
      */
     static @Nullable UnlistedRows find(
@@ -40,6 +41,7 @@ record UnlistedRows(int timeFieldId, List<RowList> dead, TimeRange times, List<R
             Cut cut,
             List<ColumnFilter> filters,
             @Nullable UnresolvedRange gap,
+            @Nullable ListedAhead ahead,
             long floorMicros,
             boolean isNarrow,
             Scans stored,
@@ -52,14 +54,13 @@ record UnlistedRows(int timeFieldId, List<RowList> dead, TimeRange times, List<R
         if (floorMicros > floors.highest() && !old.isEmpty()) {
             return null;
         }
-        UnresolvedRange.Found found = new UnresolvedRange.Found();
-        if (gap != null) {
-            // Without a primary key, testing the DELETEs' conditions is all that either way would do.
-            if (table.primaryKey() == null || (isNarrow && gap.to().rowsSince(gap.from()) > FEW_ROWS)) {
-                return null;
-            }
-            gap.find(table, floors, filters, stored, tools, found, deadline);
+        UnresolvedRange range = ahead == null ? gap : ahead.rest();
+        // Without a primary key, testing the DELETEs' conditions is all that either way would do.
+        if (range != null
+                && (table.primaryKey() == null || (isNarrow && range.to().rowsSince(range.from()) > FEW_ROWS))) {
+            return null;
         }
+        UnresolvedRange.Found found = new UnresolvedRange.Found();
         PositionSet.Builder late = new PositionSet.Builder();
         PositionRanges afterFloor = floors.keepingBefore(floors.highest(), PositionRanges.upTo(cut.positions()));
         if (!old.isEmpty() && table.primaryKey() != null && !afterFloor.isEmpty()) {
@@ -78,12 +79,14 @@ record UnlistedRows(int timeFieldId, List<RowList> dead, TimeRange times, List<R
                         .find(table, floors, filters, stored, tools, found, deadline);
             }
         }
-        PositionSet dead = found.rows.build();
-        return new UnlistedRows(
-                table.timeFieldId(),
-                found.times.lists(dead),
-                found.times,
-                old.lists(late.removeAll(dead).build()));
+        // What is listed ahead says nothing about the old times either.
+        List<RowList> spared = old.lists(late.removeAll(found.rows.build()).build());
+        if (ahead != null) {
+            ahead.find(table, floors, filters, stored, tools, found, deadline);
+        } else if (gap != null) {
+            gap.find(table, floors, filters, stored, tools, found, deadline);
+        }
+        return new UnlistedRows(table.timeFieldId(), found.times.lists(found.rows.build()), found.times, spared);
     }
 
     RowMask deadRowsBeyond(List<RowList> listed) {

@@ -198,8 +198,36 @@ final class ResolverSimulation {
         }
         List<ColumnFilter> filters = times.filters(definition, List.of());
         DeadAtCut known = DeadAtCut.of(chain.pieces(), new ResolvedBoundary(cut, 0), TimeRange.of(definition, filters));
+        check(cut, times, known, null);
+        UnresolvedRange gap = known.gap();
+        if (gap != null) {
+            ListedAhead.nearerEnd(gap, chain.pieces().stream().map(ResolvedPiece::to))
+                    .ifPresent(end -> {
+                        DeadAtCut later = DeadAtCut.of(chain.pieces(), end, TimeRange.of(definition, filters));
+                        if (later.gap() == null && later.floorMicros() <= known.floorMicros()) {
+                            check(
+                                    cut,
+                                    times,
+                                    known,
+                                    ListedAhead.of(
+                                            gap.to(), end, known.lists(), later.lists(), new OpenLists(null, NEVER)));
+                        }
+                    });
+        }
+        ColumnBatch values = packer.unpack(known.rest().dead, List.of(Column.PARTITION, Column.POSITION, note));
+        for (int index = 0; index < values.rowCount(); index++) {
+            int dead = index;
+            assertThat(rows)
+                    .anyMatch(row -> row.partition() == values.column(0).intAt(dead)
+                            && row.position() == values.column(1).longAt(dead)
+                            && Objects.equals(row.note(), values.column(2).valueAt(dead)));
+        }
+    }
+
+    private void check(Cut cut, TimeRange times, DeadAtCut known, ListedAhead ahead) {
+        List<ColumnFilter> filters = times.filters(definition, List.of());
         UnlistedRows unlisted = UnlistedRows.find(
-                definition, cut, filters, known.gap(), known.floorMicros(), false, table, null, NEVER);
+                definition, cut, filters, known.gap(), ahead, known.floorMicros(), false, table, null, NEVER);
         PositionLookup kept = open(unlisted.liveRows(known.lists()));
         List<PositionLookup> subtracted = Stream.concat(
                         known.lists().stream().map(list -> RowMask.only(definition.timeFieldId(), List.of(list))),
@@ -220,17 +248,12 @@ final class ResolverSimulation {
         }
         for (SimTable.Row row : table.rows) {
             if (row.position() > cut.position(row.partition())
+                    && (ahead == null
+                            || (times.contains(row.time())
+                                    && row.time() >= cut.floors().highest()))
                     && subtracted.stream().anyMatch(list -> list.contains(row.partition(), row.position()))) {
                 throw new AssertionError("A view at %s subtracts the later %s".formatted(cut, row));
             }
-        }
-        ColumnBatch values = packer.unpack(known.rest().dead, List.of(Column.PARTITION, Column.POSITION, note));
-        for (int index = 0; index < values.rowCount(); index++) {
-            int dead = index;
-            assertThat(rows)
-                    .anyMatch(row -> row.partition() == values.column(0).intAt(dead)
-                            && row.position() == values.column(1).longAt(dead)
-                            && Objects.equals(row.note(), values.column(2).valueAt(dead)));
         }
     }
 
