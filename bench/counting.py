@@ -8,6 +8,7 @@ import shutil
 import signal
 import sys
 import time
+import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
@@ -57,7 +58,10 @@ class CountedCluster(scenery.Cluster):
         self.up(len(self.nodes))
 
     def run(self, text: str, index: int = 0, **arguments: object) -> Any:
-        return self.sql(text, index % len(self.nodes), timeout_ms=PATIENCE_MS, **arguments)
+        try:
+            return self.sql(text, index % len(self.nodes), timeout_ms=PATIENCE_MS, **arguments)
+        except urllib.error.HTTPError as refusal:
+            sys.exit(refusal.read().decode())
 
     def rows(self, text: str, index: int = 0, **arguments: object) -> Any:
         return self.run(text, index, **arguments)["rows"]
