@@ -507,7 +507,7 @@ public final class Controller {
                     (table, partition) -> table.issueEpoch(
                             partition, nodeId, table.get(partition).replicas()));
         });
-        unresolved = planner.failOver();
+        unresolved = planner.failOver(homes);
         // A node enters the ring in the change that shows it as up, or others would take it for one that is left to
         // queries.
         planner.maintainRing(autoscaler, weakNodes, listing::isListed, nowMillis);

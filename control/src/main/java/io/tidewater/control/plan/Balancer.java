@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * One round of moves toward the homes that {@link Homes} and {@link TargetPlacement} give. This one mechanism re-replicates, drains, fills new nodes and hands
@@ -24,14 +23,14 @@ final class Balancer {
 
     private final StateDraft draft;
     private final NodeEligibility nodes;
-    private final Predicate<String> isNew;
+    private final Newcomers newcomers;
     private final Set<String> ring;
     private final Map<String, Integer> moves = new HashMap<>();
     private final SlowStart leaderships;
     private final SlowStart replicas;
 
-    Balancer(StateDraft draft, NodeEligibility nodes, Predicate<String> isNew) {
-        this.isNew = isNew;
+    Balancer(StateDraft draft, NodeEligibility nodes, Newcomers newcomers) {
+        this.newcomers = newcomers;
         this.draft = draft;
         this.nodes = nodes;
         this.ring = new HashSet<>(draft.ring());
@@ -104,7 +103,7 @@ final class Balancer {
                 ? nodes.isLive(assignment.leader())
                 : home.containsAll(assignment.replicas())
                         && assignment.replicas().stream().allMatch(nodes::isCaughtUp);
-        if (isRecoverable && mayLead(head, assignment)) {
+        if (isRecoverable && (isWeighed || !newcomers.isOnTrial(head)) && mayLead(head, assignment)) {
             leaderships.gains(head);
             table.issueEpoch(partition, head, assignment.replicas());
         }
@@ -199,13 +198,15 @@ final class Balancer {
         List<String> holders = swap.replicas().stream()
                 .filter(id -> !id.equals(swap.incoming()) && nodes.isLive(id))
                 .toList();
-        if (holders.contains(head) && mayGainLeadership(head, assignment)) {
+        if (holders.contains(head) && !newcomers.isOnTrial(head) && mayGainLeadership(head, assignment)) {
             return head;
         }
         if (holders.contains(assignment.leader())) {
             return assignment.leader();
         }
-        return holders.stream().max(Comparator.comparing(nodes::isStaying)).orElse(swap.incoming());
+        return holders.stream()
+                .max(Comparator.comparing(nodes::isStaying).thenComparing(id -> !newcomers.isOnTrial(id)))
+                .orElse(swap.incoming());
     }
 
     private boolean mayGainLeadership(String nodeId, Assignment assignment) {
@@ -220,7 +221,7 @@ final class Balancer {
         if (nodes.health().cpu(nodeId).isBusy()) {
             return leaderships.allowsSmallStep(nodeId);
         }
-        return (nodes.movesSparingly() && !isNew.test(nodeId)) || leaderships.allows(nodeId);
+        return (nodes.movesSparingly() && !newcomers.contains(nodeId)) || leaderships.allows(nodeId);
     }
 
     private boolean isFitToFollow(String nodeId) {

@@ -16,10 +16,12 @@ final class Failover {
 
     private final StateDraft draft;
     private final NodeEligibility nodes;
+    private final Newcomers newcomers;
     private final PartitionWeights weights;
     private final Map<String, Long> weightsLed = new HashMap<>();
 
-    Failover(StateDraft draft, NodeEligibility nodes) {
+    Failover(StateDraft draft, NodeEligibility nodes, Newcomers newcomers) {
+        this.newcomers = newcomers;
         this.draft = draft;
         this.nodes = nodes;
         this.weights = nodes.health().weights();
@@ -119,13 +121,14 @@ final class Failover {
     }
 
     private int fitness(String nodeId, Assignment assignment) {
-        return (isBlocked(nodeId, assignment) ? 0 : 64)
-                + (nodes.isStaying(nodeId) ? 32 : 0)
-                + (nodes.isCaughtUp(nodeId) ? 16 : 0)
-                + (assignment.activeReplicas().contains(nodeId) ? 8 : 0)
-                + (nodes.health().isSlow(nodeId) ? 0 : 4)
-                + (nodes.isOnDuty(nodeId) ? 2 : 0)
-                + (nodes.health().cpu(nodeId).saturated() ? 0 : 1);
+        return (isBlocked(nodeId, assignment) ? 0 : 128)
+                + (nodes.isStaying(nodeId) ? 64 : 0)
+                + (nodes.isCaughtUp(nodeId) ? 32 : 0)
+                + (assignment.activeReplicas().contains(nodeId) ? 16 : 0)
+                + (nodes.health().isSlow(nodeId) ? 0 : 8)
+                + (nodes.isOnDuty(nodeId) ? 4 : 0)
+                + (nodes.health().cpu(nodeId).saturated() ? 0 : 2)
+                + (newcomers.isOnTrial(nodeId) ? 0 : 1);
     }
 
     private boolean isCutOff(String leader, Assignment assignment) {

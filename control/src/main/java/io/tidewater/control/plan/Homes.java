@@ -42,19 +42,21 @@ public final class Homes {
         return homes;
     }
 
-    boolean isNewcomer(String nodeId) {
-        return newcomers.contains(nodeId);
+    Newcomers newcomers() {
+        return newcomers;
     }
 
     /** Returns whether some partition has a new home, or is on its way to one. */
     boolean review(NodeEligibility nodes, long nowMillis) {
         newcomers.note(nodes);
+        boolean isPressed = pressure.review(nodes, nowMillis);
+        newcomers.reviewTrials(nodes, isPressed, nowMillis);
         Windows windows = new Windows(nodes);
         Scales scales = new Scales();
         List<Item> items = weigh(nodes, windows, scales, nowMillis);
         List<List<String>> before = items.stream().map(item -> item.home).toList();
         if (nodes.health().weights().areKnown(nodes.draft().ring(), nowMillis)) {
-            level(nodes, windows, scales, items, nowMillis);
+            level(nodes, windows, scales, items, isPressed, nowMillis);
         }
         Map<PartitionId, List<String>> decided = new HashMap<>();
         Map<PartitionId, Move> underWay = new HashMap<>();
@@ -113,7 +115,7 @@ public final class Homes {
     }
 
     /** For a partition whose replicas are no window, since the ring has changed. It keeps its leader if it can. */
-    private static List<String> nearestWindow(Item item, NodeEligibility nodes, Windows windows, Scales scales) {
+    private List<String> nearestWindow(Item item, NodeEligibility nodes, Windows windows, Scales scales) {
         List<String> replicas = item.assignment.replicas();
         List<List<String>> near = replicas.stream()
                 .flatMap(nodeId -> windows.with(nodeId).stream())
@@ -129,15 +131,21 @@ public final class Homes {
         String leader = window.stream()
                 .min(Comparator.<String, Boolean>comparing(id -> !id.equals(item.leader()))
                         .thenComparing(id -> !nodes.isOnDuty(id))
+                        .thenComparing(newcomers::isOnTrial)
                         .thenComparingLong(scales::led))
                 .orElseThrow();
         return Windows.ledBy(leader, window);
     }
 
-    private void level(NodeEligibility nodes, Windows windows, Scales scales, List<Item> items, long nowMillis) {
-        boolean isPressed = pressure.review(nodes, nowMillis);
-        welcome(new Leveller(scales, windows, nodes, newcomers::contains, isPressed), items, nowMillis);
-        Leveller leveller = new Leveller(scales, windows, nodes, newcomers::contains, isPressed);
+    private void level(
+            NodeEligibility nodes,
+            Windows windows,
+            Scales scales,
+            List<Item> items,
+            boolean isPressed,
+            long nowMillis) {
+        welcome(new Leveller(scales, windows, nodes, newcomers, isPressed), items, nowMillis);
+        Leveller leveller = new Leveller(scales, windows, nodes, newcomers, isPressed);
         List<String> full = leveller.tooFull();
         List<String> empty = leveller.tooEmpty();
         Map<String, Long> since = Stream.concat(full.stream(), empty.stream())
@@ -187,7 +195,12 @@ public final class Homes {
                 .map(Item::leader)
                 .collect(Collectors.toSet());
         for (String nodeId : leveller.arriving()) {
-            if (taking.contains(nodeId) || leveller.step(nodeId)) {
+            if (newcomers.isOnTrial(nodeId)) {
+                if (newcomers.takeSample(nodeId, nowMillis)) {
+                    leveller.sample(nodeId);
+                    newcomers.stepped(nowMillis);
+                }
+            } else if (taking.contains(nodeId) || leveller.step(nodeId)) {
                 newcomers.stepped(nowMillis);
             } else {
                 newcomers.settle(nodeId);

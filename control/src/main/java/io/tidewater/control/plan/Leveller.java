@@ -5,6 +5,7 @@ import static io.tidewater.control.plan.PartitionWeights.NEGLIGIBLE_ROWS_PER_SEC
 import io.tidewater.control.plan.Scales.Item;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
@@ -41,7 +42,7 @@ final class Leveller {
     private final List<String> able;
 
     private final Set<String> followers;
-    private final Predicate<String> isNew;
+    private final Newcomers newcomers;
     private final boolean mayCopy;
     /** Of the nodes that can be brought to it at once. */
     private final long level;
@@ -49,9 +50,9 @@ final class Leveller {
     private final long share;
 
     /** Unless it {@code mayCopy}, partitions go only to their own followers. */
-    Leveller(Scales scales, Windows windows, NodeEligibility nodes, Predicate<String> isNew, boolean mayCopy) {
+    Leveller(Scales scales, Windows windows, NodeEligibility nodes, Newcomers newcomers, boolean mayCopy) {
         this.mayCopy = mayCopy;
-        this.isNew = isNew;
+        this.newcomers = newcomers;
         this.scales = scales;
         this.windows = windows;
         this.nodes = nodes;
@@ -67,7 +68,8 @@ final class Leveller {
         able = fit.stream()
                 .filter(id -> scales.led(id) >= mean || nodes.hasCpuToTake(id, byCpu.get((byCpu.size() - 1) / 2)))
                 .toList();
-        List<String> settled = able.stream().filter(isNew.negate()).toList();
+        List<String> settled =
+                able.stream().filter(id -> !newcomers.contains(id)).toList();
         level = scales.level(settled.isEmpty() ? able : settled);
         share = Math.ceilDiv(scales.level(able) * fit.size(), ring.size());
     }
@@ -78,7 +80,7 @@ final class Leveller {
 
     List<String> tooEmpty() {
         return able.stream()
-                .filter(id -> !isNew.test(id))
+                .filter(id -> !newcomers.contains(id))
                 .filter(id -> scales.led(id) < EMPTY * share && share - scales.led(id) > NEGLIGIBLE_ROWS_PER_SECOND / 4)
                 .toList();
     }
@@ -86,7 +88,7 @@ final class Leveller {
     /** The newcomers that need no more steps. */
     List<String> arrived() {
         return fit.stream()
-                .filter(isNew)
+                .filter(newcomers::contains)
                 .filter(id ->
                         share - scales.led(id) <= Math.max((1 - FILLED) * share, NEGLIGIBLE_ROWS_PER_SECOND / 4.0))
                 .toList();
@@ -94,7 +96,7 @@ final class Leveller {
 
     /** The newcomers that have the CPU for another. */
     List<String> arriving() {
-        return able.stream().filter(isNew).toList();
+        return able.stream().filter(newcomers::contains).toList();
     }
 
     /** Gives a newcomer one step toward its share. It returns false if no partition fits there any more. */
@@ -102,6 +104,24 @@ final class Leveller {
         long before = scales.led(nodeId);
         fill(nodeId, before + share / STEPS);
         return scales.led(nodeId) > before;
+    }
+
+    /** Gives a newcomer the lightest partition of each table in the window that it heads, unless it leads one of that table already. */
+    void sample(String nodeId) {
+        List<String> window = windows.get(nodes.draft().ring().indexOf(nodeId));
+        Set<Long> tableIds = new HashSet<>();
+        scales.items(nodeId).forEach(item -> tableIds.add(item.id.tableId()));
+        List<Item> offers = window.stream()
+                .flatMap(donor -> scales.items(donor).stream())
+                .filter(item -> item.isAtHome() && window.containsAll(item.home) && item.weight <= share / STEPS)
+                .sorted(Scales.HEAVIEST_FIRST.reversed())
+                .toList();
+        for (Item item : offers) {
+            if (tableIds.add(item.id.tableId())) {
+                scales.lift(item);
+                scales.put(item, window);
+            }
+        }
     }
 
     /** A plan that gains less than moving a twentieth of the level is not worth its pause. */
@@ -184,7 +204,7 @@ final class Leveller {
             long excess = scales.led(nodeId) - goal;
             if (excess > 0 && (item.weight <= 2 * excess || item == items.getLast())) {
                 item.assignment.replicas().stream()
-                        .filter(id -> fit.contains(id) && nodes.health().cpu(id).spare())
+                        .filter(id -> fit.contains(id) && nodes.health().cpu(id).spare() && !newcomers.isOnTrial(id))
                         .filter(id -> nodes.hasCpuToTake(id, nodeId) && scales.led(id) + item.weight <= room)
                         .min(Comparator.comparingLong(scales::led))
                         .ifPresent(follower -> {
@@ -235,7 +255,7 @@ final class Leveller {
 
     private Stream<List<String>> homesFor(Item item) {
         return fit.stream()
-                .filter(id -> !isNew.test(id) || id.equals(item.leader()))
+                .filter(id -> !newcomers.contains(id) || id.equals(item.leader()))
                 .flatMap(nodeId -> homesFor(item, nodeId));
     }
 

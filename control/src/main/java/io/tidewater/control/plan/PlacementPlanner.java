@@ -96,8 +96,8 @@ public final class PlacementPlanner {
     }
 
     /** Replaces the leaders and committers that cannot go on. It returns whether some are left to try again. */
-    public boolean failOver() {
-        boolean unresolved = new Failover(draft, nodes).run();
+    public boolean failOver(Homes homes) {
+        boolean unresolved = new Failover(draft, nodes, homes.newcomers()).run();
         for (StateDraft.Table table : draft.tables().values()) {
             Member committer = draft.members().get(table.committer());
             Member before = draft.base().members().get(table.committer());
@@ -126,7 +126,7 @@ public final class PlacementPlanner {
             return Spread.EVEN;
         }
         boolean movesLight = !isResting && nodes.health().weights().areKnown(draft.ring(), nowMillis);
-        return new Balancer(draft, nodes, homes::isNewcomer).run(homes.decided(), movesLight);
+        return new Balancer(draft, nodes, homes.newcomers()).run(homes.decided(), movesLight);
     }
 
     /** How long to collect leaderships that can return to their preferred node, so that their moves share one pause. */

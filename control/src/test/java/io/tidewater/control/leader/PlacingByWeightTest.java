@@ -77,6 +77,39 @@ class PlacingByWeightTest {
         assertThat(traffic.secondsWithMoves).isEqualTo(2);
     }
 
+    @ParameterizedTest(name = "its neighbour: {0}")
+    @ValueSource(strings = {"sound", "robbed", "killed"})
+    void aSpareOfALargeClusterFollowsAndThenLeadsASampleBeforeItGetsItsShare(String neighbour) {
+        start(120).burst(1.6e6, "").run(20);
+        String robbed = cluster.state().ring().get(4);
+        String next = cluster.state().ring().get(5);
+        traffic.stolenPercent.put(robbed, 80);
+        while (cluster.state().ring().contains(robbed)) {
+            assertThat(cluster.nowMillis()).isLessThan(150_000);
+            traffic.run(1);
+        }
+        String spare = cluster.state().ring().get(4);
+        traffic.stolenPercent.put(next, neighbour.equals("robbed") ? 80 : 0);
+
+        traffic.run(4);
+        assertThat(countLedBy(spare)).isZero();
+        if (neighbour.equals("killed")) {
+            cluster.kill(next);
+        }
+        traffic.run(10);
+        assertThat(countLedBy(spare)).isBetween(1L, 2L);
+        assertThat(traffic.led().get(spare)).isLessThan(10_000);
+        assertThat(countLedBy(next) == 0).isEqualTo(!neighbour.equals("sound"));
+        assertThat(cluster.isServing()).isTrue();
+
+        traffic.run(25);
+        assertThat(traffic.led().get(spare)).isGreaterThan(20_000);
+    }
+
+    private long countLedBy(String nodeId) {
+        return cluster.assignments().filter(set -> set.leader().equals(nodeId)).count();
+    }
+
     @Test
     void machinesThatAllCompileAtOnceKeepTheirLeaderships() {
         start(120).add(1, "producer", 2_000, 2_400_000, 0);
