@@ -211,7 +211,7 @@ public final class ControlPart implements AutoCloseable {
         // A voter registers only once it can vote, so a rolling restart that waits for that keeps the quorum.
         link.start(seated, joinCheck.folder());
         joinCheck.disproved().thenRun(link::abandon);
-        joinCheck.start(link::hearsController);
+        joinCheck.start(link::hearsController, link::questionPauseMillis);
         context.metrics()
                 .gauge(
                         "controller_leader",

@@ -232,11 +232,11 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     }
 
     @Override
-    public void sync(Member member, ControlProtocol.Sync sync) {
+    public void sync(Member member, ControlProtocol.Sync sync, long timeoutMillis) {
         syncs.increment();
         sync.changes().forEach(change -> syncBytes.add(change.length));
         dependencies.standbyConnections().locate(member);
-        calls.send(member, sync)
+        calls.send(member, sync, timeoutMillis)
                 .whenCompleteAsync(
                         (report, failure) -> handle(current -> {
                             if (failure == null) {

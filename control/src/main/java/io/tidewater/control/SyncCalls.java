@@ -43,16 +43,15 @@ final class SyncCalls {
                         Thread::startVirtualThread);
     }
 
-    CompletableFuture<SyncReport> send(Member member, ControlProtocol.Sync sync) {
+    CompletableFuture<SyncReport> send(Member member, ControlProtocol.Sync sync, long syncMillis) {
         String nodeId = member.id();
         if (member.state() == Member.State.DOWN) {
             unreached.add(nodeId);
         } else if (unreached.contains(nodeId)) {
-            peers.call(nodeId, ControlProtocol.GREET, Empty.VALUE, timeoutMillis)
-                    .thenRun(() -> unreached.remove(nodeId));
+            peers.call(nodeId, ControlProtocol.GREET, Empty.VALUE, syncMillis).thenRun(() -> unreached.remove(nodeId));
         } else {
-            return peers.call(nodeId, ControlProtocol.SYNC, sync, timeoutMillis);
+            return peers.call(nodeId, ControlProtocol.SYNC, sync, syncMillis);
         }
-        return peers.call(nodeId, ControlProtocol.SYNC_WITH_DETOURS, sync, timeoutMillis);
+        return peers.call(nodeId, ControlProtocol.SYNC_WITH_DETOURS, sync, syncMillis);
     }
 }

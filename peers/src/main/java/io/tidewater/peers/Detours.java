@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
+import io.tidewater.core.TokenBucket;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
@@ -32,6 +33,10 @@ final class Detours {
     private static final long CHECK_MILLIS = 1_000;
 
     private static final int RELAYS_TRIED = 3;
+
+    /** A caller that is short of CPU finds all its links silent at once, and each search opens connections to its relays. */
+    static final int SEARCHES_PER_SECOND = 16;
+
     private static final Executor LATER = CompletableFuture.delayedExecutor(CHECK_MILLIS, TimeUnit.MILLISECONDS);
 
     /** The direct connections. */
@@ -71,6 +76,10 @@ final class Detours {
 
     private final String self;
     private final Links links;
+
+    /** Guarded by itself. */
+    private final TokenBucket searches = new TokenBucket(SEARCHES_PER_SECOND, SEARCHES_PER_SECOND, System.nanoTime());
+
     private final Map<String, Way> ways = new ConcurrentHashMap<>();
     private final Map<Integer, BiFunction<byte[], String, CompletableFuture<byte[]>>> handlers =
             new ConcurrentHashMap<>();
@@ -118,7 +127,9 @@ final class Detours {
     private void check(String nodeId, Way way) {
         links.callDirectly(nodeId, Probes.PROBE, Empty.VALUE, CHECK_MILLIS)
                 .thenApply(_ -> nodeId)
-                .exceptionallyCompose(_ -> findRelay(nodeId, way.relay))
+                .exceptionallyCompose(_ -> way.relay != null || maySearch()
+                        ? findRelay(nodeId, way.relay)
+                        : CompletableFuture.completedFuture(nodeId))
                 .thenAccept(next -> {
                     boolean wasDirect = way.relay == null;
                     way.relay = next.equals(nodeId) ? null : next;
@@ -133,6 +144,12 @@ final class Detours {
                         links.checkAlive(nodeId);
                     }
                 });
+    }
+
+    private boolean maySearch() {
+        synchronized (searches) {
+            return searches.tryTake(System.nanoTime());
+        }
     }
 
     /** The first of a few nodes that reaches the receiver, or the receiver itself if none does. */

@@ -15,9 +15,13 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,6 +91,37 @@ class DetoursTest {
                 }
             }
         }
+    }
+
+    @Test
+    void aNodeThatFindsAllItsLinksSilentLooksForFewDetoursAtATime() {
+        List<String> others = IntStream.range(0, 1_000).mapToObj(i -> "n" + i).toList();
+        List<String> relays = new ArrayList<>();
+        long beganNanos = System.nanoTime();
+        Detours detours = new Detours("a", new Detours.Links() {
+            @Override
+            public <Q, R> CompletableFuture<R> callDirectly(
+                    String nodeId, Method<Q, R> method, Q request, long timeoutMillis) {
+                if (method.id() == Detours.RELAY.id()) {
+                    relays.add(nodeId);
+                }
+                return CompletableFuture.failedFuture(new TidewaterException(ErrorCode.TIMEOUT, "Silent"));
+            }
+
+            @Override
+            public Collection<String> nodes() {
+                return others;
+            }
+
+            @Override
+            public void checkAlive(String nodeId) {}
+        });
+
+        others.forEach(nodeId -> detours.call(nodeId, GREET, "hello", 500));
+
+        // Each search tries three relays, and a slower run is allowed more searches.
+        int seconds = 2 + (int) TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - beganNanos);
+        assertThat(relays).hasSizeBetween(3 * Detours.SEARCHES_PER_SECOND, 3 * Detours.SEARCHES_PER_SECOND * seconds);
     }
 
     /** Asks until b itself answers. */

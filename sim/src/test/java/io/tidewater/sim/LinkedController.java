@@ -225,7 +225,7 @@ class LinkedController implements ControlPlane, SimulatedController.Dependencies
     }
 
     @Override
-    public void sync(Member member, ControlProtocol.Sync sync, SimulatedController.Leader sender) {
+    public void sync(Member member, ControlProtocol.Sync sync, long timeoutMillis, SimulatedController.Leader sender) {
         SimNode node = world.node(member.id());
         AtomicBoolean ended = new AtomicBoolean();
         SimulatedController.Leader once = outcome -> {
@@ -233,7 +233,7 @@ class LinkedController implements ControlPlane, SimulatedController.Dependencies
                 sender.handle(outcome);
             }
         };
-        scheduler.after(FAILURE_TIMEOUT_MILLIS, () -> once.handle(leader -> leader.failed(member, false)));
+        scheduler.after(timeoutMillis, () -> once.handle(leader -> leader.failed(member, false)));
         carry(node, () -> {
             if (!node.isUp()) {
                 carry(node, () -> once.handle(leader -> leader.failed(member, true)));

@@ -50,8 +50,8 @@ public final class Controller {
         /** Replicates a change. It is followed by {@link Controller#committed}, or by the end of this leadership. */
         void propose(byte[] change);
 
-        /** It is followed by {@link Controller#answered} or {@link Controller#failed}. */
-        void sync(Member member, ControlProtocol.Sync sync);
+        /** It is followed by {@link Controller#answered} or, after the timeout at the latest, {@link Controller#failed}. */
+        void sync(Member member, ControlProtocol.Sync sync, long timeoutMillis);
 
         boolean isStoreKnownDown();
     }

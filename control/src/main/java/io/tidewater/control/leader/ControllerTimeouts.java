@@ -59,6 +59,11 @@ public record ControllerTimeouts(long failureTimeoutMillis, long replaceAfterMil
         return Math.max(250, memberCount);
     }
 
+    /** How long a sync's call lasts at least. A leader that has fallen behind has the answers of all members to read. */
+    long syncMillis(int memberCount) {
+        return Math.max(failureTimeoutMillis, 3 * heartbeatMillis(memberCount));
+    }
+
     /** How often whether nodes are caught up is published. It flickers under load, and each change goes to every node. */
     static long publishCaughtUpMillis(int memberCount) {
         return Math.min(3_000, memberCount * 10L);

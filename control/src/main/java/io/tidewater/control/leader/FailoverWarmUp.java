@@ -72,7 +72,7 @@ public final class FailoverWarmUp implements Controller.Effects {
     }
 
     @Override
-    public void sync(Member member, ControlProtocol.Sync sync) {
+    public void sync(Member member, ControlProtocol.Sync sync, long timeoutMillis) {
         Records.toBytes(sync);
         synced.add(member);
     }

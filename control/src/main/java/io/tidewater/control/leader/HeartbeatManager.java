@@ -489,7 +489,10 @@ final class HeartbeatManager implements ObservedHealth {
         }
         if (sync != null) {
             session.sent(sync, nowMillis);
-            effects.sync(member, sync.with(session.grant()).awaiting(awaited));
+            // An answer that comes after its call has ended earns no time, and the repeat adds to the load that made it
+            // late.
+            long timeoutMillis = timeouts.syncMillis(state.members().size()) + extraMillis(nodeId);
+            effects.sync(member, sync.with(session.grant()).awaiting(awaited), timeoutMillis);
         }
     }
 

@@ -7,6 +7,7 @@ import io.tidewater.control.plan.Duties;
 import io.tidewater.control.plan.LeaderLoad;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.OperatorAdvice;
+import io.tidewater.control.protocol.QuestionPace;
 import io.tidewater.control.protocol.SyncReport;
 import io.tidewater.control.state.ClusterIdentity;
 import io.tidewater.control.state.Command;
@@ -74,6 +75,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     private static final long FETCH_MILLIS = 2_000;
 
+    private final long startedAtMillis = nowMillis();
     private final Member self;
     private final Peers peers;
     private final List<String> voterIds;
@@ -178,6 +180,11 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     /** The voter that has synced this node lately, if any. */
     public @Nullable String leader() {
         return nowMillis() - syncedAtMillis < FORGOTTEN_MILLIS ? leader : null;
+    }
+
+    /** See {@link QuestionPace}. */
+    public long questionPauseMillis() {
+        return QuestionPace.pauseMillis(published.members().size(), nowMillis() - startedAtMillis);
     }
 
     /** Completes when a later incarnation has replaced the one that this run has lived in. */
@@ -529,8 +536,10 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     private void askAround() {
         ControlState known = read(NodeView::state);
+        boolean asks = leader() == null;
+        long pauseMillis = asks ? questionPauseMillis() : QuestionPace.LEAST_MILLIS;
         CompletableFuture<List<byte[]>> news =
-                leader() == null ? statePoller.ask(known) : CompletableFuture.completedFuture(List.of());
+                asks ? statePoller.ask(known) : CompletableFuture.completedFuture(List.of());
         news.thenAcceptAsync(
                         changes -> {
                             if (!changes.isEmpty()
@@ -539,8 +548,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
                             }
                         },
                         applier)
-                .whenComplete(
-                        (_, _) -> applier.schedule(this::askAround, StatePoller.EVERY_MILLIS, TimeUnit.MILLISECONDS));
+                .whenComplete((_, _) -> applier.schedule(this::askAround, pauseMillis, TimeUnit.MILLISECONDS));
     }
 
     private SyncReport report() {

@@ -12,7 +12,6 @@ import java.util.concurrent.ThreadLocalRandom;
  * down, and gets no lease from this, but it learns which nodes lead the partitions. Any thread may call.
  */
 final class StatePoller {
-    static final long EVERY_MILLIS = 500;
     private static final long TIMEOUT_MILLIS = 1_500;
 
     private final Peers peers;

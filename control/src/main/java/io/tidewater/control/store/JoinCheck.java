@@ -25,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -79,6 +80,7 @@ public final class JoinCheck implements Voter.Voucher, AutoCloseable {
     private Deadline nextLook = Deadline.afterMillis(0);
 
     private BooleanSupplier hearsController = () -> false;
+    private LongSupplier questionPauseMillis = () -> MAX_PAUSE_MILLIS;
     private volatile String trouble = "the store has not answered yet";
     private volatile MembershipFile.Content kept;
 
@@ -100,7 +102,8 @@ public final class JoinCheck implements Voter.Voucher, AutoCloseable {
                 () -> proved.isDone() && !proved.isCancelled());
     }
 
-    public void start(BooleanSupplier hearsController) {
+    public void start(BooleanSupplier hearsController, LongSupplier questionPauseMillis) {
+        this.questionPauseMillis = questionPauseMillis;
         this.hearsController = hearsController;
         thread.start();
     }
@@ -226,7 +229,8 @@ public final class JoinCheck implements Voter.Voucher, AutoCloseable {
         }
         try {
             while (!disproved.isDone()) {
-                if (doubts.tryAcquire(MAX_PAUSE_MILLIS, TimeUnit.MILLISECONDS) || isShutOut()) {
+                long waitMillis = hearsController.getAsBoolean() ? MAX_PAUSE_MILLIS : questionPauseMillis.getAsLong();
+                if (doubts.tryAcquire(waitMillis, TimeUnit.MILLISECONDS) || isShutOut()) {
                     doubts.drainPermits();
                     proveAgain();
                 }

@@ -40,6 +40,25 @@ class LargeClusterTest {
         assertThat(pauseUntilDown(cluster, "n7")).isLessThan(1_350);
     }
 
+    @ParameterizedTest(name = "{0} nodes, {1} ms each")
+    @CsvSource({"300, 6", "1000, 3"})
+    void aLeaderThatCannotKeepUpWithItsHeartbeatsDeclaresNobodyDownAndStillMakesTables(int size, long millis) {
+        Simulation cluster = withTable(size, 256);
+        long changes = cluster.changes();
+
+        cluster.millisPerAnswer = millis;
+        cluster.run(30_000);
+        assertThat(cluster.changes()).isEqualTo(changes);
+
+        long beganMillis = cluster.nowMillis();
+        assertThat(cluster.request(new Command.CreateTable(Tables.table(2, "u", 2_000)))
+                        .refusal())
+                .isNull();
+        cluster.runUntil("it serves", 20_000, cluster::isServing);
+        assertThat(cluster.nowMillis() - beganMillis).isLessThan(25_000);
+        assertThat(cluster.state().members().values()).allMatch(member -> member.state() == Member.State.UP);
+    }
+
     @Test
     void oneSlowNodeEarnsNoTimeForOthersAndPausesEarnNone() {
         Simulation cluster = withTable(12, 100);

@@ -306,7 +306,7 @@ public final class LeaseSimulation {
         }
 
         @Override
-        public void sync(Member member, ControlProtocol.Sync sync) {
+        public void sync(Member member, ControlProtocol.Sync sync, long timeoutMillis) {
             Node node = nodes.get(member.id());
             long thereMillis = delayMillis();
             boolean reaches = node.inMinority == deposed;

@@ -51,7 +51,7 @@ class ReplacedTest implements Controller.Effects {
     }
 
     @Override
-    public void sync(Member member, ControlProtocol.Sync sync) {
+    public void sync(Member member, ControlProtocol.Sync sync, long timeoutMillis) {
         throw new AssertionError("It has no members");
     }
 

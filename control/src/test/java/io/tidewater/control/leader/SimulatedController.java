@@ -30,7 +30,7 @@ public final class SimulatedController {
         void after(long millis, Runnable action);
 
         /** It must end in {@link Controller#answered} or {@link Controller#failed} on the sender. */
-        void sync(Member member, ControlProtocol.Sync sync, Leader sender);
+        void sync(Member member, ControlProtocol.Sync sync, long timeoutMillis, Leader sender);
 
         /** Sees every change before it takes effect. */
         default void check(ControlState before, ControlState after) {}
@@ -206,8 +206,8 @@ public final class SimulatedController {
         }
 
         @Override
-        public void sync(Member member, ControlProtocol.Sync sync) {
-            world.sync(member, sync, event -> handle(owner, event));
+        public void sync(Member member, ControlProtocol.Sync sync, long timeoutMillis) {
+            world.sync(member, sync, timeoutMillis, event -> handle(owner, event));
         }
 
         @Override

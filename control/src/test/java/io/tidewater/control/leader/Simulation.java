@@ -24,6 +24,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -102,6 +103,10 @@ final class Simulation {
 
     long bytes;
 
+    /** What each answer costs the leader's machine, which reads them in turn, also those that have come too late. */
+    long millisPerAnswer;
+
+    private long readUntilMillis;
     private final Events events = new Events();
     private final Function<String, Set<Member.Role>> roles;
     private final SimulatedController controller;
@@ -296,15 +301,22 @@ final class Simulation {
         }
 
         @Override
-        public void sync(Member member, ControlProtocol.Sync sync, SimulatedController.Leader sender) {
+        public void sync(
+                Member member, ControlProtocol.Sync sync, long timeoutMillis, SimulatedController.Leader caller) {
+            AtomicBoolean ended = new AtomicBoolean();
+            SimulatedController.Leader sender = outcome -> {
+                if (!ended.getAndSet(true)) {
+                    caller.handle(outcome);
+                }
+            };
+            events.after(timeoutMillis, () -> sender.handle(leader -> leader.failed(member, false)));
             messages++;
             events.after(random.nextLong(1, 3), () -> {
                 Node node = nodes.get(member.id());
                 if (node.condition != Condition.RUNNING) {
-                    boolean refused = node.condition == Condition.KILLED;
-                    events.after(
-                            refused ? 1 : TIMEOUTS.failureTimeoutMillis(),
-                            () -> sender.handle(leader -> leader.failed(member, refused)));
+                    if (node.condition == Condition.KILLED) {
+                        events.after(1, () -> sender.handle(leader -> leader.failed(member, true)));
+                    }
                     return;
                 }
                 node.link.noteAddressee(sync.runId());
@@ -346,8 +358,9 @@ final class Simulation {
             bytes += Records.toBytes(report).length;
             messages++;
             long delayMillis = node.maxDelayMillis == 0 ? 0 : random.nextLong(node.maxDelayMillis);
+            readUntilMillis = Math.max(readUntilMillis, events.nowMillis()) + millisPerAnswer;
             events.after(
-                    delayMillis + random.nextLong(1, 3),
+                    readUntilMillis - events.nowMillis() + delayMillis + random.nextLong(1, 3),
                     () -> sender.handle(leader -> leader.answered(member, report)));
         }
 
