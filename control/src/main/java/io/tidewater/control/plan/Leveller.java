@@ -106,7 +106,10 @@ final class Leveller {
         return scales.led(nodeId) > before;
     }
 
-    /** Gives a newcomer the lightest partition of each table in the window that it heads, unless it leads one of that table already. */
+    /**
+     * Gives a newcomer the lightest partition of each table in the window that it heads, unless it leads one of that table already.
+     * Those without rows come last, since they would run little of its code.
+     */
     void sample(String nodeId) {
         List<String> window = windows.get(nodes.draft().ring().indexOf(nodeId));
         Set<Long> tableIds = new HashSet<>();
@@ -114,7 +117,9 @@ final class Leveller {
         List<Item> offers = window.stream()
                 .flatMap(donor -> scales.items(donor).stream())
                 .filter(item -> item.isAtHome() && window.containsAll(item.home) && item.weight <= share / STEPS)
-                .sorted(Scales.HEAVIEST_FIRST.reversed())
+                .sorted(Comparator.<Item, Boolean>comparing(
+                                item -> nodes.health().weights().of(item.id.tableId(), item.id.partition()) == 0)
+                        .thenComparing(Scales.HEAVIEST_FIRST.reversed()))
                 .toList();
         for (Item item : offers) {
             if (tableIds.add(item.id.tableId())) {

@@ -98,7 +98,7 @@ class PlacingByWeightTest {
         }
         traffic.run(10);
         assertThat(countLedBy(spare)).isBetween(1L, 2L);
-        assertThat(traffic.led().get(spare)).isLessThan(10_000);
+        assertThat(traffic.led().get(spare)).isBetween(1L, 10_000L);
         assertThat(countLedBy(next) == 0).isEqualTo(!neighbour.equals("sound"));
         assertThat(cluster.isServing()).isTrue();
 
