@@ -88,7 +88,9 @@ record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions opti
                 Survey.Reading reading = texts.get(column);
                 String field = row.value(reading.index());
                 RecordReader.Form form = row.form(reading.index());
-                if (field != null && !TypeTrial.isNull(field, form, reading.type(), options)) {
+                if (field != null
+                        && !TypeTrial.isNull(field, form, reading.type(), options)
+                        && !TypeTrial.isNullInJson(field, form, targets[column].column())) {
                     add(rows, targets[column], field, form, reading);
                 }
             }

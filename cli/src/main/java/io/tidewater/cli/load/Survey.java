@@ -325,7 +325,8 @@ final class Survey {
             for (TypeTrial trial : source.trials()) {
                 if (field != null
                         && (schema != null || !trial.isHopeless())
-                        && !TypeTrial.isNull(field, row.form(index), trial.type, options)) {
+                        && !TypeTrial.isNull(field, row.form(index), trial.type, options)
+                        && !TypeTrial.isNullInJson(field, row.form(index), source.target())) {
                     trial.see(field, row, index);
                     noteValue(source, row);
                 }

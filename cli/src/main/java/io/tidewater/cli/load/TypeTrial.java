@@ -117,6 +117,15 @@ final class TypeTrial {
                         && (options.nullTexts().contains(field) || (!type.hasVariableLength() && isNullWord(field)));
     }
 
+    /** A column of JSON takes the words for null too, except the one that is JSON. */
+    static boolean isNullInJson(String field, RecordReader.Form form, @Nullable Column target) {
+        return target != null
+                && target.syntax() != null
+                && form == RecordReader.Form.FIELD
+                && isNullWord(field)
+                && !field.strip().equals("null");
+    }
+
     static boolean isNullWord(String field) {
         return field.length() < 8
                 && (field.isEmpty() || !Character.isDigit(field.charAt(0)))

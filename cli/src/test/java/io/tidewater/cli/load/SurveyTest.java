@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -136,18 +137,38 @@ class SurveyTest {
         }
     }
 
+    @Test
+    void aColumnOfJsonTakesTheWordsForNullThatAreNoJson() throws IOException {
+        Schema schema = new Schema(
+                1,
+                List.of(
+                        SCHEMA.columns().getFirst(),
+                        new Column(4, "doc", ColumnType.TEXT, true, null, Column.Syntax.JSON)),
+                4);
+
+        assertThat(read("rows.csv", "meter_id,doc\n7,[1]\n2,\"\"\n9,NULL\n4,\\N\n5,null\n", DEFAULTS, schema, "-"))
+                .containsExactly("7 [1]", "2 -", "9 -", "4 -", "5 null");
+        assertThat(read("rows.jsonl", "{\"meter_id\": 1, \"doc\": \"NULL\"}", DEFAULTS, schema, "-"))
+                .containsExactly("1 \"NULL\"");
+    }
+
     private List<String> read(String name, String content, LoadOptions options) throws IOException {
+        return read(name, content, options, SCHEMA, "null");
+    }
+
+    private List<String> read(String name, String content, LoadOptions options, Schema schema, String nullText)
+            throws IOException {
         Path file = Files.writeString(directory.resolve(name), content);
-        try (RecordReader first = RecordReader.open(file, options, SCHEMA);
-                RecordReader second = RecordReader.open(file, options, SCHEMA)) {
+        try (RecordReader first = RecordReader.open(file, options, schema);
+                RecordReader second = RecordReader.open(file, options, schema)) {
             Survey.Findings findings =
-                    Survey.of(first, SCHEMA, options, null, _ -> {}).findings(List.of());
-            ColumnBatch batch = new Conversion(SCHEMA, findings.readings(), options).toBatch(second.nextChunk());
+                    Survey.of(first, schema, options, null, _ -> {}).findings(List.of());
+            ColumnBatch batch = new Conversion(schema, findings.readings(), options).toBatch(second.nextChunk());
             return IntStream.range(0, batch.rowCount())
-                    .mapToObj(row -> SCHEMA.columns().stream()
+                    .mapToObj(row -> schema.columns().stream()
                             .map(column -> batch.indexOf(column.fieldId()))
-                            .map(index -> String.valueOf(
-                                    index < 0 ? null : batch.column(index).valueAt(row)))
+                            .map(index -> Objects.toString(
+                                    index < 0 ? null : batch.column(index).valueAt(row), nullText))
                             .collect(Collectors.joining(" ")))
                     .toList();
         }
