@@ -51,6 +51,10 @@ public final class CreateStatements {
     }
 
     public static String view(ParsedCommand.ObjectKind kind, String name, String select) {
+        // Release 0.4.0 may have stored a last comment that would now name another dialect.
+        if (SqlDialect.of(SqlDialect.trimmed(select)) != SqlDialect.of(select)) {
+            return view(kind, name, select + "\n/* dialect: duckdb */");
+        }
         // A comment on the last line would swallow a script's semicolon.
         String end = select.lastIndexOf("--") > select.lastIndexOf('\n') ? "\n" : "";
         return "CREATE %s %s AS %s%s".formatted(kind.words(), name(name), select, end);
