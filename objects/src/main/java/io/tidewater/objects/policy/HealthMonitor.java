@@ -64,6 +64,13 @@ final class HealthMonitor {
         publish();
     }
 
+    /** Wakes those who wait for the store, without telling an operator that it is back. */
+    synchronized void release() {
+        health.answered();
+        down = false;
+        notifyAll();
+    }
+
     synchronized long setbacks() {
         return failedAttempts + stalls;
     }

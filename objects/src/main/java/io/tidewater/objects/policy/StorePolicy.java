@@ -165,7 +165,7 @@ public final class StorePolicy implements AutoCloseable {
     public void close() {
         executor.shutdownNow();
         // Writers that wait out an outage wake, and find the executor stopped.
-        health.answered();
+        health.release();
     }
 
     private <T> T retry(Request<T> request, Priority priority, Deadline deadline) throws InterruptedException {
