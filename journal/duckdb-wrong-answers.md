@@ -98,11 +98,18 @@ and 1,661 with a negative exponent, such as `39858e-5`, gave NULL. None went wro
 |---|---|
 | A constant or parameter | Spelled plainly if the bound plan makes it a DECIMAL. If it is also read as text and could lose digits, the statement is refused |
 | A column or JSON under a cast, also by way of TEXT | Spelled plainly in SQL. Forty zeros on each side make one formula serve every exponent |
+| A column or JSON that is compared with a DECIMAL, or is `lag`'s default for one | The same. A decimal parameter there gets a plan of its own, and leaves the short paths |
+| A column that `USING`, a `NATURAL` join, a `PIVOT` or a recursive `WITH` converts | Refused, by the bound plan. No expression holds that conversion |
 | In a list or struct, or under `json_transform` or `cast_to_type` | The row fails if its text has an exponent and more digits than the DECIMAL |
 
 A cast function of our own would be the one closed rule. It takes a registration for each of 779 types and DuckDB's whole grammar of numbers, puts a call into Java on every such cast, and still misses JSON. It was not built.
 
 The first version made only the scaled parameter a literal. `DifferentialSqlTest` found that `coalesce($1, $2)` then gave its text type to the open parameter, so all of that statement's parameters become literals.
+
+It also took a constant for a converted one wherever no subquery could stand in for it, as `TextUses` does for parameters. A tester (a model) found within minutes that `'1.5e3'` in a lambda or a PIVOT's list became `'1500'`. A cast to TEXT now stands in, which can stand anywhere.
+
+Refusing every comparison of text with a DECIMAL would have been simpler, but stops `doc -> 'volts' > 229.5` and a string parameter that passes through a CTE. The mend costs one binding when a plan is made, if one side may be text and the other a DECIMAL.
+Tables' own columns are known by name, so that takes an alias or a computed operand, in a statement that has a DECIMAL. It was not timed. The places were found by trying 21 forms on plain DuckDB, so there may be another.
 
 **Views of earlier releases** with one of the five refused forms went on with DuckDB's answer. Their reads are now refused as a new statement is (`FaultyViewsTest`).
 

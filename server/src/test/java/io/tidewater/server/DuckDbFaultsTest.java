@@ -8,6 +8,7 @@ import io.tidewater.core.Token;
 import io.tidewater.server.sql.Answer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +100,36 @@ class DuckDbFaultsTest extends ClientFixture {
     }
 
     @Test
+    void scaledTextInAColumnKeepsItsDigitsBesideADecimal() {
+        client.query("CREATE TABLE texts (id INT, s TEXT, j JSON, d DECIMAL(4,3)) WITH (partitions = 1)");
+        client.query("CREATE MATERIALIZED VIEW matching AS SELECT sum(id) FROM texts WHERE s = d");
+        client.query("INSERT INTO texts VALUES (1, $1, $1, 1.234), (2, '0', '0', 1.234)", "0.00001234e5");
+
+        for (String condition : List.of(
+                "s = d",
+                "1.234 = lower(s)",
+                "s IN (2.000, 3.000, 1.234)",
+                "s IS DISTINCT FROM 0.000",
+                "j > 1.000",
+                "nullif(s, 0.000) = '0.00001234e5'",
+                "CASE s WHEN d THEN true END",
+                "id IN (SELECT id FROM (SELECT id, s AS d FROM texts) WHERE d = 1.234)",
+                "id IN (SELECT id FROM texts QUALIFY lag(d, 5, s) OVER () = 1.234)")) {
+            assertThat(rowsOf("SELECT id FROM texts WHERE " + condition))
+                    .as(condition)
+                    .isEqualTo("[[1]]");
+        }
+        String byValue = "SELECT id FROM texts WHERE s = $1";
+        assertThat(Answer.of(client.query(byValue, "0")).rows()).hasToString("[[2]]");
+        assertThat(Answer.of(client.query(byValue, new BigDecimal("1.234"))).rows())
+                .hasToString("[[1]]");
+        assertThat(rowsOf("FROM matching")).isEqualTo("[[1]]");
+
+        client.query("DELETE FROM texts WHERE s = 0.000");
+        assertThat(rowsOf("SELECT id FROM texts")).isEqualTo("[[1]]");
+    }
+
+    @Test
     void scaledTextPicksAndSetsTheRightRows() {
         String text = "0.00001234e5";
         client.query("CREATE TABLE fees (id INT PRIMARY KEY, fee DECIMAL(4,3), note TEXT) WITH (partitions = 1)");
@@ -165,6 +196,8 @@ class DuckDbFaultsTest extends ClientFixture {
             WITH words AS (SELECT 'a' COLLATE en AS w) SELECT w > ANY (SELECT unnest(['Z', 'f'])) FROM words | EXISTS
             SELECT regexp_extract('abcd', '(z)', ['g'], 'k').g | number of a group
             SELECT 5 + ~2 & 12 | (~x)
+            FROM (SELECT note AS k FROM bills) JOIN (SELECT 1.234 AS k) USING (k) | Cast one
+            WITH RECURSIVE r(x) AS (SELECT 1.234 UNION SELECT note FROM bills, r) FROM r | Cast one
             SELECT '[0.00001234e5]'::DECIMAL(4,3)[] | by itself
             SELECT json_transform('{"a": 0.00001234e5}', '{"a": "DECIMAL(4,3)"}') | by itself
             SELECT cast_to_type(concat('0.00001234e', 5), 1.234) | by itself

@@ -21,7 +21,6 @@ import io.tidewater.sql.plan.PlainSelect;
 import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.plan.Step;
-import io.tidewater.sql.plan.TextParameters;
 import io.tidewater.sql.run.Finishers;
 import io.tidewater.sql.run.Pruning;
 import java.util.ArrayList;
@@ -46,7 +45,7 @@ public final class MirrorStatement {
     /** Null if DuckDB must finish the statement. */
     private final @Nullable List<Step> steps;
 
-    private final boolean hasDates;
+    private final PlainSelect select;
     private final EncodedSubject encodedSubject;
     private final Subject subject;
 
@@ -67,7 +66,7 @@ public final class MirrorStatement {
         this.plan = select.plan();
         this.table = select.table();
 
-        this.hasDates = select.hasDates();
+        this.select = select;
         Step.SortKey latest = steps == null ? null : latestFirst(steps, subject);
         boolean nullsWin = latest != null && latest.nullsFirst() && mayLackTime(subject, conditions);
         this.wantsLatest = latest != null && (!nullsWin || (subject.viewId() == 0 && !table.mayHaveDeletedRows()));
@@ -158,7 +157,7 @@ public final class MirrorStatement {
                 ? null
                 : BoundSteps.of(steps, arguments, pruning::exactFilters).orElse(null);
         List<ColumnFilter> filters = pruning.exactFilters(narrowing).orElse(null);
-        if (filters == null || (bound == null && (steps != null || TextParameters.areIn(params, hasDates)))) {
+        if (filters == null || (bound == null && (steps != null || select.mayMisread(params)))) {
             return null;
         }
         long[] keys = {0};

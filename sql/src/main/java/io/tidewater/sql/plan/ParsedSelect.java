@@ -169,6 +169,11 @@ public final class ParsedSelect {
         return makesRows;
     }
 
+    /** See {@link TextBesideDecimals#parameters}. */
+    public Set<Integer> parametersBesideText(Collection<Source> sources) {
+        return new TextBesideDecimals(query, sources).parameters();
+    }
+
     boolean hasScaledText() {
         return hasScaledText;
     }

@@ -19,6 +19,7 @@ import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +31,7 @@ import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses and plans SELECTs, and remembers both. Any thread may call, and calls block. */
@@ -105,7 +107,7 @@ public final class Planner {
             Set<Long> smallTables,
             Arguments arguments,
             Deadline deadline) {
-        Map<Integer, Expr> literals = literalsOf(statement, arguments);
+        Map<Integer, Expr> literals = literalsOf(statement, sources, arguments);
         Shape shape =
                 new Shape(inDuckDb(statement, sources, List.of(), deadline), literals, sources, smallTables, true);
         return statement.isRemembered() && literals.toString().length() <= MAX_CACHED_CHARS
@@ -126,7 +128,7 @@ public final class Planner {
         }
         Shape shape = new Shape(
                 inDuckDb(statement, sources, List.of(), deadline),
-                literalsOf(statement, arguments),
+                literalsOf(statement, sources, arguments),
                 sources,
                 Set.of(),
                 false);
@@ -149,15 +151,23 @@ public final class Planner {
                 .filter(plan -> !plan.sorts().isEmpty());
     }
 
-    private static Map<Integer, Expr> literalsOf(ParsedSelect statement, Arguments arguments) {
-        return statement.shapingParameters().stream()
+    private static Map<Integer, Expr> literalsOf(
+            ParsedSelect statement, Map<String, Source> sources, Arguments arguments) {
+        Stream<Integer> decimals = arguments.values().stream().anyMatch(BigDecimal.class::isInstance)
+                ? statement.parametersBesideText(sources.values()).stream()
+                        .filter(number -> arguments.value(new Expr.Parameter(number)) instanceof BigDecimal)
+                : Stream.empty();
+        return Stream.concat(statement.shapingParameters().stream(), decimals)
+                .distinct()
                 .collect(Collectors.toMap(number -> number, number -> arguments.literal(new Expr.Parameter(number))));
     }
 
     /** Empty if the plan would hold for these values alone, or is not worth keeping. */
     public Optional<Plan> planForAnyValues(
             ParsedSelect statement, Map<String, Source> sources, Arguments arguments, Deadline deadline) {
-        return statement.isRemembered() && statement.shapingParameters().isEmpty() && !statement.hasScaledText()
+        return statement.isRemembered()
+                        && literalsOf(statement, sources, arguments).isEmpty()
+                        && !statement.hasScaledText()
                 ? Optional.of(plan(statement, sources, Set.of(), arguments, deadline))
                 : Optional.empty();
     }
@@ -311,8 +321,10 @@ public final class Planner {
         List<ResultColumn> columns =
                 shape.statement().withPostgresTypes(binder.describe(query).columns());
         shape.statement().clockWords().refuseMade(query, columns, binder);
-        Query stepwise = RareFaults.apply(
-                MixedIntervals.applyByType(RepeatedKeys.apply(query, binder), sources.values(), binder), binder);
+        TextBesideDecimals texts = new TextBesideDecimals(RepeatedKeys.apply(query, binder), sources.values());
+        Query stepwise =
+                RareFaults.apply(MixedIntervals.applyByType(texts.mend(binder), sources.values(), binder), binder);
+        texts.refuseOthers(stepwise, arguments, new BoundTypes(engine, parser, asDeclared(sources), deadline));
         Query filtered = InnerFilters.apply(LateConversions.apply(stepwise, sources, binder), sources)
                 .rewriteExpressions(Planner::narrowExists);
         Query mended = FaultyExpressions.apply(FaultyCollations.apply(FaultyBlocks.apply(filtered)));
@@ -356,6 +368,15 @@ public final class Planner {
     /** The last changes to a statement that is to run, which keep it clear of DuckDB's faults. */
     static Query forEngine(Query planned, List<Read> reads, List<ResultColumn> columns, Binder binder) {
         return OuterAsOfJoins.apply(UnsignedZeros.apply(planned, reads, columns, binder), binder);
+    }
+
+    /** For a query that names all its columns already. */
+    private static Map<String, Source> asDeclared(Map<String, Source> sources) {
+        return sources.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey,
+                        entry -> new Source.Internal(
+                                entry.getKey(), entry.getValue().columns())));
     }
 
     static Query declare(Query query, Map<String, Source> sources, Binder binder) {

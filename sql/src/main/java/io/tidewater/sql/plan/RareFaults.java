@@ -55,10 +55,6 @@ final class RareFaults {
     private static final TypedRewrite SCALED_TEXT =
             new TypedRewrite(RareFaults::sourceOfCast, "VARCHAR|JSON", cast -> cast.mapChildren(ScaledText::plain));
 
-    /** Matches every other type. */
-    private static final TypedRewrite NOT_TEXT =
-            new TypedRewrite(RareFaults::sourceOfCast, "[^VJ].*", UnaryOperator.identity());
-
     private RareFaults() {}
 
     /** The query must bind. */
@@ -68,15 +64,10 @@ final class RareFaults {
             mended = rule.rewrite.apply(
                     mended, mended.allNodes().filter(rule.mayBeFaulty).toList(), binder);
         }
-        // Casts to DECIMAL are common, and one binding shows that none is of text. PostgreSQL's dialect reads text
-        // itself.
-        List<Expr> casts =
-                mended.allNodes().filter(RareFaults::mayCastTextToDecimal).toList();
-        if (!casts.isEmpty()
-                && binder.columnsAlone(rewrite(mended, node -> casts.contains(node) ? NOT_TEXT.probe(node) : node))
-                        .isEmpty()) {
-            mended = SCALED_TEXT.apply(mended, casts, binder);
-        }
+        mended = SCALED_TEXT.applyIfAny(
+                mended,
+                mended.allNodes().filter(RareFaults::mayCastTextToDecimal).toList(),
+                binder);
         boolean hasTwins = mended.allNodes()
                         .filter(RareFaults::holdsConstantIntervals)
                         .distinct()
@@ -209,9 +200,13 @@ final class RareFaults {
                 && switch (sourceOfCast(node).getFirst()) {
                     case Literal literal -> ScaledText.is(literal);
                     case Expr.Parameter _, Expr.Cast _ -> false;
-                    case Call call -> !call.name().matches("[-+*/%]+|sum|avg|count|count_star|round|abs");
+                    case Call call -> !givesNumber(call);
                     default -> true;
                 };
+    }
+
+    static boolean givesNumber(Call call) {
+        return call.name().matches("[-+*/%]+|sum|avg|count|count_star|round|abs");
     }
 
     private static boolean isDecimal(String type) {

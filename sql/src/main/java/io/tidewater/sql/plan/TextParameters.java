@@ -83,7 +83,7 @@ public final class TextParameters {
     private TextParameters() {}
 
     /** Whether any value is such a text, in a statement that {@linkplain #hasDates has dates} or not. */
-    public static boolean areIn(List<@Nullable Object> given, boolean hasDates) {
+    static boolean areIn(List<@Nullable Object> given, boolean hasDates) {
         return given.stream().anyMatch(value -> kindOf(value, hasDates) != null || ScaledText.is(value));
     }
 

@@ -209,11 +209,13 @@ final class TextUses {
 
         /** Returns the uses that have become values, which can change the types around others. */
         private List<Integer> typeWhatLoses(BoundPlan plan) {
-            // DuckDB computes some constants as it binds, but no subquery.
+            // DuckDB computes some constants as it binds, but no subquery. A constant can stand where none may, as in a
+            // lambda, and a cast to TEXT keeps it from being converted as well.
             Set<List<Integer>> missing = units.stream()
                     .filter(unit -> unit.stream().noneMatch(use -> plan.has(use) || Reading.isValue(readings.get(use))))
                     .collect(Collectors.toSet());
-            Function<Integer, Expr> unfolded = use -> asSubquery(literal(use));
+            Function<Integer, Expr> unfolded =
+                    use -> kindOf(use) == Kind.SCALED ? Expr.Cast.of(literal(use), "TEXT") : asSubquery(literal(use));
             Optional<BoundPlan> together = missing.isEmpty()
                     ? Optional.empty()
                     : bindWith(missing.stream().flatMap(List::stream).toList(), unfolded);

@@ -48,19 +48,29 @@ record TypedRewrite(Function<Expr, List<Expr>> operands, String pattern, UnaryOp
         return mended;
     }
 
+    /** The same for candidates that are common, and seldom match. One binding shows that none does. */
+    Query applyIfAny(Query query, List<? extends Expr> candidates, Binder binder) {
+        return candidates.isEmpty()
+                        || binder.columnsAlone(replace(query, candidates, EVERY_BLOCK, node -> probe(node, false)))
+                                .isPresent()
+                ? query
+                : apply(query, candidates, binder);
+    }
+
     private Query attempt(Query query, List<? extends Expr> nodes, int block, Binder binder) {
-        return binder.columnsAlone(replace(query, nodes, block, this::probe)).isPresent()
+        return binder.columnsAlone(replace(query, nodes, block, node -> probe(node, true)))
+                        .isPresent()
                 ? replace(query, nodes, block, change)
                 : query;
     }
 
-    Expr probe(Expr node) {
+    private Expr probe(Expr node, boolean matches) {
         Expr types = operands.apply(node).stream()
                 .<Expr>map(operand -> Expr.Call.of("typeof", operand))
                 .reduce((first, second) -> Expr.Call.of("||", first, second))
                 .orElseThrow();
         Expr field = Expr.Cast.of(Expr.Call.of("regexp_full_match", types, Expr.Literal.of(pattern)), "TEXT");
-        Expr holder = Expr.Call.of("struct_pack").withArguments(List.of(new Item(node, "true")));
+        Expr holder = Expr.Call.of("struct_pack").withArguments(List.of(new Item(node, Boolean.toString(matches))));
         return Expr.Call.of("struct_extract", holder, field);
     }
 

@@ -109,6 +109,7 @@ public final class ViewCompiler {
         // An earlier view goes on as it began, since nodes of two releases may make its pieces.
         if (Objects.requireNonNullElse(view.featureLevel(), Build.FIRST_LEVEL) >= GUARDED_LEVEL) {
             block = ScaledText.settle(block, List.of(), new Arguments(List.of(), 0, Instant.EPOCH), types, List.of());
+            block = new TextBesideDecimals(block, List.of(source)).mend(binder);
             block = FaultyExpressions.apply(FaultyCollations.apply(
                     RareFaults.apply(MixedIntervals.applyByType(block, List.of(source), binder), binder)));
             select = (Select) block.body();

@@ -23,7 +23,6 @@ import io.tidewater.sql.direct.DirectStream;
 import io.tidewater.sql.plan.Arguments;
 import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Read;
-import io.tidewater.sql.plan.TextParameters;
 import io.tidewater.sql.resolve.DeadRows;
 import io.tidewater.sql.resolve.KeyLookup;
 import java.util.List;
@@ -31,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -68,12 +68,12 @@ public final class BatchedReads implements ShortReadPath {
     public Optional<Prepared> prepare(String sql, CachedPlan cached) {
         return Optional.ofNullable(cached.inJava)
                 .filter(BatchedReads::isLookup)
-                .<Prepared>map(plan -> new Statement(cached.table, plan, false))
+                .<Prepared>map(plan -> new Statement(cached.table, plan, _ -> false))
                 .or(() -> cached.plain()
                         .filter(select -> select.plan().reads().size() == 1
                                 && select.plan().reads().getFirst() instanceof Read.Scan scan
                                 && scan.picksRecentRows())
-                        .map(select -> new Statement(cached.table, select.plan(), select.hasDates())));
+                        .map(select -> new Statement(cached.table, select.plan(), select::mayMisread)));
     }
 
     @Override
@@ -101,7 +101,7 @@ public final class BatchedReads implements ShortReadPath {
     private final class Statement implements Prepared {
         private final TableDefinition table;
         private final Plan plan;
-        private final boolean hasDates;
+        private final Predicate<List<@Nullable Object>> mayMisread;
         private final Read read;
         private final List<ColumnType> inputTypes;
         private final AtomicInteger declinedInARow = new AtomicInteger();
@@ -112,8 +112,8 @@ public final class BatchedReads implements ShortReadPath {
 
         private volatile long answeredMillis = Deadline.nowMillis();
 
-        Statement(TableDefinition table, Plan plan, boolean hasDates) {
-            this.hasDates = hasDates;
+        Statement(TableDefinition table, Plan plan, Predicate<List<@Nullable Object>> mayMisread) {
+            this.mayMisread = mayMisread;
             this.table = table;
             this.plan = plan;
             this.read = plan.reads().getFirst();
@@ -132,7 +132,7 @@ public final class BatchedReads implements ShortReadPath {
                     ? null
                     : BoundSteps.of(plan.steps(), arguments, pruning::exactFilters)
                             .orElse(null);
-            boolean isInDoubt = steps == null && (plan.steps() != null || TextParameters.areIn(params, hasDates));
+            boolean isInDoubt = steps == null && (plan.steps() != null || mayMisread.test(params));
             Batched request = isInDoubt ? null : requestOf(pruning, new ReadRequests(arguments));
             if (request == null) {
                 return null;

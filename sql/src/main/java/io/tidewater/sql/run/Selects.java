@@ -504,7 +504,12 @@ final class Selects {
                 sources,
                 parameterCount,
                 planner.planPlainly(statement, sources, arguments, deadline)
-                        .map(plan -> new PlainSelect(table, plan, parameterCount, hasDates))
+                        .map(plan -> new PlainSelect(
+                                table,
+                                plan,
+                                parameterCount,
+                                hasDates,
+                                statement.parametersBesideText(sources.values())))
                         .orElse(null),
                 planner.planForAnyValues(statement, sources, arguments, deadline)
                         .orElse(null)));

@@ -19,6 +19,7 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +65,6 @@ class PlanCacheTest {
         Conditions.Condition byKey =
                 new Conditions.Condition(columns.getFirst(), Conditions.Kind.ONE_OF, List.of(new Expr.Parameter(1)));
         Read scan = new Read.Scan("r", table, columns, List.of(byKey), null);
-        return new PlainSelect(table, new Plan("FROM r", List.of(scan), scan.columns(), null), 1, false);
+        return new PlainSelect(table, new Plan("FROM r", List.of(scan), scan.columns(), null), 1, false, Set.of());
     }
 }
