@@ -61,7 +61,7 @@ record ListedAhead(UnresolvedRange rest, PositionSet rows) {
             Deadline deadline) {
         if (!rows.isEmpty()) {
             UnresolvedRange.Found diedLater = new UnresolvedRange.Found();
-            rest.find(table, floors, filters, stored, tools, diedLater, deadline);
+            rest.findInParts(table, floors, filters, stored, tools, diedLater, deadline);
             found.rows.addAll(new PositionSet.Builder()
                     .addAll(rows)
                     .removeAll(diedLater.rows.build())

@@ -84,7 +84,7 @@ record UnlistedRows(int timeFieldId, List<RowList> dead, TimeRange times, List<R
         if (ahead != null) {
             ahead.find(table, floors, filters, stored, tools, found, deadline);
         } else if (gap != null) {
-            gap.find(table, floors, filters, stored, tools, found, deadline);
+            gap.findInParts(table, floors, filters, stored, tools, found, deadline);
         }
         return new UnlistedRows(table.timeFieldId(), found.times.lists(found.rows.build()), found.times, spared);
     }

@@ -84,6 +84,27 @@ record UnresolvedRange(ResolvedBoundary from, ResolvedBoundary to, TimeRange tim
         found.addAll(scans.newlyDead(request, deadline));
     }
 
+    /** The same, in parts whose keys each fit one filter. Otherwise all rows of its times would be ranked. */
+    void findInParts(
+            TableDefinition table,
+            Floors floors,
+            List<ColumnFilter> filters,
+            Scans stored,
+            ResolveTools tools,
+            Found found,
+            Deadline deadline) {
+        // Dividing reads all new rows, of which a filter on the key may leave few.
+        boolean isWide = filters.stream().allMatch(filter -> filter.fieldId() == table.timeFieldId());
+        List<Part> parts = isWide
+                ? divide(table, floors, LateLookups.SLICE_ROWS, Map.of(), stored, deadline)
+                : List.of(new Part(this, List.of()));
+        for (Part part : parts) {
+            List<ColumnFilter> all =
+                    Stream.concat(filters.stream(), part.filters.stream()).toList();
+            part.range.find(table, floors, all, stored, tools, found, deadline);
+        }
+    }
+
     /**
      * Lookups of about so many new rows each, which together {@linkplain #find find} all that this one would.
      *
