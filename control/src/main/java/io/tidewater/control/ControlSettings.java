@@ -33,8 +33,8 @@ final class ControlSettings {
     static final Setting<Integer> LOG_NODES = Setting.count(
             "cluster.log_nodes",
             0,
-            "The fewest nodes that hold partitions; 0 is a fifth of the ingest nodes, from 12 to 120. Others are taken in while"
-                    + " these are short of CPU or disk. Only voters read it.");
+            "The fewest nodes that hold partitions; 0 is half of the ingest nodes, from 6 to 12, or a fifth if that is more, up"
+                    + " to 120. Others are taken in while these are short of CPU or disk. Only voters read it.");
 
     static final Setting<Integer> SNAPSHOT_EVERY = Setting.count(
             "cluster.snapshot_every", 1_000, "How many entries a voter adds to its Raft log between snapshots.");

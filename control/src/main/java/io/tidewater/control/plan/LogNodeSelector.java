@@ -22,7 +22,10 @@ final class LogNodeSelector {
     /** Whoever runs many nodes expects a load that needs them, and it may come at once. */
     private static final int MEMBERS_PER_IDLE_NODE = 5;
 
-    private static final int MIN_IDLE_NODES = 12;
+    /** Half of a smaller cluster's members hold logs, within these bounds. See journal/twelve-nodes.md. */
+    private static final int MIN_IDLE_NODES = 6;
+
+    private static final int MAX_HALF_NODES = 12;
     private static final int MAX_IDLE_NODES = 120;
 
     private final StateDraft draft;
@@ -38,10 +41,12 @@ final class LogNodeSelector {
 
     /** How many nodes the ring has without any load, if there are that many. */
     int idleSize() {
-        return leastSize > 0
-                ? leastSize
-                : Math.clamp(
-                        nodes.countWith(Member.Role.INGEST) / MEMBERS_PER_IDLE_NODE, MIN_IDLE_NODES, MAX_IDLE_NODES);
+        if (leastSize > 0) {
+            return leastSize;
+        }
+        long members = nodes.countWith(Member.Role.INGEST);
+        int half = Math.clamp(members / 2, MIN_IDLE_NODES, MAX_HALF_NODES);
+        return Math.clamp(members / MEMBERS_PER_IDLE_NODE, half, MAX_IDLE_NODES);
     }
 
     /** Makes the ring if there is none and three nodes are eligible. It returns whether there is one now. */

@@ -192,7 +192,7 @@ class HalfFailedNodesTest {
     }
 
     private void start(int size) {
-        cluster = RolesByLoadTest.withDefaults(size, 60);
+        cluster = RolesByLoadTest.withGrownRing(size, 60);
         run(2_000);
     }
 

@@ -284,7 +284,7 @@ class PlacingByWeightTest {
     }
 
     private Traffic start(int size) {
-        cluster = RolesByLoadTest.withDefaults(size, 256, 2_000);
+        cluster = RolesByLoadTest.withGrownRing(size, 256, 2_000);
         traffic = new Traffic(cluster);
         return traffic;
     }

@@ -27,7 +27,7 @@ class RolesByLoadTest {
     private Simulation cluster;
 
     @ParameterizedTest(name = "{0} nodes")
-    @CsvSource({"12,12,0,3", "36,12,3,3", "300,60,30,6"})
+    @CsvSource({"6,6,0,3", "12,6,0,3", "18,9,0,3", "24,12,0,3", "36,12,3,3", "300,60,30,6"})
     void withoutLoadEachRoleHasFewNodesOfItsOwnInEveryZone(int size, int logNodes, int readers, int hubs) {
         start(size);
 
@@ -418,10 +418,19 @@ class RolesByLoadTest {
     }
 
     static Simulation withDefaults(int size, int... partitions) {
+        return withLogNodes(0, size, partitions);
+    }
+
+    /** A small cluster has up to twelve log nodes here, as it does under load. */
+    static Simulation withGrownRing(int size, int... partitions) {
+        return withLogNodes(size < 24 ? 12 : 0, size, partitions);
+    }
+
+    private static Simulation withLogNodes(int logNodes, int size, int... partitions) {
         Set<String> voters = Set.of("n0", "n1", "n2");
         Simulation cluster = new Simulation(
                 size, size, 3, id -> voters.contains(id) ? Set.of(CONTROLLER, INGEST, QUERY) : Set.of(INGEST, QUERY));
-        cluster.setLogNodes(0);
+        cluster.setLogNodes(logNodes);
         Placements.createTables(cluster, partitions);
         cluster.settle();
         return cluster;
