@@ -6,6 +6,8 @@ import io.tidewater.control.state.StateDelta;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Objects;
@@ -33,6 +35,10 @@ final class OldConditions {
                         in(ControlStateMachine.changeOf(entry)).forEach(found::add);
                     }
                 });
+        // Ratis reads a missing file as an empty one, and may have closed and renamed this one since it was listed.
+        if (Files.notExists(segment.path())) {
+            throw new NoSuchFileException(segment.path().toString());
+        }
         return found;
     }
 
