@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.client.Query;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.columns.filter.PositionSet;
+import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
@@ -153,6 +154,10 @@ class StoredPositionsTest {
             run("ALTER TABLE @ SET (retention = '30 days')");
             InProcessCluster.eventually(() -> !latestFloors().isEmpty());
             Floors floors = latestFloors();
+            // Once the real file has gone, only the stand-in can give the row.
+            InProcessCluster.eventually(
+                    () -> rows(query("SELECT sum(row_count) FROM system.files WHERE table_name = '@'"))
+                            .equals("[[1]]"));
             TableVersion unrewritten =
                     overridden(TableVersion.class, old, Map.of("floors", (_, _) -> floors, "close", (_, _) -> null));
             List<ErasureCondition> stored = new CopyOnWriteArrayList<>();
@@ -161,8 +166,15 @@ class StoredPositionsTest {
                     (arguments, real) -> arguments[0].equals(definition().id())
                             ? CompletableFuture.completedFuture(unrewritten)
                             : real.get());
+            OVERRIDES.put(
+                    "pinFor",
+                    (arguments, real) ->
+                            ((Cut) arguments[0]).tableId() == definition().id()
+                                    ? CompletableFuture.completedFuture(unrewritten)
+                                    : real.get());
             OVERRIDES.put("prepareErasure", (arguments, real) -> {
                 OVERRIDES.remove("pin");
+                OVERRIDES.remove("pinFor");
                 stored.add((ErasureCondition) arguments[1]);
                 return real.get();
             });
