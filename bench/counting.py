@@ -84,7 +84,7 @@ class CountedCluster(scenery.Cluster):
         """A stage can be reached before its pieces are made."""
         read = -1.0
         while read != (read := self.counters()["scan_rows_total"]):
-            time.sleep(3)
+            time.sleep(QUIET_SECONDS)
 
     def counters(self) -> dict[str, float]:
         """The nodes' metrics, their `cpu` seconds with their engines', and the store's `gets` of anything."""
@@ -97,6 +97,7 @@ class CountedCluster(scenery.Cluster):
                     sums[name.split("{")[0].removeprefix("tidewater_")] += float(value)
         for line in lines_of(f"{self.store['url']}/_requests"):
             sums["gets"] += int(line.split()[0]) if line.split()[1] == "GET" else 0
+            sums["data_gets"] += int(line.split()[0]) if line.split()[1] == "GET" and "parquet" in line else 0
         return sums
 
     @contextlib.contextmanager
@@ -112,6 +113,7 @@ class CountedCluster(scenery.Cluster):
 def cost(used: Mapping[str, float]) -> str:
     return (
         f"{used['seconds']:.2f} s, {used['cpu']:.2f} CPU-s, {used['gets']:,.0f} GETs,"
+        f" {used['data_gets']:,.0f} of them of data files,"
         f" {used['cache_fetched_bytes_total'] / 1e6:,.2f} MB fetched, {used['scan_rows_total']:,.0f} rows read"
     )
 
