@@ -127,9 +127,9 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 
 | Part | Lead | From |
 |---|---|---|
-| Writes | A producer that followed a plain rename is not stopped by a later swap of the second name. Rows that arrive between a swap's two renames go to the old table | Reading |
+| Writes | Rows that arrive between a swap's two renames go to the old table | Reading |
 | Keys | Between equal versions from different producers the higher partition wins, also for `load` and Python's generated IDs. Other writers than `load` are not told that their rows lose to a deleted key | Reading |
-| Loading | A file that is loaded into a copy of its table is doubled. A key that may only write is not told of rows that retention took. A full Python bookmark drops the note that one piece continues another | Reading |
+| Loading | A file that is loaded into a copy of its table is doubled. A key that may only write is not told of rows that retention took | Reading |
 | Views | A bucket of time that lies across a retention floor shrinks without a change being reported | Reading |
 | Views | Below level 7, an earlier release's piece can lack a failing dead row at an old cut. A view that fails on a live row shows only in its reads | Reading |
 | Views | No test covers the expiry of a piece with uncomputed ranges, or their limit of 1,024. `UncomputedRangesTest` assumes exact filters, which real scans do not promise | Reading |
@@ -139,7 +139,7 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Controller | At level 6, a log that trails every saved placement is noticed only approximately. If a leap makes a ring anew, its nodes get replicas a moment before the record lists them. About 1,000 cold starts take positions past 2^53 | Reading |
 | Controller | RATIS-2902 looks unreachable, and was not reproduced. The reflection in `RaftMember.close` can go with a Ratis after 3.3.1 | Reading |
 | PostgreSQL | The checks of floats cost scans 10 to 35%, a guarded FILTER 80%, and a formula with a subquery 6.5 times its time | Seen |
-| SQL | No test shows that a stored view may still use the five forms that new statements may not | Reading |
+| SQL | The places where DuckDB makes text a DECIMAL unasked were found by trying 21 forms, so there may be another. The extra binding for them, and INT96's second decoding, were not timed. A computed JSONB column is JSON in DuckDB's CREATE TABLE AS | Reading |
 | Keys | A revocation that a node of 0.5.0 serves leaves no mark, so a simultaneous `key confirm` can undo it | Reading |
 | Tokens | A cluster of 0.2.0 has no history until its first leader has read the record, and tokens that it gives before that are refused | Reading |
 | Retention | `since` expires without need if a floor and a finished ERASE both lie in its range and it passes only `without_erased` | Reading |
@@ -161,5 +161,4 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Reads | As one flood began on 30 machines, writes and views stalled for up to 7 s | Seen once |
 | Cluster | Weight is rows, not bytes or batches. Only the Java client spreads a producer | Reading |
 | History | The resolver's steps never tell the days of late rows, so a burst in order of time waits like a scattered one. A deposed committer that was paused in a PUT could leave a directory with an erased key's hash until the next term or ERASE | Reading |
-| Keys | At equal versions, a producer's batch loses to its own earlier INSERT | Seen |
 | PostgreSQL | `->>` takes 7 to 9 times as long as in DuckDB's dialect. A view's sum of floats is twice as slow for its checks | Seen |
