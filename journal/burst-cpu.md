@@ -57,7 +57,7 @@ Together they are about 2% by the profile. One run of 300 s with them gave **652
 Those ran one after the other, and give 1.8 times the CPU for a row. The limit is 1.6, so **that is missed**. Each node has rounds, a compiler and 4 MB/s of second copies of its own, and answers every read.
 Rounds of 12 ms would save 0.6 cores by our sums, which is not enough. They were built, in "Gather seldom senders' writes for 12 ms beyond six nodes".
 Both runs with them waited over 1,300 s for their host's CPU and fell behind, so they showed neither a gain nor that it is harmless. The change is taken out.
-A run with `cluster.log_nodes=6` kept up on 11.3 cores, on a host that was nearly as bad. A smaller ring is the next thing to time.
+A run with `cluster.log_nodes=6` kept up on 11.3 cores, on a host that was nearly as bad. A smaller ring [was timed later](twelve-nodes.md), and meets the limit.
 
 ## Large and small
 

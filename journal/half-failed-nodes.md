@@ -59,4 +59,4 @@ In that first run no spare was taken, since a spare had to be under 50% and all 
 - A narrow link to the store at one node passes the trial's 2 KiB, unless its queue is long.
 - A node whose trials pass while its seals fail, as with a broken SQL process, keeps its duties. `system.failures` names it.
 - With several stand-in stores as one, a node's trial reaches only one of them.
-- Up to 12 nodes there are no spares, so a slow node keeps its replicas.
+- Up to six nodes there are no spares, so a slow node keeps its replicas.

@@ -96,7 +96,7 @@ Three nodes on one core took `gateways` without reads. A closed loop reached 87,
 | 180,000, and producers give up after 5 s | 81,000 and 75,000 in the first 10 s, and then **23,000 to 26,000** | A third of the peak had a p99 of 113 ms in the next 5 s, and then 28 |
 
 The second misses the aim of 80%. A producer that gives up asks for its batch's status and is opened again, and it sends nothing meanwhile. Those calls, their fences' seals and compiling them took about two fifths of the core.
-Floods of the other three workloads were not run.
+[Its causes, and floods of the other three workloads,](giving-up.md) came later.
 
 ## Other shapes
 
@@ -120,7 +120,6 @@ That saved a tenth of an INSERT's CPU, and with lingering it now takes 660 µs. 
 
 - A cold cluster takes 5 to 12 s for a write in its first 10 s under `gateways` or `panels`, and the compiler still has 0.3 to 0.9 cores a minute later.
 - A mirror has an array for each key. With a million keys, its node pauses for 30 to 50 ms every second. Keys with a row or two could share arrays.
-- A write names a timeout of 10 s however little its producer has left, so the leader cannot refuse it in time to spare the status call.
 - A single INSERT moves to a platform thread and back, and then to the peers' thread.
 - A scan of tiny hot batches takes about 250 ns for each, a third of it in the first touch of its record.
 
