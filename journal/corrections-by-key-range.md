@@ -74,3 +74,27 @@ Milliseconds at 8M keys, beside other work, with another constant in each read s
 At 40M keys the sum in DuckDB took 701 and then 455 before them, and 1,035 and then 490 after them, against 210. So later reads are within the aim of 3 times, and first ones take 2 to 5 times, or 17 inside the burst.
 
 **A wrong measure.** For a while the sum in Java seemed 15 times the plain table's. The script had warmed that table with the same constants, so its answers were kept ones.
+
+## The first read at a cut
+
+**A wrong guess.** We took only cuts in the middle of a burst for slow. `bench/history corrections` saves ten cuts just after its last correction, and they were the slowest of all. A few more late rows had joined the burst's piece, so those cuts lay inside it, with the whole burst as their gap.
+
+| Option | Verdict |
+|---|---|
+| The resolver's answer names the piece's end | It changes a frozen message |
+| The resolver looks up the piece's rest itself | Reasoned. It does not know the read's filters, and would send a whole new list |
+| **The reader finds the end in the manifest, and looks up the shorter side** | Built (`ListedAhead`). It asks an ordinary question at that end. A stale manifest only gives another gap, and then it goes the old way |
+| **A read divides a large lookup as the resolver does** | Built. Over 2M keys fit no filter, so the reading node had ranked all rows of those times |
+
+A sum in Java, as the first read at its cut, on four busy cores. Each is the median of three cuts, and every sum was checked:
+
+| Keys | Cut | The plain table, ms | Before | With the shorter side | Also divided |
+|---|---|---|---|---|---|
+| 8M | After the burst | 140 to 190 | 5,575 | **214** | |
+| 8M | Halfway | 150 to 180 | 3,860 | 2,568, by the same lookup on quieter cores | |
+| 40M | Halfway | 580 to 720 | | 61,000 to 98,000, in four reads | **15,100** |
+
+The cores were busier in the run of 61 to 98 s, by about a quarter if the plain sum is a guide.
+
+**Halfway through a burst the aim of 3 times is out of reach this way.** The read must join a million new keys with their rivals, at 5 µs of CPU each, where the plain sum takes 0.03 µs a row. Only a stored position for each death would avoid that, which is a new format.
+At 40M keys, a node also failed to remember the lookups of its fourth and later cuts. Each takes megabytes of the 16 MiB that it keeps, and the cache seems to prefer its older entries.

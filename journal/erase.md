@@ -91,7 +91,23 @@ The check after the rewrite keeps the filters that name keys, and so no longer s
 What is given up is a file whose bounds on the key are wrong, and which a merge wrote between the statement and the rewrite. Every lookup of that key would miss its rows too. Counting the rows through the filter just before the rewrite would close that,
 but a mismatch is normal after retention or an earlier ERASE, and its remedy is a scan of 2 PB.
 
-The Iceberg catalog still refuses a table until its files are rewritten. Position deletes could hide the rows, but the reader would be handed files that have them, and its lease would hold `erased` back for an hour.
+## Outside readers during the rewrite
+
+The Iceberg catalog refused a table until its files were rewritten, which takes hours for a customer of many years. Position deletes now hide the rows. The price is that such a reader's lease holds `erased` back for an hour, as one from just before the ERASE always did.
+The options that lost were only reasoned about.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Which rows | Only the positions that the ERASE has stored | One meter's years exceed 256 KiB, so the case that matters has only its text |
+| | Test each file as the rewrite does | One node would fetch all the files that the rewrite spreads over many |
+| | A scan at the pinned version's cut | Scans read the newest files. A row that the rewrite had just taken would be missed, and shown from the pinned file |
+| | **A scan, and only then the pin** | Built. Erased rows only ever leave files, so the earlier scan has all that the later version has |
+| Dead rows of a keyed table | Resolve the table without its lists, as SQL reads do | At 2 PB that takes longer than the rewrite, for each load |
+| | The lists as they are | A later row that lost to an erased one is live, and would be hidden |
+| | **The lists, less such rows** | Built. They lie beyond the ERASE's boundary and pass its filters, so looking for them reads only new rows |
+
+In `bench/history views`, none of 8 and 23 loads during the ERASE was refused, at 4M and 40M rows, and each had the right count. `PublishedTest` holds the rewrite back, and reads the files through their deletes.
+A load still waits for the rewrite if the rows are millions, or if the resolver cannot answer. With `cluster_by`, a round opens every footer of the ERASE's days.
 
 ## Checks
 

@@ -54,7 +54,7 @@ Three nodes of 3 GiB and the stand-in shared four cores of a machine whose load 
 | One DuckDB sorts and rewrites them, three times | 5.7 to 7.1 | 11.0 to 14.8 | |
 
 So warm nodes take about DuckDB's CPU, where the aim is 1.5 times. They do less, though: each of the eight files is sorted by itself, and they take 132 MB against 71 MB. The [sort of the day](sorted-days.md) comes later, and is not counted.
-**Scaling from 3 to 12 nodes was not measured.** 600 files of 100 rows took 4.5 s. A `load` whose coordinator was killed, on a store that refused 5% of requests and lost 2% of replies, ended with exactly the files' rows.
+[Later runs](runs-history-and-edits.md) have the scaling from 3 to 12 nodes, and `halyard` at full size beside an import. 600 files of 100 rows took 4.5 s. A `load` whose coordinator was killed, on a store that refused 5% of requests and lost 2% of replies, ended with exactly the files' rows.
 
 Each bill of 3M rows was stored in turn with its SELECT, whose rows were only summed. The stored rows had the same sum of hashes.
 
@@ -82,7 +82,7 @@ The first row was meant to be the second. The planner took a key whose pages hav
 | Its first import | With slabs and a low priority | 1,137 | 85 |
 | Warm | With slabs and a low priority | 107 and 170 | 25 and 23 |
 
-**That limit was missed.** Those of views, their lag and the durable lag held in every run. The benchmark calls such runs void, since its audit does not know the imported rows. The full workload was not run.
+**That limit was missed.** Those of views, their lag and the durable lag held in every run. The benchmark calls such runs void, since its audit does not know the imported rows. On cores that suffice, the full workload [held every limit](runs-history-and-edits.md#edits).
 
 The log's syncs were not the cause. The three nodes' collections rose from 7 in a run to about 60, and single pauses took 100 ms and more, since three JVMs shared the cores. On a first import the compilers also took more CPU than the import itself.
 Two cures were built and taken out again:

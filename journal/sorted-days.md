@@ -93,6 +93,7 @@ A key pays with 3 MB where it took 1.25, and decodes 24 pages in place of one. S
 
 The last row fetched every day whole, and then again in a hedge. So merges of under 2M rows now get no tiles, and a lookup's hedge waits 60 ms for each file.
 **The aim of 2 s is missed narrowly for small days on these four cores, and not shown for large ones**, whose year is 1.2 GB. That should take under a second on three machines, but no year of such days fitted the disk.
+[Later runs](runs-history-and-edits.md) took 1.7 s for small days, and count the rounds of requests.
 
 ## A key under `cluster_by`: directories
 

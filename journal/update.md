@@ -81,6 +81,7 @@ The first 750 were slower, on cold nodes. Ordinary merges fold the small files, 
 
 **A scan takes the copy's CPU, but 1.5 to 2.3 times its time, where the aim is twice.** A shorter run showed why: the table's 4M rows lay in one file, which one node reads, and the copy's in three.
 Before "Let DuckDB read files with deletion vectors, and remember them for cuts", 3,000 such edits made the first two scans take twice the CPU and three times the time.
+[A later run](runs-history-and-edits.md#edits), which let both tables' merges end first, gave 1.2 to 1.7 times.
 A lookup that a DELETE may reach still runs DuckDB, since `Winners` knows no marks.
 
 Large statements, once each, on 4.5M rows in three days. Sums, views and changes were exact afterwards.
