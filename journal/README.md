@@ -54,6 +54,8 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [slow-nodes](slow-nodes.md) | A node that its peers find slow loses its duties |
 | [one-rule-for-reads](one-rule-for-reads.md) | One queue that refuses reads on every path |
 | [reads-that-bend](reads-that-bend.md) | Five loops that turned late reads into more work |
+| [giving-up](giving-up.md) | Why little was written in a flood once producers gave up, and seven variants |
+| [three-scenes-of-trouble](three-scenes-of-trouble.md) | A half-failed node, a planned restart and a slow store: results, causes and attempts |
 
 ## The controller and failover
 
@@ -189,6 +191,9 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [hub-budgets](hub-budgets.md) | Why hedges fed themselves, and the budgets that stop most of that |
 | [prompt-leaders](prompt-leaders.md) | Thread priorities on a full leader, and when a hub asks followers |
 | [steady-ring](steady-ring.md) | Why a large ring keeps still, and where the time goes on 126 machines |
+| [twelve-nodes](twelve-nodes.md) | Why twelve calm nodes keep their logs on six |
+| [trial-of-a-spare](trial-of-a-spare.md) | A spare leads a sample before its share |
+| [a-leader-that-falls-behind](a-leader-that-falls-behind.md) | Why 1,000 nodes made no table |
 
 ## Interfaces and security
 
@@ -250,3 +255,9 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [runs-release-figures](runs-release-figures.md) | Five minutes of the burst, against 0.4.0 |
 | [runs-release-peers](runs-release-peers.md) | 0.5.0 beside the peers and the first complete version |
 | [runs-release-checks](runs-release-checks.md) | The independent checks of 0.5.0: the three failures, rolling upgrades and long records |
+| [runs-history-and-edits](runs-history-and-edits.md) | The aims for history and edits at 0.6.0, and at 2 PB |
+| [runs-release-0.6](runs-release-0.6.md) | 0.6.0 against 0.5.0, the first complete version and the peers |
+| [runs-release-clusters](runs-release-clusters.md) | 0.6.0 on 300 and 1,000 machines |
+| [runs-release-record](runs-release-record.md) | The promises of 0.6.0, and an independent record under faults |
+| [runs-release-upgrade](runs-release-upgrade.md) | From 0.5.0 to 0.6.0 and back, and the data of six releases |
+| [runs-release-cases](runs-release-cases.md) | Outside scripts of earlier bugs, run on 0.6.0 |

@@ -151,8 +151,7 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 
 | Part | Lead | From |
 |---|---|---|
-| Untried by a tester | Placement by weight, slow disks and more than four nodes; the rule for reads; faults aimed at a big sort; JSON through Kafka, Java and `load`'s text files; DuckDB as an outside reader of sorted files | |
-| Not measured | 300 machines and 12M rows a second since the ring keeps still; 36 cold nodes; `halyard` at full size beside an import; an import from 3 to 12 nodes; a feeder's month; `bench/floods` on 24 small nodes | |
+| Untried by a tester | The rule for reads; faults aimed at a big sort; a flood on the smaller least ring | |
 | Tests | `check` never raises the level, and has no CREATE TABLE AS. No test fails without the LIMIT that keeps a reader's conditions out of a view that it may read alone. `MovedSearchTest` passes without the change that it came with | Reading |
 | Tests | None covers leaving reads out of the ring's growth, a floor's wait for a pending edit, or real rows across position 2^32 | Reading |
 | Tests | `DividedMirrorsTest` once counted three scans where it allows two. Two likely causes are mended. `check` once stalled on a view, at a load over 110 | Seen once each |
@@ -162,3 +161,7 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Cluster | Weight is rows, not bytes or batches. Only the Java client spreads a producer | Reading |
 | History | The resolver's steps never tell the days of late rows, so a burst in order of time waits like a scattered one. A deposed committer that was paused in a PUT could leave a directory with an erased key's hash until the next term or ERASE | Reading |
 | PostgreSQL | `->>` takes 7 to 9 times as long as in DuckDB's dialect. A view's sum of floats is twice as slow for its checks | Seen |
+| History | `bench/history day 40` counts 12 GETs in all for one key's day, of which 3 are for data. The others were not identified. `ListedReads.lookedUp` forgets new entries once a few large ones fill it | Seen |
+| Tests | The division of a read's lookup of over 2M rows has none. No test has a slow node or an outage on the default ring of 7 to 11 nodes | Reading |
+| Clients | A producer could hold its new batches while its oldest is late. A flag in acknowledgments would allow [the variant](giving-up.md) that wrote over 110% of the peak | Reading |
+| Warm-up | On busy cores, its private node logs Netty's "Failed to register an accepted channel" as it stops | Seen |

@@ -177,3 +177,10 @@ Each test now drops its table. No assertion changed.
 So the test passed only if it caught that moment. It now allows batches, and counts on all three nodes each way of going through notes without a piece. A second reader (a model) found that one of those, `HotTail`, had no metric, and so it got one. It still does not fail without the change that it came with.
 
 Two more were wrong about their premises. `TableMaintenanceTest` waited for one file on a table whose day could be sorted first, and now uses a table without a key. Two tests of `CreateTableAsTest` used one table's name.
+
+## A stand-in that no scan reached
+
+A whole CI beside a load of over 100 failed two tests. One had found [a real bug](bugs/the-scrubber-took-a-renamed-segment-for-clean.md).
+
+The other, in `StoredPositionsTest`, gives an ERASE an old version of its table by standing in for `Catalog.pin`. Since edits can add rows, scans call `pinFor`, which the stand-in passed on to the real catalog. So the test still passed, but only while its ERASE
+came before retention's rewrite. It now stands in for both calls, and first waits for the rewrite, so that the row can come only from the stand-in. Its assertion is unchanged.
