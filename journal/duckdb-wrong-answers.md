@@ -102,6 +102,9 @@ and 1,661 with a negative exponent, such as `39858e-5`, gave NULL. None went wro
 | A column that `USING`, a `NATURAL` join, a `PIVOT` or a recursive `WITH` converts | Refused, by the bound plan. No expression holds that conversion |
 | In a list or struct, or under `json_transform` or `cast_to_type` | The row fails if its text has an exponent and more digits than the DECIMAL |
 
+That last check reads the whole value's text, and a second reader (a model) found two faults in its first pattern. It took a hash such as `a123456789012e4f` in any other field for a number, which one random trace ID in 380 would have met. And it passed negative exponents.
+A search over digits and exponents showed when those give NULL: when the digits before the point outnumber the DECIMAL's whole digits. So a double as programs print it passes, unless the DECIMAL has no whole digit. The check now has one pattern for each sign.
+
 A cast function of our own would be the one closed rule. It takes a registration for each of 779 types and DuckDB's whole grammar of numbers, puts a call into Java on every such cast, and still misses JSON. It was not built.
 
 The first version made only the scaled parameter a literal. `DifferentialSqlTest` found that `coalesce($1, $2)` then gave its text type to the open parameter, so all of that statement's parameters become literals.

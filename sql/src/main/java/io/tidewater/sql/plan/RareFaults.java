@@ -224,8 +224,9 @@ final class RareFaults {
     /** Text that becomes a DECIMAL within a list, a struct or a function cannot be spelled anew. */
     private static Expr withCheckedParts(Expr node) {
         if (node instanceof Expr.Cast(Expr value, String type, boolean _)) {
-            int width = isDecimal(type) || value.equals(Literal.NULL) ? 0 : ScaledText.widthIn(type);
-            return width == 0 ? node : node.mapChildren(_ -> ScaledText.checked(value, Literal.of(true), width));
+            return isDecimal(type) || value.equals(Literal.NULL) || ScaledText.widthIn(type) == 0
+                    ? node
+                    : node.mapChildren(_ -> ScaledText.checked(value, Literal.of(true), type));
         }
         if (!(node instanceof Call call) || call.arguments().size() != 2) {
             return node;
@@ -238,7 +239,6 @@ final class RareFaults {
                 Expr.Cast.of(model, "TEXT");
             default -> null;
         };
-        int width = Math.max(1, model instanceof Literal structure ? ScaledText.widthIn(structure.text()) : 0);
         return types == null
                 ? node
                 : Call.of(
@@ -246,7 +246,7 @@ final class RareFaults {
                         ScaledText.checked(
                                 call.argument(0),
                                 Call.of("regexp_matches", types, Literal.of("(?i)decimal|numeric")),
-                                width),
+                                model instanceof Literal structure ? structure.text() : ""),
                         model);
     }
 

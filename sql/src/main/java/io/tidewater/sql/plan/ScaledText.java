@@ -10,6 +10,8 @@ import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Select;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +35,10 @@ public final class ScaledText {
     /** A digit that moves beyond these overflows every DECIMAL, or counts in none. */
     private static final String MARGIN = "0".repeat(40);
 
-    private static final Pattern WIDTH = Pattern.compile("(?i)(?:decimal|numeric)(?:\\s*\\(\\s*(\\d\\d?))?");
+    private static final Pattern WIDTH =
+            Pattern.compile("(?i)(?:decimal|numeric)(?:\\s*\\(\\s*(\\d\\d?)(?:\\s*,\\s*(\\d\\d?))?)?");
     private static final int DEFAULT_WIDTH = 18;
+    private static final int DEFAULT_SCALE = 3;
 
     private ScaledText() {}
 
@@ -75,11 +79,22 @@ public final class ScaledText {
 
     /** The least width of the DECIMALs that a type names, or 0 if it names none. */
     static int widthIn(String type) {
-        return WIDTH.matcher(type)
-                .results()
-                .mapToInt(found -> found.group(1) == null ? DEFAULT_WIDTH : Integer.parseInt(found.group(1)))
-                .min()
-                .orElse(0);
+        return leastIn(type, ScaledText::widthOf);
+    }
+
+    private static int leastIn(String type, ToIntFunction<MatchResult> digits) {
+        return WIDTH.matcher(type).results().mapToInt(digits).min().orElse(0);
+    }
+
+    private static int widthOf(MatchResult decimal) {
+        return decimal.group(1) == null ? DEFAULT_WIDTH : Integer.parseInt(decimal.group(1));
+    }
+
+    private static int wholeDigitsOf(MatchResult decimal) {
+        int scale = decimal.group(2) != null
+                ? Integer.parseInt(decimal.group(2))
+                : decimal.group(1) == null ? DEFAULT_SCALE : 0;
+        return Math.max(0, widthOf(decimal) - scale);
     }
 
     /** What {@link #plain(Expr)} computes. */
@@ -135,16 +150,30 @@ public final class ScaledText {
         return Call.of("regexp_replace", text, Literal.of(FORM), Literal.of(groups));
     }
 
-    /** For a value whose parts become DECIMALs of this width if the condition holds. It fails if one could lose digits. */
-    static Expr checked(Expr value, Expr condition, int width) {
-        Expr mayLose = Call.of(
-                "regexp_matches",
-                Expr.Cast.of(value, "TEXT"),
-                Literal.of("[\\d_.]{%s}[eE]\\+?\\d".formatted(width + 2)));
+    /**
+     * For a value whose parts become DECIMALs if the condition holds. It fails if one could lose digits. It sees the whole value's text, so
+     * it must pass the hashes and UUIDs of other fields.
+     *
+     * @param type names those DECIMALs. If it names none, they may be the narrowest
+     */
+    static Expr checked(Expr value, Expr condition, String type) {
+        Expr tooLong = Operator.AND.of(
+                has(value, "[\\d_.]{%s}[eE]\\+?\\d".formatted(Math.max(1, widthIn(type)) + 2)),
+                has(value, "\\.[\\d_]*[eE]\\+?\\d"));
+        // The digits before the point must fit before a negative exponent moves them.
+        Expr tooLarge = has(
+                value,
+                "(^|[^\\d_.])[\\d_]{%s,}(\\.[\\d_]*)?[eE]-\\d{1,9}($|[^\\w-])"
+                        .formatted(leastIn(type, ScaledText::wholeDigitsOf) + 1));
+        Expr mayLose = Operator.OR.of(tooLong, tooLarge);
         return RareFaults.failingIf(
                 Operator.AND.of(condition, isText(value), mayLose),
                 "Text with an exponent could lose digits here. Cast each such value to DECIMAL by itself",
                 value);
+    }
+
+    private static Expr has(Expr value, String pattern) {
+        return Call.of("regexp_matches", Expr.Cast.of(value, "TEXT"), Literal.of(pattern));
     }
 
     private static Expr isText(Expr value) {
