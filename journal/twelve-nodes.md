@@ -34,3 +34,8 @@ So the least ring is now half of the nodes, from 6 to 12. Clusters of up to six 
 - A lost log node stalls a sixth of the producers, and not a twelfth. In return, clusters from seven nodes have spares to replace it.
 
 What stands between 1.53 and the aim of 1.3 is mostly the twelve compilers, at one core more than three, and the six logs, at 0.6.
+
+## What a reader found
+
+A second reader (a model) saw that six places give each of three zones two, which is fewer than a partition's replicas. With two zones lost or drained, the ring stood at two nodes beside idle ones, and the last drain was refused with "Add a node first".
+A ring of twelve had hidden that, but `cluster.log_nodes=3` had the same fault. Now each zone that is left may have three nodes as soon as one zone has gone.

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Chooses which ingest nodes hold partitions, and so form the {@link Ring}. A large cluster uses only some, equally
@@ -129,10 +130,18 @@ final class LogNodeSelector {
                         member.state() != Member.State.GONE && member.roles().contains(Member.Role.INGEST))
                 .toList();
         int size = idleSize();
-        return able.size() <= size
-                ? able.size()
-                : Math.ceilDiv(
-                        size, (int) able.stream().map(Member::zone).distinct().count());
+        if (able.size() <= size) {
+            return able.size();
+        }
+        int zones = countZones(able.stream());
+        int quota = Math.ceilDiv(size, zones);
+        // Once a zone has gone, the loss of another must not leave fewer nodes than replicas while some are idle.
+        int stayingZones = countZones(able.stream().filter(member -> !isLostOrDraining(member.id())));
+        return stayingZones < Math.min(zones, Ring.REPLICAS) ? Math.max(quota, Ring.REPLICAS) : quota;
+    }
+
+    private static int countZones(Stream<Member> members) {
+        return (int) members.map(Member::zone).distinct().count();
     }
 
     /** Voters and committers, and then readers and hubs, come last. */
@@ -174,10 +183,13 @@ final class LogNodeSelector {
 
     private boolean shouldHoldNothing(String nodeId) {
         return nodes.isGone(nodeId)
-                || nodes.health().isLost(nodeId)
-                || draft.metadata().draining().contains(nodeId)
+                || isLostOrDraining(nodeId)
                 || !draft.member(nodeId).roles().contains(Member.Role.INGEST)
                 || isSpared(draft.member(nodeId));
+    }
+
+    private boolean isLostOrDraining(String nodeId) {
+        return nodes.health().isLost(nodeId) || draft.metadata().draining().contains(nodeId);
     }
 
     private boolean isSpared(Member member) {

@@ -5,6 +5,7 @@ import static io.tidewater.spi.cluster.Member.Role.INGEST;
 import static io.tidewater.spi.cluster.Member.Role.QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.control.state.Command;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.MirrorUsage;
@@ -123,6 +124,29 @@ class RolesByLoadTest {
         cluster.settle();
 
         assertThat(zonesOf(ring())).containsExactly(6L, 6L);
+    }
+
+    @Test
+    void aSmallRingTakesInIdleNodesAsItsOtherZonesAreDrained() {
+        start(9);
+
+        for (String id : List.of("n1", "n4", "n7", "n2", "n5", "n8")) {
+            assertThat(cluster.request(new Command.Drain(id, true)).refusal()).isNull();
+            cluster.settle();
+        }
+
+        assertThat(ring()).containsExactlyInAnyOrder("n0", "n3", "n6");
+    }
+
+    @Test
+    void aSmallRingHasThreeNodesInEachZoneThatIsLeft() {
+        start(9);
+
+        List.of("n1", "n4", "n7").forEach(cluster::kill);
+        cluster.run(Simulation.TIMEOUTS.replaceAfterMillis());
+        cluster.settle();
+
+        assertThat(zonesOf(ring())).containsExactly(3L, 3L);
     }
 
     @Test
