@@ -1,7 +1,7 @@
 # A large cluster under a sudden load
 
 **`halyard-burst` still misses two targets on two-core machines:** write-to-answer has a p99 of 520 ms where the limit is 100, and 126 nodes take 33 cores where
-300 may take 30. The seconds that views, aggregates and searches took are gone. 300 machines were not run again. All figures are single runs, on hosts that differ.
+300 may take 30. The seconds that views, aggregates and searches took are gone. 300 machines were run again only [for the release](runs-release-clusters.md). All figures are single runs, on hosts that differ.
 
 ## The questions for many machines
 
@@ -69,14 +69,13 @@ Log nodes were half idle. Their disks were 5% busy, with 7,400 fsyncs a second i
 | 3 to 28 s later | 260 to 430 ms | 190 to 340 ms | No follower can vouch, since that takes two |
 | The zone returns | 654 ms | 1.7 s | Replicas are copied for balance. Aggregates take 2.2 s, and durable writes 7.9 s |
 
-**1,000 nodes**, without a warm-up, were all up after about 60 s. `halyard` had not made its tables 68 s later, with 100 nodes killed half way. That was not traced, and no load ran.
+**1,000 nodes**, without a warm-up, were all up after about 60 s. `halyard` had not made its tables 68 s later, with 100 nodes killed half way. No load ran. The likely cause was [found later](a-leader-that-falls-behind.md).
 
 ## Leads
 
 - **A spare leads too soon.** The one that cost most led 20 partitions 1.5 s after it took its place, and 45 after 4 s. It was saturated (reads, seals, the log, and 0.3 cores of compilers), and its
   answers to hubs took up to 690 ms. In `PlacingByWeightTest`'s model a spare takes a third of its share each second. Keeping robbed neighbours from shedding to it changed nothing there.
-  Try a longer time as a follower, and a first step of one or two partitions.
+  It now has [a trial](trial-of-a-spare.md).
 - A robbed node's followers often shed next. That may be their hosts, or a cascade.
 - Hubs and readers are not replaced when they are robbed.
 - Polls for watermarks take about 4% of a core on each log node, and ZGC's director 0.5% on every node. 45 log nodes for 60 might save 3 cores.
-- 36 cold nodes were not run.
