@@ -165,3 +165,4 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Tests | The division of a read's lookup of over 2M rows has none. No test has a slow node or an outage on the default ring of 7 to 11 nodes | Reading |
 | Clients | A producer could hold its new batches while its oldest is late. A flag in acknowledgments would allow [the variant](giving-up.md) that wrote over 110% of the peak | Reading |
 | Warm-up | On busy cores, its private node logs Netty's "Failed to register an accepted channel" as it stops | Seen |
+| Cluster | The largest lead: the ring grows every 20 s while it is saturated, though [growth is what saturates it](runs-release-clusters.md#12m-rows-a-second). A node without a role takes 7% of a core. A leader froze as a zone returned. 1,000 nodes need a run with larger generators | Seen |
