@@ -1,6 +1,6 @@
 # Runs: upgrades, old data and untried features, at release 0.6.0
 
-A tester (a model) who wrote none of the code made these runs. Nodes were separate processes, driven only through their public interfaces. They shared three cores with the clients, so no time here is a benchmark.
+A tester (a model) who wrote none of the code made these runs. Nodes were separate processes, driven only through their public interfaces. They shared three to six busy cores with the clients, so no time here is a benchmark.
 
 ## From 0.5.0, back, and forward again
 
@@ -19,8 +19,11 @@ At the end everything was compared again, also through pyiceberg: as it was, aft
 |---|---|---|---|---|
 | `8084470d0` | 1,518,009 | 789 | 55, 11, 0 | No wrong answer. The tester's own REPLACE WHERE lacked its list of columns, which ended the model's statements at the raise |
 | `990ce45bd`, with each node killed just after the raise | 1,443,191 | 804 | 46, 13, 6 | Holds |
+| **`bc3df33cb`, the final code** | 1,953,036 | 1,393 | 98, 9, 21 | Holds |
 
-No client library reported an error. The clients' three past days were sorted within two minutes of the raise.
+No client library reported an error. The clients' three past days were sorted within three minutes of the raise.
+
+Eight nodes of `bc3df33cb` at level 6 also went to 0.5.0 and forward again, under the HTTP producers and readers. The logs spread from six nodes to all eight under 0.5.0. All 42,570 rows were there once, and no read was wrong.
 
 Other ways back, at `4f58d8739`:
 
@@ -54,6 +57,7 @@ The cuts were read again after the raise, and once more after a large INSERT, RE
 | Find | Kind | Now |
 |---|---|---|
 | From `990ce45bd`, the text `'1.5e3'` became `'1500'` in a lambda and in a PIVOT's `IN`. The fix for exponents took a constant for converted wherever no subquery may stand. Comparing answers with 0.5.0's showed it | Wrong answer, never released | Fixed in `4f58d8739` |
+| `TRY_CAST('[0.002e2]' AS DECIMAL(4,3)[])` gives NULL in place of 0.200, and so does `json_transform`. A plain cast fails, and a cast of the value by itself is right. Of 900 random texts in such casts, 709 were right, 182 refused and 9 NULL. Those nine had a zero after the point, a positive exponent and a DECIMAL of at most six digits | Wrong answer | Open at `bc3df33cb` |
 | `Table.newBatch()` refused a map, list or record for a JSON column, though `Producer.add` took them | Refusal | Fixed in `f9a094416` |
 | `load` refused `""`, `NULL` and `\N` in a JSON column, and so any CSV file with all fields in quotes and a null there | Refusal | Fixed in `bff6f60ee` |
 | With slow disks under two of a partition's replicas, and no spare node, the replicas stay. Writes took up to 10 s and fresh reads up to 12 s, or 3.3 and 1.6 s in a second run | Limit | In [the manual](../docs/operating.md#cold-and-slow-nodes) |
@@ -79,11 +83,14 @@ DuckDB's Iceberg extension could not be installed on this machine. So DuckDB rea
 |---|---|---|
 | Iceberg loads while an ERASE is pending | pyiceberg against a model of four tables, with low versions of erased keys written at once, a slow store, and four killed nodes | 686 loads beside 196 ERASEs, none wrong. 100 loads of a table with only ERASEs had delete files, and so met a pending one |
 | An edit is announced before an outside reader has it | A query after each load, beside 66 DELETEs | None of 66 was behind its load |
-| Text with an exponent | 514 answers in both dialects against 0.5.0's, and 12,240 conversions against Python's | After the find, the only difference is the intended refusal of `USING` between text and a DECIMAL. No conversion is wrong |
+| Text with an exponent | 514 answers in both dialects against 0.5.0's, and 12,240 conversions against Python's | At `bc3df33cb`, the only difference is the intended refusal of `USING` between text and a DECIMAL. No conversion of a single value is wrong |
+| The guard on nested casts | `from_json` of one field of 50,000 documents with other fields | Hashes, UUIDs and small floats pass. A long float such as `1.2345678901234567e+21` in another field makes it refuse a DECIMAL of 6 or 12 digits. See also the open find |
 | INT96 in COPY | Five files, also with lists, structs and maps | Four load unchanged. The one with a nanosecond is refused by its row, and loads with `CUT_NANOSECONDS` |
 | 0.5.0's views with a refused form | Such views through an upgrade | Reads say what to change. DELETE, ERASE and ADD COLUMN go on. DROP COLUMN is refused until the materialized view is dropped |
 | Producers that give up | 24 Java producers with delivery timeouts of 60 ms to 2.5 s, under 10 pauses and kills | All 82,955 outcomes are true, and each of 393 openings left a prefix |
-| Reads at a cut in a burst of corrections | 127 reads at 39 cuts of 300,000 keys, against a model | None wrong. No metric shows which side of a piece was looked up |
+| Reads at a cut in a burst of corrections | 332 reads in two runs of 39 cuts over 300,000 keys. At `bc3df33cb`, 50 reads of 2.4M keys amid and after 9.1M corrections and an UPDATE of every row, also with filters on time and key | None differs from the model. No metric shows which way a lookup took |
+| Eight nodes with their logs on six, at `bc3df33cb` | A slow disk, a killed node and a store outage in turn, under load | A spare had the slow node's replicas within 40 s, and the dead one's within 80 s. In the outage the logs spread to all eight, and no write was refused. No wrong answer |
+| Three log nodes in each zone that is left, at `bc3df33cb` | Nine nodes in three zones. One zone was killed, and then a second drained | The logs went to the six nodes left, and then to the last three. No wrong answer |
 
 ## Changed tests, read a second time
 
@@ -96,9 +103,11 @@ DuckDB's Iceberg extension could not be installed on this machine. So DuckDB rea
 | `BulkPacerTest` | Stricter: the rate must return at once |
 | `BatchRecoveryTest`, `EraseHoldsTest` | Yes. Only a wait before the scene and the clearing up have changed |
 | `MovedSearchTest` | No. It checks the answers and that scans end, but passes with `a219eac67`'s change taken out, as this tester also saw. Its earlier form asked for more, and passed only by chance |
-| `PublishCallsTest`, `PublishedTest`, `test_iceberg.py`, `DuckDbFaultsTest`, `ResolverSimulation` | Yes, or stricter |
-| Sixteen files of outside cases that were adapted to this release | Yes. Those that restart all voters in an outage now run `trust-disks`, as the changelog asks |
+| `PublishCallsTest`, `PublishedTest`, `test_iceberg.py`, `DuckDbFaultsTest`, `ResolverSimulation`, `StoredPositionsTest` | Yes, or stricter |
+| `RolesByLoadTest`, `HalfFailedNodesTest`, `PlacingByWeightTest` | Yes. The last two keep their former ring of twelve, which is no longer the default for twelve nodes |
+| The controller's `Simulation`, and `LinkedController` | Yes. A call now ends at the product's own timeout. In the first, an answer that comes later is now dropped, which is stricter |
+| Seventeen files of outside cases that were adapted to this release | Yes. Those that restart all voters in an outage now run `trust-disks`, as the changelog asks |
 
 ## Not tried
 
-An upgrade of more than three nodes, or with TLS or warm-ups. A spare node that takes a slow one's replicas, which needs over 12 nodes. Spark, Trino and Avro.
+An upgrade with TLS or warm-ups, or of over eight nodes. The shrinking of an upgraded cluster's ring after ten calm minutes. The fixes to Python's bookmarks, to SHOW CREATE of a view from 0.4.0, and to the controller on 1,000 nodes. Spark, Trino and Avro.
