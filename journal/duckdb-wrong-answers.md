@@ -103,7 +103,7 @@ and 1,661 with a negative exponent, such as `39858e-5`, gave NULL. None went wro
 | In a list or struct, or under `json_transform` or `cast_to_type` | The row fails if its text has an exponent and more digits than the DECIMAL |
 
 That last check reads the whole value's text, and a second reader (a model) found two faults in its first pattern. It took a hash such as `a123456789012e4f` in any other field for a number, which one random trace ID in 380 would have met. And it passed negative exponents.
-A search over digits and exponents showed when those give NULL: when the digits before the point outnumber the DECIMAL's whole digits. So a double as programs print it passes, unless the DECIMAL has no whole digit. The check now has one pattern for each sign.
+A search over digits and exponents showed when those give NULL: when the digits before the point outnumber the DECIMAL's whole digits. So a double as programs print it passes, unless the DECIMAL has no whole digit. A tester then found `0.002e2`, which gave NULL although it is short. Guessing patterns had failed twice, so about 35,000 random texts were cast to each of 16 DECIMALs and compared with `BigDecimal`. The two patterns let up to 677 wrong values through for one type. All began `0.0` and had a positive exponent, and with a third pattern for those, none is left.
 
 A cast function of our own would be the one closed rule. It takes a registration for each of 779 types and DuckDB's whole grammar of numbers, puts a call into Java on every such cast, and still misses JSON. It was not built.
 

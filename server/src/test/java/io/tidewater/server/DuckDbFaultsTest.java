@@ -202,6 +202,7 @@ class DuckDbFaultsTest extends ClientFixture {
             SELECT json_transform('{"a": 0.00001234e5}', '{"a": "DECIMAL(4,3)"}') | by itself
             SELECT json_transform('{"a": "39858e-5"}', '{"a": "DECIMAL(4,3)"}') | by itself
             SELECT '[1.2e-3]'::DECIMAL(3,3)[] | by itself
+            SELECT TRY_CAST('[0.002e2]' AS DECIMAL(4,3)[]) | by itself
             SELECT cast_to_type(concat('0.00001234e', 5), 1.234) | by itself
             SELECT s, s = 1.234 FROM (SELECT '0.00001234e5' AS s) | without an exponent
             FROM range(TIMESTAMPTZ '2024-03-31', '2024-02-01', INTERVAL '-1 month -1 hour') | Use TIMESTAMP

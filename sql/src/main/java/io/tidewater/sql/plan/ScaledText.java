@@ -165,7 +165,9 @@ public final class ScaledText {
                 value,
                 "(^|[^\\d_.])[\\d_]{%s,}(\\.[\\d_]*)?[eE]-\\d{1,9}($|[^\\w-])"
                         .formatted(leastIn(type, ScaledText::wholeDigitsOf) + 1));
-        Expr mayLose = Operator.OR.of(tooLong, tooLarge);
+        // Zeros after the point count against the DECIMAL's digits too, although a positive exponent takes them away.
+        Expr tooSmall = has(value, "(^|[^\\d_.])[0_]*\\.0[0_]*[1-9][\\d_]*[eE]\\+?\\d");
+        Expr mayLose = Operator.OR.of(tooLong, Operator.OR.of(tooLarge, tooSmall));
         return RareFaults.failingIf(
                 Operator.AND.of(condition, isText(value), mayLose),
                 "Text with an exponent could lose digits here. Cast each such value to DECIMAL by itself",
