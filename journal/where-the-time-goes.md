@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+The first sections are of earlier builds. Release 0.6.0 has [a table for 300 machines](runs-release-clusters.md#where-the-time-goes), and [one for three nodes](#release-060-on-three-nodes) at the end.
+
 ## The questions
 
 Earlier runs on 300 machines recorded cores and percentiles, but not what the machines did with their time. One machine cannot show that, since its nodes share cores and a disk, and their packets cost almost nothing.
@@ -111,3 +113,34 @@ The ring took the load for writes, and grew from 60 nodes to 120 and 237, which 
 
 [The table for the steadier ring](steady-ring.md#where-the-time-goes) has the whole burst on the same 60 log nodes, but on 126 machines in all, since the other 174 would have been nearly idle.
 [Late reads](reads-that-bend.md) has the collapse at 12M, on 12 leaders with that load each.
+
+## Release 0.6.0 on three nodes
+
+These are [three five-minute bursts](runs-release-0.6.md#the-main-job) of each release on one 32-core machine. Cores are the kernel's counts for each thread, grouped by the threads' names.
+The skeleton is a bare data path that was measured earlier, without recovery, SQL, search or merges. The roofline is reasoned.
+
+| Cores | 0.5.0 | 0.6.0 | Skeleton | Roofline | What holds it above |
+|---|---|---|---|---|---|
+| Producers' sockets | 1.52; 1.58; 1.35 | 1.35; 1.39; 1.50 | 0.96 | 0.85 | TCP for 46,000 batches a second, and checking and packing them |
+| The log and its syncs | 2.12; 2.18; 1.83 | 1.02; 1.05; 1.20 | 0.40 | 0.25 | Each batch touches its partition's objects on three nodes |
+| Queries and mirrors | 1.39; 1.45; 1.23 | 0.95; 0.94; 1.03 | 0.32 | 0.15 | Several readers each visit every batch |
+| Seals and merges | 1.56; 1.26; 1.13 | 0.57; 0.60; 0.66 | 0.43 | 0.2 | Encoding. The merges that follow the burst are not in this table |
+| Views and the index | 0.61; 0.48; 0.44 | 0.47; 0.50; 0.50 | 0.28 | 0.1 | In a backfill nearly every row is a group |
+| Store, commits and other virtual threads | 0.93; 0.79; 0.69 | 0.42; 0.43; 0.45 | 0.08 | 0.08 | Uploads and second copies |
+| The SQL engine | 0.93; 0.94; 0.80 | 0.01 or less | | | |
+| Compilers | 0.61; 0.62; 0.56 | 0.22; 0.22; 0.25 | 0.02 | 0 | |
+| The collector and the rest | 0.99; 1.10; 0.86 | 0.42; 0.40; 0.47 | 0.03 | 0 | |
+| **All** | 10.7; 10.4; 8.9 | **5.4; 5.5; 6.1** | 2.5 | 1.6 | The target is 5.0 |
+| Of that, in the kernel | 2.6; 2.2; 2.0 | 1.5; 1.5; 1.7 | | | |
+
+The last column comes from [the profile](burst-cpu.md#the-profile). The largest gaps to the skeleton are the log and the queries, at 0.6 cores each. Closing either would meet the target.
+
+| Request, ms | Limit, and how it is counted | Half | Slowest 1% | Slowest 0.1% |
+|---|---|---|---|---|
+| Acknowledgment | About 1: an fsync, and round trips on loopback | 11; 11; 14 | 33; 169; 1,245 | 200; 735; 3,715 |
+| Write to answer | The same, and a lookup | 19; 20; 25 | 52; 203; 1,762 | 246; 835; 4,563 |
+| View | Under 1 | 8; 9; 10 | 27; 30; 91 | 49; 50; 186 |
+| Durable acknowledgment | 150: three writes to the store in turn | 624; 629; 698 | 1,085; 1,382; 3,047 | 1,288; 2,445; 4,751 |
+
+The nodes use a sixth of the machine, so a request mostly waits. The typical one waits for rounds that are [kept long to save CPU](cache-misses.md).
+The slowest answers wait for their acknowledgment, since views, which need no write, stay quick. We suspect the one disk under three logs and the store, and in the third run the host.
