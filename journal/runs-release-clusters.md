@@ -8,6 +8,7 @@ One machine holds neither 1,000 nodes nor 60 leaders with two cores each, and ha
 2. Do 300 two-core nodes hold every limit of `halyard-burst` for five minutes on 30 cores? What do a lost zone and its return cost? What do the same nodes make of 12M rows a second, and where does that end?
 3. Do 1,000 nodes with a core each start, take `halyard`, and survive the loss of 100? Eight share a machine of eight cores, since that starts in a fifth of the time.
 4. Do 36 cold nodes on one machine hold a tenth of the burst, and at what cost beside three? That needs 32 cores that nothing else uses.
+5. Where do the 300 nodes end if they have 120 log nodes from the start, and the load rises in steps of 4M rows a second to 12M? The manual advises that, and no run backs it. One machine cannot take the load.
 
 The first has [its own file](a-leader-that-falls-behind.md). They took 77, 290, 129 and 9 core-hours, and [the last table](#the-eight-scenes) sums them up.
 
