@@ -8,11 +8,11 @@ One machine holds neither 1,000 nodes nor 60 leaders with two cores each, and ha
 2. Do 300 two-core nodes hold every limit of `halyard-burst` for five minutes on 30 cores? What do a lost zone and its return cost? What do the same nodes make of 12M rows a second, and where does that end?
 3. Do 1,000 nodes with a core each start, take `halyard`, and survive the loss of 100? Eight share a machine of eight cores, since that starts in a fifth of the time.
 4. Do 36 cold nodes on one machine hold a tenth of the burst, and at what cost beside three? That needs 32 cores that nothing else uses.
-5. Where do the 300 nodes end if they have 120 log nodes from the start, and the load rises in steps of 4M rows a second to 12M? The manual advises that, and no run backs it. One machine cannot take the load.
+5. Where do the 300 nodes end if they have 120 log nodes from the start, and the load rises in steps of 4M rows a second to 12M? The manual advised that, and no run backed it. One machine cannot take the load.
 
-The first has [its own file](a-leader-that-falls-behind.md). They took 77, 290, 129 and 9 core-hours, and [the last table](#the-eight-scenes) sums them up.
+The first has [its own file](a-leader-that-falls-behind.md). They took 77, 290, 129, 9 and 150 core-hours, and [the last table](#the-eight-scenes) sums them up.
 
-The runs on 300 and 1,000 nodes had `b48a0e775`, and those on 36 `d6f75abe0`. Each build also logged reads, moves and slow pulls. The release adds fixes of SQL casts, of the check of the controller's log, and of the ring's size for 7 to 23 nodes and after a lost zone.
+The runs on 300 and 1,000 nodes had `b48a0e775`, and those on 36 `d6f75abe0`. Each build also logged reads, moves and slow pulls. The release adds fixes of SQL casts, of the check of the controller's log, and of the ring's size for 7 to 23 nodes and after a lost zone. The fifth run had the release's own code, without those logs.
 [The manual](../docs/large-clusters.md#what-to-expect) has the commands. Figures for a part of a run came from `--steered`. The runs on many machines are single ones, and their traffic goes through tunnels that use the nodes' cores. **No checked answer was wrong.**
 
 ## The burst on 300 nodes
@@ -99,7 +99,36 @@ Nothing was changed, since the code was frozen and a change could not have been 
 - Give moves a cost in the simulation, and a budget in the controller.
 - Refuse the reads that have lost their mirror before they reach the leaders.
 
-So the limit lies between 4M and 12M. An earlier release narrowly missed two limits at 8M. A ring that has 120 nodes beforehand, and a load that rises slowly, were not tried.
+### In steps, with 120 log nodes
+
+**It took 12M rows a second without a collapse, but missed nearly every limit. At 8M the median generator missed two.** A fresh cluster of the same shape had `cluster.log_nodes=120`. Six of the 18 generators began, six joined after about 54 s and six after about 96, and all ended near the 170th second.
+Each ran `bench halyard-burst --scale 3 --seed 6005 --threads 2 --shard I/18 --steered`, with `--seconds` 170, 120 or 80, two on each machine. Shards wait for each other, so twelve extra rows in `bench_shards_6005` let the first six start. Each still checks its own groups.
+
+| p99 in ms, on the median and the worst generator | Limit | 4M, seconds 12 to 47 | 8M, 62 to 87 | 12M, 102 to 167 |
+|---|---|---|---|---|
+| Write-to-answer | 100 | **124 / 299** | **179 / 291** | **2,154 / 3,097** |
+| View | 1,000 | 120 / 208 | 127 / 295 | **1,741 / 1,950** |
+| Raw aggregate | 1,000 | 261 / 336 | **1,016 / 1,188** | **30,000, and 24% failed** |
+| Billing totals, 6 to 18 in all | 10,000 | 505 / 750 | 848 / 1,729 | 7,930 / **18,350** |
+| Search | 2,000 | 216 / 348 | 1,233 / 1,278 | **30,000, and 44% failed** |
+| Durable ack | 5,000 | 2,163 / 2,179 | 3,834 / **5,800** | **14,647 / 26,345** |
+| Lag of `durable` | 30,000 | 17,564 / 17,564 | 20,840 / 20,972 | **33,817 / 34,603** |
+| Lag of views | 2,000 | 290 / 397 | 1,034 / 1,393 | **9,470 / 10,617** |
+| Lag of the index | 2,000 | 91 / 103 | 1,028 / 1,212 | **6,406 / 7,242** |
+| Ack | | 41 / 212 | 42 / 212 | 1,085 / 1,745 |
+| Cores; those of the log nodes | | 66; 46 | 88; 60 | 146; 93 |
+| Cores that the hosts took | | 9 | 14 | 21 |
+| Idle cores of the median log node, of two | | 1.3 | 1.05 | 0.6 |
+| Log nodes; readers | | 120; 30 | 120; 30 | 120; 30 to 35 |
+
+The table leaves out each step's first seconds, in which the new generators were cold. Write-to-answer then had a p99 of 899, 288 and 731 ms.
+All 1,482M rows were written, and no write, lookup or read of a view failed. **All 72,250 answers and audits were right**, and none went unchecked. The longest stall of a write was 5.1 s. Every stage had caught up about 20 s after the last write.
+
+At 12M, 6% of the reads failed, where 93% had. They were raw aggregates and searches that had waited for 30 s, and most of those logged got `OVERLOADED`. The ring never grew, mirrors went on with about 430 rounds a second, and calls for cuts rose from 2,000 a second to 4,700.
+No log node, store or generator was out of CPU on average: the busiest had 0.16, 1.6 and 2.4 cores idle. The compiler took 18 of the 146 cores. Why those reads queued was not traced. The readers doubled to 70 only as the load ended.
+
+So **these nodes end near 8M rows a second**, apart from write-to-answer, which missed at every step. An earlier release also narrowly missed two limits at 8M.
+The run fits the guess that growth fed the collapse, but does not prove it. The ring, the steps and the hosts (21 cores taken, for 80) all differed, and the cluster held no earlier tables. It was one run, with steps too short to show what merges cost later.
 
 ## 1,000 nodes
 
@@ -141,5 +170,5 @@ Six log nodes in place of twelve would meet the target for CPU, at 1.8 times. Th
 | A planned restart, and 20 minutes of a slow store: no read fails | **Misses**, [with a core for each node](three-scenes-of-trouble.md). The slow store was not run again | Two nodes lack the CPU, and a cold one takes its partitions back | Listed there |
 | The burst on 300 nodes: every limit, on 30 cores | **Misses** write-to-answer, at 290 ms, and takes 47 cores. The other limits hold | Each lookup waits for the most robbed of 66 machines, and for each round of moves. Nodes without a role take 14 cores | [Followers vouch](followers-vouch.md), [fewer log nodes](runs-300-nodes.md#the-third-run), [a steady ring](steady-ring.md), [trials of spares](trial-of-a-spare.md) |
 | A zone is lost and returns: no call fails, and every limit holds within 10 s | **Misses.** No call failed. Write-to-answer stayed at 282 ms, and the return broke three more limits | No follower can vouch alone. A leader froze at the return, for an unknown reason | [A steady ring](steady-ring.md), [second copies](second-warm-copy.md). One follower's word is unsafe |
-| 12M rows a second: every limit | **Misses.** 93% of the reads failed | The ring's growth fed the overload | [Placing by weight](placing-by-weight.md), [hubs' budgets](hub-budgets.md), [growth without the cost of reads](steady-ring.md) |
+| 12M rows a second: every limit | **Misses.** All at once, 93% of the reads failed. [In steps, with 120 log nodes](#in-steps-with-120-log-nodes), 6% failed and every row was written, but write-to-answer took 2.2 s | The ring's growth seems to have fed the overload. Without it, aggregates and searches queued, which was not traced | [Placing by weight](placing-by-weight.md), [hubs' budgets](hub-budgets.md), [growth without the cost of reads](steady-ring.md), a larger ring beforehand |
 | 1,000 one-core nodes: they start, take `halyard` under 300 ms, and survive the loss of 100 | **Misses** the 300 ms. They start, take the load, and survive | Saturated generators, cold code and moves | [A leader that falls behind](a-leader-that-falls-behind.md), [spreading news](spreading-news.md) |
