@@ -34,7 +34,7 @@ The four timed scripts of `peak` had eight cores to themselves. The others ran 8
 **Loads.** Ten ran there for about a minute each, and nine held. `history` ended broken, with one violation of "a result's cut lies before none of its tokens" in 1,388 checks.
 That read passed both `since` and `at`, from the table's first seconds. In two partitions `since` named the first epoch's start record, with no row before it, and `at` named no position.
 So no row lies between the two, the cut was the one asked for, and the checks of the answer's rows passed. The judge compares positions as numbers and expects a refusal.
-I take the judge to be wrong, but nobody else has checked that, and it was neither changed nor run again.
+A second reader (a model) decoded both tokens and agrees that the judge is wrong: `CutChooser` means to compare tokens by the rows that they cover. The judge was neither changed nor run again.
 
 ## The first pass
 
