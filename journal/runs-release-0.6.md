@@ -3,7 +3,7 @@
 Each section is one sitting on a fresh virtual machine with 32 cores and one disk, in which the builds took turns. 0.5.0 is `b9299c39`, and each build used its own generator. These are all the runs that were made.
 No answer was wrong or unchecked. "Waited" is the seconds that the machine's CPUs waited for their host. [The manual](../docs/performance.md) has the commands.
 
-Only the main job ran on the last commit before two small fixes, of casts and of lost zones. The other sections ran on commits of the same day, which lack some fixes and [the changes for floods](giving-up.md).
+Only the main job and the comparison with the first complete version ran on the last commit before two small fixes, of casts and of lost zones. The other sections ran on commits of the same day, which lack some fixes and [the changes for floods](giving-up.md).
 
 ## The targets
 
@@ -51,6 +51,27 @@ Both builds held every limit of `halyard`. 0.5.0 did far worse in the burst than
 Later merges add 11% to this release's CPU and 4% to 0.5.0's. So some work is put off, but the total still falls by 45% in that pair. The lag of durable is longer than it was, and came near its limit once.
 
 Three runs of an earlier build of this release, on a calmer day, gave 691,000 to 698,000, with a write-to-answer p99 of 52, 54 and 133 ms and stalls of 152 to 365 ms. It did not run beside this one.
+
+## Against the first complete version
+
+`halyard` ran for 12 s after 12 s of warm-up. The burst was not run again, since the time ran out. In an earlier run that version collapsed in it, at 45,000 rows for each CPU-second.
+
+| Times in ms | `31c8267` | `79a7d4245` |
+|---|---|---|
+| Waited | 2.9; 20; 9.7 | 0.4; 0.6; 5.1 |
+| Thousand rows for each CPU-second | 122; 119; 126 | 262; 243; 213 |
+| Ack p50 | 5.3; 5.5; 5.3 | 9.7; 9.9; 10.5 |
+| Ack p99 | 63; 85; 23 | 20; 20; 24 |
+| Write-to-answer p50 | 18; 18; 18 | 18; 18; 20 |
+| Write-to-answer p99 (limit 100) | **125**; 96; 46 | 32; 34; 42 |
+| View p99 | 121; 53; 44 | 19; 26; 41 |
+| Raw aggregate p99 | 226; 175; 233 | 34; 35; 47 |
+| Search p99 | 151; 106; 53 | 39; 33; 35 |
+| Durable ack p50 | 453; 453; 502 | 621; 655; 657 |
+| Durable ack p99 | 992; 963; 948 | 1,017; 1,001; 1,265 |
+| The largest node's peak, MiB | 2,007; 1,951; 1,852 | 2,381; 2,400; 2,356 |
+
+A row takes half the CPU, and reads' tails are shorter. Median acknowledgments of both levels are slower, and a node takes about a fifth more memory.
 
 ## Beside the peers
 
