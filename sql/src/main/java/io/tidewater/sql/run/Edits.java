@@ -415,7 +415,13 @@ final class Edits {
             return earlier;
         }
         deletes.refuseIfStoreIsDown(tableId, query);
-        Found found = attempt.make(table, turn).orElse(null);
+        Found found;
+        try {
+            found = attempt.make(table, turn).orElse(null);
+        } catch (TidewaterException e) {
+            // The SQL that it has made from the table's columns may name one that has gone since.
+            throw e.code() == ErrorCode.INVALID_SQL && !hasColumnsOf(table) ? overtaken() : e;
+        }
         if (found == null) {
             return Optional.empty();
         }
