@@ -39,6 +39,14 @@ public final class ExportFolder {
         store = external.open(address);
     }
 
+    /** Whether the key is a mark that the store applied late, after its export had finished and deleted it. */
+    static boolean isLateMark(ObjectStore store, String key) {
+        String folder = key.substring(0, key.lastIndexOf('/') + 1);
+        return key.equals(folder + UNFINISHED)
+                && store.get(folder + SUCCESS, Deadline.afterMillis(CALL_MILLIS))
+                        .isPresent();
+    }
+
     /** Where the nodes write its files. */
     public ExportFiles files(List<ResultColumn> columns) {
         return new ExportFiles(address, id, columns);

@@ -64,7 +64,7 @@ final class FilePattern {
                         page -> !page.isEmpty(),
                         page -> store.list(start, page.getLast().key(), Deadline.afterMillis(LIST_MILLIS)))
                 .flatMap(List::stream)
-                .filter(entry -> matches(entry.key()))
+                .filter(entry -> !ExportFolder.isLateMark(store, entry.key()) && matches(entry.key()))
                 .iterator();
     }
 

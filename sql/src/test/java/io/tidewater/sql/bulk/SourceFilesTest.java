@@ -58,6 +58,20 @@ class SourceFilesTest {
     }
 
     @Test
+    void aMarkThatTheStoreAppliedLateDoesNotUndoAFinishedExport() {
+        ObjectStore store = new MemoryObjectStore();
+        FilePattern pattern = new FilePattern(StoreAddress.parse("s3://bucket/top/"));
+        for (String key : List.of("_SUCCESS", "d/_UNFINISHED", "d/a.parquet")) {
+            store.put(key, new byte[1], Deadline.afterMillis(60_000));
+        }
+        assertThatThrownBy(() -> pattern.list(store, "").next()).hasMessageContaining("has not finished");
+
+        store.put("d/_SUCCESS", new byte[0], Deadline.afterMillis(60_000));
+
+        assertThat(pattern.list(store, "").next().key()).isEqualTo("d/a.parquet");
+    }
+
+    @Test
     void aFileThatHasChangedSinceItsListingIsNotRead() {
         ObjectStore changed = new MemoryObjectStore() {
             @Override
