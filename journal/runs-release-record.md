@@ -13,10 +13,10 @@ All three runs are of `bc3df33cb`, and each was made once.
 | `check`, 5 nodes | 7001 | 782 | 104,115 | 26 of 15 kinds | No violation |
 | `check`, 18 nodes | 7002 | 1,000 | 106,760 | 10 of 8 kinds | No violation. It had five cores, and each recovery took 46 to 140 s, so it drew few faults |
 
-Both calls got an error that blames a sound request, and both changed nothing. Each was seen once, and there was no time to repeat them.
+Both calls got an error that blames a sound request, and both changed nothing. Each was seen once. Both were then repeated in tests and mended, and the 30 minutes were not recorded again.
 
-1. **An UPDATE beside `DROP COLUMN` got `INVALID_SQL`.** The message was `Binder Error: Table "pd" does not have a column named "spare"`, a column that the statement did not name. The column was dropped while the UPDATE waited on a faulty store. The manual promises `UNAVAILABLE` when an `ALTER` overtakes a write.
-2. **COPY refused a finished export.** `COPY ... TO` had returned its count, while the store applied requests late. `COPY ... FROM` then got `INVALID_REQUEST`, since the folder "holds an export that has not finished". By the code, a late attempt to create `_UNFINISHED` can land after the export has deleted it.
+1. **An UPDATE beside `DROP COLUMN` got `INVALID_SQL`.** The message was `Binder Error: Table "pd" does not have a column named "spare"`, a column that the statement did not name. The column was dropped while the UPDATE waited on a faulty store. The manual promises `UNAVAILABLE` when an `ALTER` overtakes a write. The UPDATE had made its SELECT from the old columns. Now any edit whose SQL fails after its table's columns have changed gets `UNAVAILABLE` (`OvertakenUpdateTest`).
+2. **COPY refused a finished export.** `COPY ... TO` had returned its count, while the store applied requests late. `COPY ... FROM` then got `INVALID_REQUEST`, since the folder "holds an export that has not finished". By the code, a late attempt to create `_UNFINISHED` can land after the export has deleted it. No order of requests prevents that, so an import now passes over a mark that has `_SUCCESS` beside it (`SourceFilesTest`).
 
 | In the record | Count |
 |---|---|
