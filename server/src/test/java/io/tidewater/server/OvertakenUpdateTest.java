@@ -12,9 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A column is dropped after an UPDATE has looked its table up, and before it has planned its rows. */
 class OvertakenUpdateTest implements Interposer {
-    private static final Runnable NOTHING = () -> {};
-
-    private final AtomicReference<Runnable> meanwhile = new AtomicReference<>(NOTHING);
+    private final AtomicReference<Runnable> meanwhile = new AtomicReference<>(() -> {});
 
     @Override
     public Catalog catalogForQueries(Catalog real) {
@@ -22,7 +20,7 @@ class OvertakenUpdateTest implements Interposer {
             if (StackWalker.getInstance()
                     .walk(frames ->
                             frames.anyMatch(frame -> frame.getMethodName().equals("attemptOnce")))) {
-                meanwhile.getAndSet(NOTHING).run();
+                meanwhile.getAndSet(() -> {}).run();
             }
             return call.get();
         }));
