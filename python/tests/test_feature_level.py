@@ -63,28 +63,28 @@ def test_the_earlier_build_can_return_until_the_level_is_raised(own: Cluster, tm
     restart(own, "n1", is_later=True)
     restart(own, "n1", is_later=False)
     restart(own, "n2", "n3", is_later=True)
-    assert levels(own) == [(7, 7), (7, 8)]
-    assert "level 8 is unknown to n1." in run(own, "cluster raise-level --confirm", is_later=False).stderr
+    assert levels(own) == [(8, 8), (8, 9)]
+    assert "level 9 is unknown to n1." in run(own, "cluster raise-level --confirm", is_later=False).stderr
 
     kill(own, "n1")
     shutil.copytree(own.directory / "n1", tmp_path / "before")
     restart(own, is_later=True)
     assert "cannot be undone" in run(own, "cluster raise-level", is_later=False).stderr
-    assert levels(own) == [(7, 8)]
+    assert levels(own) == [(8, 9)]
     own.run("cluster raise-level", "--confirm")
-    assert levels(own) == [(8, 8)]
+    assert levels(own) == [(9, 9)]
 
     kill(own, "n1")
     refused = run(own, "up", is_later=False)
     assert refused.returncode != 0
-    assert "n1 is at feature level 8" in refused.stderr
+    assert "n1 is at feature level 9" in refused.stderr
 
     # Its folder from before the raise does not tell it, so the cluster must.
     shutil.rmtree(own.directory / "n1")
     shutil.move(tmp_path / "before", own.directory / "n1")
     with subprocess.Popen([ROOT / "bin/tidewater", "up", "--dir", own.directory], stderr=subprocess.PIPE) as waiting:
         assert waiting.stderr is not None
-        is_named = any(b"feature level 8" in line for line in waiting.stderr)
+        is_named = any(b"feature level 9" in line for line in waiting.stderr)
         waiting.kill()
     assert is_named
     assert rows(own, "SELECT node_id FROM system.nodes WHERE state = 'down'") == [("n1",)]
@@ -95,10 +95,10 @@ def test_the_earlier_build_can_return_until_the_level_is_raised(own: Cluster, tm
 def test_a_cluster_stays_at_its_initial_level_until_that_is_raised(tmp_path: Path) -> None:
     cluster = Cluster(tmp_path / "cluster")
     try:
-        cluster.run("up", "--port", str(free_ports()), "--set", "cluster.initial_level=6")
-        assert levels(cluster) == [(6, 7)]
+        cluster.run("up", "--port", str(free_ports()), "--set", "cluster.initial_level=7")
+        assert levels(cluster) == [(7, 8)]
         cluster.run("cluster raise-level", "--confirm")
         restart(cluster, "n1", "n2", "n3", is_later=False)
-        assert levels(cluster) == [(7, 7)]
+        assert levels(cluster) == [(8, 8)]
     finally:
         cluster.run("down")

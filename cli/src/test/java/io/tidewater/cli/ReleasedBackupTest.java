@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,6 +75,24 @@ class ReleasedBackupTest {
                         SELECT count(*), sum(id), sum(v), (SELECT sum(n) FROM @_daily), (SELECT count(*) FROM @ WHERE matches(note, 'any'))
                         FROM @""".replace("@", table.getKey()), token).get("rows"))
                         .hasToString(table.getValue());
+            }
+        }
+    }
+
+    /** Its tables have JSON, an ERASE, and an INSERT, a DELETE and a rewrite that were edits. */
+    @Test
+    @Timeout(600)
+    void aBackupHasItsEdits() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 3, Map.of())) {
+            restore(cluster, "0.6.0");
+
+            for (String table : List.of("keyed", "plain")) {
+                String token = Files.readString(directory.resolve("backup/tokens/" + table + ".rewrite"));
+                assertThat(cluster.sql("""
+                        SELECT count(*), sum(id), sum(v), (SELECT sum(n) FROM @_daily), (SELECT count(*) FROM @ WHERE matches(note, 'any')),
+                            count(attributes ->> 'site'), (SELECT sum(v) FROM copied)
+                        FROM @""".replace("@", table), token).get("rows"))
+                        .hasToString("[[139,11031,148,139,139,139,148]]");
             }
         }
     }

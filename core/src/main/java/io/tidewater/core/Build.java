@@ -16,7 +16,7 @@ public record Build(String release, int newestLevel) {
     public static final int RELEASED_LEVEL = 7;
 
     /** That of a new cluster, and the one to which an operator raises an upgraded cluster. */
-    public static final int STABLE_LEVEL = 7;
+    public static final int STABLE_LEVEL = 8;
 
     /**
      * The property lets developers try the next level, and the raise to it. It is off since that level's formats may still change,

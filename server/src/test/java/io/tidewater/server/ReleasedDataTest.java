@@ -51,7 +51,9 @@ class ReleasedDataTest {
         "level-5, true",
         "level-5, false",
         "0.5.0, true",
-        "0.5.0, false"
+        "0.5.0, false",
+        "0.6.0, true",
+        "0.6.0, false"
     })
     void tablesViewsIndexesProducersAndTokensAreAllThere(String release, boolean withDisks) throws IOException {
         Path archive = ARCHIVES.resolve(release + ".zip");
