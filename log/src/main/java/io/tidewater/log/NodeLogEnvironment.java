@@ -89,6 +89,11 @@ final class NodeLogEnvironment implements LogEnvironment {
     }
 
     @Override
+    public long streamQuietMillis(String nodeId) {
+        return peers.quietMillis(nodeId, STREAM.lane());
+    }
+
+    @Override
     public void suspect(String nodeId) {
         cluster.suspect(nodeId);
     }

@@ -180,6 +180,11 @@ public final class SocketPeers implements Peers, AutoCloseable {
     }
 
     @Override
+    public long quietMillis(String nodeId, Method.Lane lane) {
+        return dispatcher.quietMillis(nodeId, lane);
+    }
+
+    @Override
     public void reconnect(String nodeId) {
         hangUp(nodeId, lane -> lane == Method.Lane.LOG || lane == Method.Lane.PING);
         // The node may be only busy. Its calls would then be lost, and the controller would take it for down.

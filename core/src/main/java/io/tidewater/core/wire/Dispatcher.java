@@ -57,6 +57,11 @@ public final class Dispatcher<C> {
         }
     }
 
+    private record Line(String nodeId, Method.Lane lane) {}
+
+    /** Each node's newest connection for a lane. */
+    private final Map<Line, ReadKeepAlive> lines = new ConcurrentHashMap<>();
+
     private final Map<Integer, Route<?, ?, C>> routes = new ConcurrentHashMap<>();
     private final Function<Hello, C> admit;
     private volatile @Nullable Network lanes;
@@ -110,6 +115,12 @@ public final class Dispatcher<C> {
         if (routes.putIfAbsent(method.id(), route) != null) {
             throw new IllegalStateException("Method ID %s of %s is taken".formatted(method.id(), method.name()));
         }
+    }
+
+    /** How long ago a node's connection for this lane last brought any bytes, or the largest value if it has none. */
+    public long quietMillis(String nodeId, Method.Lane lane) {
+        ReadKeepAlive line = lines.get(new Line(nodeId, lane));
+        return line == null ? Long.MAX_VALUE : line.quietMillis();
     }
 
     /** Calls a handler of this process directly. */
@@ -223,6 +234,11 @@ public final class Dispatcher<C> {
                 if (hello.nodeId() != null) {
                     screen.accept(hello, Hello.METHOD);
                     node = hello;
+                    if (hello.lane() != null) {
+                        Line line = new Line(hello.nodeId(), hello.lane());
+                        lines.put(line, keepAlive);
+                        context.channel().closeFuture().addListener(_ -> lines.remove(line, keepAlive));
+                    }
                     ConnectionLimiter.welcomeNode(context.channel());
                     PeerBuffers shared = peerBuffers;
                     if (shared != null) {

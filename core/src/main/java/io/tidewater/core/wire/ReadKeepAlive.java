@@ -17,6 +17,13 @@ final class ReadKeepAlive extends ChannelDuplexHandler {
     private boolean owed;
     private long owedSinceNanos;
 
+    private volatile long readNanos = System.nanoTime();
+
+    /** Any thread may ask. */
+    long quietMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - readNanos);
+    }
+
     void answered() {
         welcomed = true;
         owed = false;
@@ -31,6 +38,7 @@ final class ReadKeepAlive extends ChannelDuplexHandler {
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
         long nowNanos = System.nanoTime();
+        readNanos = nowNanos;
         if (!owed) {
             owed = welcomed;
             owedSinceNanos = nowNanos;

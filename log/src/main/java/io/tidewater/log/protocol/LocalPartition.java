@@ -40,6 +40,7 @@ final class LocalPartition {
     Leadership leadership;
 
     private final Set<LocalPartition> behind;
+    private @Nullable Assignment lastWritten;
     private boolean counts;
     private boolean newcomer;
     private boolean gaveUpLog;
@@ -66,6 +67,19 @@ final class LocalPartition {
 
     Assignment assignment() {
         return table.assignments.get(id().partition());
+    }
+
+    /** Is told of each assignment that a later one has replaced, and keeps the one in whose epoch its log ends. */
+    void noteEnded(Assignment ended) {
+        if (ended.epoch() == replica.summary().lastEpoch()) {
+            lastWritten = ended;
+        }
+    }
+
+    /** The last assignment under which this run has seen its log grow. Any number of epochs that never started may have followed. */
+    @Nullable
+    Assignment lastWritten() {
+        return lastWritten;
     }
 
     /** Whether it has caught up, and so is sure to hold all that it ever acknowledged. */

@@ -20,6 +20,9 @@ public interface LogEnvironment {
     /** Gives up the connections to a node, which may be stuck although the network has healed. */
     void reconnect(String nodeId);
 
+    /** How long ago the node's stream last brought any bytes, even of a message that has not all arrived. Pings do not count. */
+    long streamQuietMillis(String nodeId);
+
     void suspect(String nodeId);
 
     void activate(Map<PartitionId, Integer> epochs);

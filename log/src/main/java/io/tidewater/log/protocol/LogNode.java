@@ -450,6 +450,9 @@ public final class LogNode {
                 && !previous.activeReplicas().contains(context.nodeId())) {
             partition.markNewcomer();
         }
+        if (previous != null) {
+            partition.noteEnded(previous);
+        }
         partition.readyToYield(assignment.epoch());
         if (previous != null && previous.epoch() == assignment.epoch()) {
             if (partition.leadership != null) {

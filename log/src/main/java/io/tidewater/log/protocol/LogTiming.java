@@ -43,6 +43,9 @@ public final class LogTiming {
      */
     static final long CONGESTION_MILLIS = 5_000;
 
+    /** The longest pause of a stream that has rows to send, beyond what its round trip explains. TCP repeats a lost packet within it. */
+    static final long STREAM_GAP_MILLIS = 500;
+
     /** How long a recovery that could go on waits for a live follower, which may hold accepted rows. */
     static final long STRAGGLER_MILLIS = 2_000;
 

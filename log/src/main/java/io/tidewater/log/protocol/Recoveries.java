@@ -106,6 +106,10 @@ final class Recoveries {
         return leaders.link(nodeId).isAlive(context.now());
     }
 
+    boolean isSending(String nodeId) {
+        return leaders.link(nodeId).isSending(context.now());
+    }
+
     /** Whether the controller has found that the node's messages do not arrive, although its pings may. */
     boolean isCutOff(String nodeId) {
         Member member = partitions.state().members().get(nodeId);

@@ -15,7 +15,10 @@ import java.lang.foreign.MemorySegment;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>HAND_OVER: a live predecessor is fenced first, so that it can finish its writes with the other replicas.
- *   <li>FENCE: until a quorum of replicas that count has answered, or all that are not gone.
+ *   <li>FENCE: until a quorum of replicas that count has answered, or all that are not gone. A live one that may owe accepted
+ *       rows must be among them, however many epochs ago it led.
  *   <li>FETCH: the highest log among the answers.
  *   <li>CATALOG: if no such quorum answered, the catalog may know more than any of them.
  *   <li>START: the start record is appended, and a {@link Leadership} takes over.
@@ -34,10 +38,10 @@ final class Recovery {
     private static final long FETCH_AGAIN_MILLIS = 1_000;
 
     /**
-     * The previous leader's answer is queued behind all the rows that it has sent here. Only a broken connection takes
-     * this long.
+     * A former leader's answer is queued behind all the rows that it has sent here. It is given this long if none of them
+     * are seen to arrive.
      */
-    private static final long PREDECESSOR_MILLIS = 60_000;
+    private static final long FORMER_LEADER_MILLIS = 60_000;
 
     /** Far longer than the replicas that run take to answer a fence. */
     private static final long BLOCKED_MILLIS = 3_000;
@@ -230,17 +234,45 @@ final class Recovery {
 
     /** Rows could not be fetched from a node that is cut off, so its answer counts only if the others do not make a quorum in time. */
     private boolean prefersOthersTo(String nodeId) {
-        return recoveries.isCutOff(nodeId) && context.now() - stepSinceMillis < LogTiming.STRAGGLER_MILLIS;
+        return isCutOff(nodeId) && context.now() - stepSinceMillis < LogTiming.STRAGGLER_MILLIS;
+    }
+
+    private boolean isCutOff(String nodeId) {
+        return recoveries.isCutOff(nodeId) && !isHandingOver(nodeId);
+    }
+
+    /**
+     * Only the leader of the last epoch that started can hold accepted rows that no other has, and a quorum's logs show that epoch. If
+     * this run has not heard who led it, any node may have.
+     */
+    private boolean mayOweRows(String nodeId) {
+        int epoch = answers.values().stream()
+                .map(answer -> answer.fenced().log())
+                .reduce(replica.summary(), BinaryOperator.maxBy(LogSummary.ORDER))
+                .lastEpoch();
+        return Stream.of(previous, partition.lastWritten())
+                .filter(Objects::nonNull)
+                .filter(known -> known.epoch() == epoch)
+                .allMatch(known -> known.leader().equals(nodeId));
+    }
+
+    /** A full link delays pings and probes, so the controller may take it for a cut. Bytes that arrive prove that it is none. */
+    private boolean isHandingOver(String nodeId) {
+        return recoveries.isSending(nodeId) && mayOweRows(nodeId);
+    }
+
+    private boolean isWorthWaitingFor(String formerLeader, long now) {
+        return isHandingOver(formerLeader)
+                || (now - beganMillis <= FORMER_LEADER_MILLIS
+                        && (recoveries.seemsAlive(formerLeader)
+                                || recoveries.mayBeAliveSince(formerLeader, beganMillis)));
     }
 
     private void handOver(long now) {
         if (!partition.readyToYield(assignment.epoch())) {
             return;
         }
-        if (predecessor == null
-                || answers.containsKey(predecessor)
-                || !(recoveries.seemsAlive(predecessor) || recoveries.mayBeAliveSince(predecessor, beganMillis))
-                || now - stepSinceMillis > PREDECESSOR_MILLIS) {
+        if (predecessor == null || answers.containsKey(predecessor) || !isWorthWaitingFor(predecessor, now)) {
             partition.raiseFence(assignment.epoch(), context.runId(), now);
             enter(Step.FENCE, now);
         } else if (now >= askAtMillis) {
@@ -266,7 +298,11 @@ final class Recovery {
         boolean worthWaiting = now - stepSinceMillis < LogTiming.STRAGGLER_MILLIS
                 && !(hasLastLeadersLog() && leasesEndMillis(voters) <= now)
                 && missing.stream().anyMatch(recoveries::seemsAlive);
-        if (missing.isEmpty() || (quorum && !worthWaiting)) {
+        if (missing.isEmpty()
+                || (quorum
+                        && !worthWaiting
+                        && missing.stream()
+                                .noneMatch(nodeId -> mayOweRows(nodeId) && isWorthWaitingFor(nodeId, now)))) {
             long logs = voters.stream()
                     .filter(voter -> voter.fenced().log().hasLog())
                     .count();
@@ -287,7 +323,7 @@ final class Recovery {
                 && last.epoch() == assignment.epoch() - 1
                 && answers.values().stream()
                         .anyMatch(answer -> answer.runId() == last.leaderRunId()
-                                && Position.epoch(answer.fenced().log().last().position()) == last.epoch());
+                                && answer.fenced().log().lastEpoch() == last.epoch());
     }
 
     private long leasesEndMillis(List<Answer> voters) {
@@ -309,7 +345,7 @@ final class Recovery {
                 .max(Comparator.comparing(answer -> answer.fenced().log(), LogSummary.ORDER))
                 .orElseThrow();
         source = highest.nodeId();
-        isSourceLastResort = recoveries.isCutOff(source) && now - stepSinceMillis >= LogTiming.STRAGGLER_MILLIS;
+        isSourceLastResort = isCutOff(source) && now - stepSinceMillis >= LogTiming.STRAGGLER_MILLIS;
         target = highest.fenced().log().last();
         enter(Step.FETCH, now);
         if (!highest.fenced().log().hasLog()) {
@@ -324,8 +360,10 @@ final class Recovery {
                     .forEach(answer -> replica.learnDurable(answer.fenced().durable()));
             enter(catalogWanted ? Step.CATALOG : Step.START, now);
         } else if (source.equals(context.nodeId())
-                || (recoveries.isCutOff(source) && !isSourceLastResort)
-                || !(recoveries.answersPings(source) || recoveries.mayBeAliveSince(source, beganMillis))) {
+                || (isCutOff(source) && !isSourceLastResort)
+                || !(recoveries.answersPings(source)
+                        || recoveries.mayBeAliveSince(source, beganMillis)
+                        || isHandingOver(source))) {
             startOver(now);
         } else if (now >= askAtMillis) {
             askAtMillis = now + FETCH_AGAIN_MILLIS;

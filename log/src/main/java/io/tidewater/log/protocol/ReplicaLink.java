@@ -97,6 +97,12 @@ final class ReplicaLink {
         return !disconnected && heardMillis > sinceMillis && nowMillis - heardMillis < LogTiming.CONGESTION_MILLIS;
     }
 
+    /** Whether its stream keeps bringing bytes, and it still answers pings, however full its link is. */
+    boolean isSending(long nowMillis) {
+        return mayBeAliveSince(Long.MIN_VALUE, nowMillis)
+                && context.world().streamQuietMillis(nodeId) < LogTiming.STREAM_GAP_MILLIS + 2 * roundTripMillis;
+    }
+
     long leaseUntilMillis() {
         return leaseUntilMillis;
     }

@@ -17,7 +17,7 @@ public record LogSummary(long committed, List<LogMark> epochEnds) {
 
     /** The order in which recovery takes the highest. */
     public static final Comparator<LogSummary> ORDER = Comparator.comparing(LogSummary::hasLog)
-            .thenComparingInt(summary -> Position.epoch(summary.last().position()))
+            .thenComparingInt(LogSummary::lastEpoch)
             .thenComparingLong(summary -> summary.last().recordNumber());
 
     static LogSummary of(RecordIndex index, long committed) {
@@ -37,6 +37,10 @@ public record LogSummary(long committed, List<LogMark> epochEnds) {
 
     public LogMark last() {
         return hasLog() ? epochEnds.getFirst() : LogMark.START;
+    }
+
+    public int lastEpoch() {
+        return Position.epoch(last().position());
     }
 
     /** See {@link Replica#sharedWith}. */

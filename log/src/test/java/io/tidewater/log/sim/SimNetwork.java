@@ -14,6 +14,7 @@ import java.util.Set;
 /** Carries encoded messages. Left alone it keeps their order, as TCP does; with faults it loses, delays and repeats them. */
 public final class SimNetwork {
     private static final EnvelopeCodec CODEC = new EnvelopeCodec();
+    private static final int PACKET_BYTES = 1_500;
 
     /** The share of messages that are lost, and also of those that come late, and of those that come twice. */
     public double faultRate;
@@ -32,6 +33,11 @@ public final class SimNetwork {
     private final Set<List<SimNode>> deadStreams = new HashSet<>();
     private final Map<List<SimNode>, Long> lastArrival = new HashMap<>();
     private final Map<SimNode, Long> delaysTo = new HashMap<>();
+    private final Set<SimNode> droppingLarge = new HashSet<>();
+
+    /** When each stream last brought bytes, or when it will have brought all that are on their way. */
+    private final Map<List<SimNode>, Long> streamBusyUntil = new HashMap<>();
+
     private long sentMessages;
     private long sentBytes;
 
@@ -46,6 +52,16 @@ public final class SimNetwork {
     /** Loses all but pings, until the sender dials again. */
     void killStream(SimNode from, SimNode to) {
         deadStreams.add(List.of(from, to));
+    }
+
+    /** From now on, a large message from this node never arrives, and nor does what follows it on its stream. */
+    void dropLargePackets(SimNode from) {
+        droppingLarge.add(from);
+    }
+
+    long streamQuietMillis(SimNode from, SimNode to) {
+        Long until = streamBusyUntil.get(List.of(from, to));
+        return until == null ? Long.MAX_VALUE : Math.max(0, scheduler.now() - until);
     }
 
     void delayTo(SimNode to, long millis) {
@@ -79,6 +95,9 @@ public final class SimNetwork {
         sentMessages++;
         sentBytes += frame.readableBytes();
         boolean isPing = envelope.message() instanceof Message.Ping || envelope.message() instanceof Message.Pong;
+        if (droppingLarge.contains(from) && frame.readableBytes() > PACKET_BYTES) {
+            deadStreams.add(line);
+        }
         if (cuts.contains(line) || (!isPing && deadStreams.contains(line)) || scheduler.chance(faultRate)) {
             return;
         }
@@ -102,6 +121,9 @@ public final class SimNetwork {
                     line,
                     scheduler.now() + delayMillis + delaysTo.getOrDefault(to, 0L) + scheduler.between(0, 2),
                     Math::max);
+            if (!isPing) {
+                streamBusyUntil.put(line, arrival);
+            }
             scheduler.after(arrival - scheduler.now(), deliver);
         }
     }

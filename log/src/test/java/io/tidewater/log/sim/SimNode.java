@@ -182,6 +182,11 @@ public final class SimNode {
         }
 
         @Override
+        public long streamQuietMillis(String nodeId) {
+            return world.network.streamQuietMillis(world.node(nodeId), SimNode.this);
+        }
+
+        @Override
         public void suspect(String nodeId) {
             world.control.suspect(SimNode.this, nodeId);
         }

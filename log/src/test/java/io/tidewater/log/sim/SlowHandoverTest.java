@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Planned moves over lines that take seconds for one record. */
@@ -43,6 +44,56 @@ class SlowHandoverTest {
         scene.until(() -> scene.isServed(0));
 
         assertThat(write.position).isEqualTo(ack.position());
+    }
+
+    /** The later epochs begin while the first new leader still waits for the rows. Node 3 is a spare, which has seen no log. */
+    @ParameterizedTest
+    @CsvSource({"n1 n1", "n1 n2", "n1 n2 n1", "n1 n3", "n1 n3 n2"})
+    void anAcceptedBatchOutlivesSeveralMoves(String leaders) {
+        scene = new Scene(4, 1, Position.ROLLOVER_INDEX, 256 << 10);
+        Write write = scene.world.promises.newWrite(0, "", 0, ROWS);
+        slowDown(write, 9_000);
+        WriteAck ack = scene.write(write, Level.ACCEPTED).value();
+        List<String> replicas = List.of("n0", "n1", "n2");
+        for (String leader : leaders.split(" ", -1)) {
+            scene.controller.reassign(0, leader, replicas);
+            scene.scheduler.runFor(700);
+            replicas = List.of("n1", "n2", "n3");
+        }
+        scene.until(() -> scene.isServed(0));
+
+        assertThat(write.position).isEqualTo(ack.position());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFullLinkIsNoCut(boolean isTakenForDown) {
+        Write write = scene.world.promises.newWrite(0, "", 0, ROWS);
+        slowDown(write, 8_000);
+        WriteAck ack = scene.write(write, Level.ACCEPTED).value();
+        scene.scheduler.runFor(100);
+        if (isTakenForDown) {
+            scene.controller.declareDown("n0");
+        } else {
+            scene.controller.declareSlowAt("n0", Member.Work.NETWORK);
+            scene.controller.elect(0, "n1");
+        }
+        scene.until(() -> scene.isServed(0));
+
+        assertThat(write.position).isEqualTo(ack.position());
+    }
+
+    @Test
+    void rowsAreWaitedForAsLongAsTheyKeepArriving() {
+        Write write = scene.world.promises.newWrite(0, "", 0, ROWS);
+        scene.world.network.pingsApart = true;
+        scene.world.network.bytesPerMilli = 1;
+        Write larger = scene.world.promises.newWrite(0, "", 0, 70_000 * ROWS / write.batch.sizeBytes());
+        WriteAck ack = scene.write(larger, Level.ACCEPTED).value();
+        scene.controller.elect(0, "n1");
+        scene.scheduler.runUntil(() -> scene.isServed(0), 600_000);
+
+        assertThat(larger.position).isEqualTo(ack.position());
     }
 
     @Test
@@ -114,7 +165,8 @@ class SlowHandoverTest {
         Write safe = scene.world.promises.newWrite(0, "", 0, 10);
         WriteAck ack = scene.write(safe, Level.REPLICATED).value();
         Write stuck = scene.world.promises.newWrite(0, "", 0, ROWS);
-        slowDown(stuck, 50_000);
+        scene.world.network.pingsApart = true;
+        scene.world.network.dropLargePackets(scene.node(0));
         scene.write(stuck, Level.ACCEPTED);
         if (isVerdictLate) {
             scene.controller.elect(0, "n1");

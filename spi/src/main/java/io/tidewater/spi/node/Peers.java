@@ -37,6 +37,9 @@ public interface Peers extends Calls {
     /** How long the node has left a probe unanswered. Asking sends one, so ask again and again while waiting for the node. */
     long silentMillis(String nodeId);
 
+    /** How long ago the node's connection for this lane last brought any bytes, or the largest value if it has none. */
+    long quietMillis(String nodeId, Method.Lane lane);
+
     /** Drops the log's connections to a node that has gone silent, and the others if they stay so. The next message opens a fresh one. */
     void reconnect(String nodeId);
 }
