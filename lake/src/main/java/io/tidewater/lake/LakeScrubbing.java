@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** The {@link Scrubbing} that the rest of the node sees. */
 record LakeScrubbing(Path nodeDirectory, NodeCatalog versions, TableRoles roles, MergeWorker merges)
@@ -74,11 +73,10 @@ record LakeScrubbing(Path nodeDirectory, NodeCatalog versions, TableRoles roles,
             throw new TidewaterException(
                     ErrorCode.NOT_FOUND, "The token is of no table that this cluster has, or has purged");
         }
-        // A page may end anywhere, and the pointer stays.
+        // The pointer stays.
         String pointer = ObjectKeys.pointer(tableId);
         ObjectStore store = versions.store().objects();
-        return Stream.of("", pointer)
-                .flatMap(after -> store.list(ObjectKeys.table(tableId), after, deadline).stream())
+        return store.listAll(ObjectKeys.table(tableId), "", () -> deadline)
                 .allMatch(object -> object.key().equals(pointer));
     }
 

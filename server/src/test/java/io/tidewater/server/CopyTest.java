@@ -82,6 +82,14 @@ class CopyTest {
     }
 
     @Test
+    void aFolderThatHoldsOnlyItsOwnKeyHasNoFile() {
+        cluster.createTable(0, "landed (n BIGINT) WITH (partitions = 1)");
+        put("landing/", new byte[0]);
+
+        assertThat(failure("COPY landed FROM 's3://files/open/landing/'")).contains("NOT_FOUND", "There is no file");
+    }
+
+    @Test
     void aRetryGetsItsAnswerThoughTheFilesHaveGone() {
         cluster.createTable(0, "once (n BIGINT) WITH (partitions = 1)");
         put("once/a", fileOf("FROM range(10) t(n)"));

@@ -65,7 +65,7 @@ final class BackupBucket implements BackupPlace {
     public Closeable openToWrite() {
         readHead();
         if (headEtag == null
-                && folder.list("", "", soon()).stream()
+                && folder.listAll("", "", BackupBucket::soon)
                         .anyMatch(entry -> !entry.key().isEmpty())) {
             throw new IllegalArgumentException(
                     address + " holds other files. Name an empty folder, or an earlier backup");
@@ -230,11 +230,7 @@ final class BackupBucket implements BackupPlace {
 
     private void list() {
         sizes.clear();
-        for (List<ObjectStore.Entry> page = folder.list("", "", soon());
-                !page.isEmpty();
-                page = folder.list("", page.getLast().key(), soon())) {
-            page.forEach(entry -> sizes.put(entry.key(), entry.sizeBytes()));
-        }
+        folder.listAll("", "", BackupBucket::soon).forEach(entry -> sizes.put(entry.key(), entry.sizeBytes()));
     }
 
     private static Deadline soon() {

@@ -3,7 +3,6 @@ package io.tidewater.derived.store;
 import io.tidewater.core.Deadline;
 import io.tidewater.spi.objects.FailedDeletes;
 import io.tidewater.spi.objects.ObjectStore;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Lists and deletes the objects of stages, at the store's lowest priority. Calls block. */
@@ -21,13 +20,9 @@ public record StageObjects(ObjectStore store) {
     }
 
     public List<String> keys(StageId stage) {
-        List<String> keys = new ArrayList<>();
-        for (List<String> page = page(stage.prefix(), "");
-                !page.isEmpty();
-                page = page(stage.prefix(), keys.getLast())) {
-            keys.addAll(page);
-        }
-        return keys;
+        return store.listAll(stage.prefix(), "", () -> Deadline.afterMillis(REQUEST_MILLIS))
+                .map(ObjectStore.Entry::key)
+                .toList();
     }
 
     public FailedDeletes delete(List<String> keys) {

@@ -274,17 +274,9 @@ public final class TableStore {
 
     /** Visits the keys with a prefix, a page at a time. */
     public void forEachPage(String prefix, long pageTimeoutMillis, Consumer<List<String>> visitor) {
-        String after = "";
-        while (true) {
-            List<String> keys = store.list(prefix, after, Deadline.afterMillis(pageTimeoutMillis)).stream()
-                    .map(ObjectStore.Entry::key)
-                    .toList();
-            if (keys.isEmpty()) {
-                return;
-            }
-            visitor.accept(keys);
-            after = keys.getLast();
-        }
+        store.pages(prefix, "", () -> Deadline.afterMillis(pageTimeoutMillis))
+                .forEachOrdered(page ->
+                        visitor.accept(page.stream().map(ObjectStore.Entry::key).toList()));
     }
 
     public static void requireTime(long tableId, Deadline deadline) {

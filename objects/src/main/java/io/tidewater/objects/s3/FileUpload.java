@@ -92,7 +92,7 @@ record FileUpload(
     }
 
     private boolean exists() {
-        return calls.list(key, "").stream()
+        return calls.page(key, "", null).entries().stream()
                 .anyMatch(entry -> entry.key().equals(key) && entry.sizeBytes() == file.sizeBytes());
     }
 

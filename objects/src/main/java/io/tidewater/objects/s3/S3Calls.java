@@ -5,6 +5,7 @@ import io.tidewater.objects.policy.AttemptFailure.Kind;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.objects.FailedDeletes;
 import io.tidewater.spi.objects.ObjectStore.Entry;
+import io.tidewater.spi.objects.ObjectStore.Page;
 import io.tidewater.spi.objects.ObjectStore.Versioned;
 import io.tidewater.spi.objects.StoreAddress;
 import java.io.IOException;
@@ -187,23 +188,24 @@ final class S3Calls implements AutoCloseable {
                 .eTag();
     }
 
-    List<Entry> list(String keyPrefix, String startAfter) {
-        // S3 may give an empty page that is not the last, so this reads on to the first page with keys.
-        return call(() -> s3
-                .listObjectsV2Paginator(request -> request.bucket(bucket)
-                        .prefix(prefix + keyPrefix)
-                        .startAfter(startAfter.isEmpty() ? null : prefix + startAfter))
-                .stream()
-                .filter(page -> !page.contents().isEmpty())
-                .findFirst()
-                .map(page -> page.contents().stream()
+    Page page(String keyPrefix, String startAfter, @Nullable String token) {
+        var page = call(() -> s3.listObjectsV2(request -> request.bucket(bucket)
+                .prefix(prefix + keyPrefix)
+                .startAfter(startAfter.isEmpty() ? null : prefix + startAfter)
+                .continuationToken(token)));
+        String next = Objects.requireNonNullElse(page.nextContinuationToken(), "");
+        if (next.isEmpty() && Objects.requireNonNullElse(page.isTruncated(), false)) {
+            throw new AttemptFailure(Kind.BROKEN, "it cut a listing short, and gave no token to go on with", null);
+        }
+        return new Page(
+                page.contents().stream()
                         .map(object -> new Entry(
                                 object.key().substring(prefix.length()),
                                 object.size(),
                                 object.lastModified(),
                                 Objects.requireNonNullElse(object.eTag(), "")))
-                        .toList())
-                .orElse(List.of()));
+                        .toList(),
+                next.isEmpty() ? null : next);
     }
 
     /** The store answers for each key by itself. An error that may pass fails the attempt, so that all are sent again. */

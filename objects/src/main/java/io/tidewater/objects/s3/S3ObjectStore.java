@@ -125,7 +125,12 @@ record S3ObjectStore(
 
     @Override
     public List<Entry> list(String prefix, String startAfter, Deadline deadline) {
-        return perform(Mode.READ, "list " + prefix, 0, () -> calls.list(prefix, startAfter), deadline);
+        return pages(prefix, startAfter, () -> deadline).findFirst().orElse(List.of());
+    }
+
+    @Override
+    public Page page(String prefix, String startAfter, @Nullable String token, Deadline deadline) {
+        return perform(Mode.READ, "list " + prefix, 0, () -> calls.page(prefix, startAfter, token), deadline);
     }
 
     @Override

@@ -90,6 +90,24 @@ class StoreClientTest {
     }
 
     @Test
+    void aListingGoesByTheStoresTokenPastEmptyPagesAndAFoldersOwnKey() throws IOException {
+        String entry = "<Contents><Key>lake/%s</Key><Size>0</Size></Contents>";
+        String more = "<IsTruncated>true</IsTruncated><NextContinuationToken>%s</NextContinuationToken>";
+        ObjectStore paged = connectToMock(request -> {
+            String query = request.getRequestURI().getQuery();
+            String page = query.contains("token=second")
+                    ? more.formatted("third")
+                    : query.contains("token=third")
+                            ? entry.formatted("a")
+                            : entry.formatted("") + more.formatted("second");
+            reply(request, 200, "<ListBucketResult>%s</ListBucketResult>".formatted(page));
+        });
+
+        assertThat(paged.listAll("", "", StoreClientTest::later).limit(5).map(ObjectStore.Entry::key))
+                .containsExactly("", "a");
+    }
+
+    @Test
     void aCancelledUploadLeavesNoBytesOnTheirWay() throws IOException, InterruptedException {
         CheckedFile file = CheckedFile.write(directory.resolve("large"), random(1 << 20));
         try (ServerSocket narrow = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
@@ -338,11 +356,9 @@ class StoreClientTest {
     }
 
     private static List<String> keys(ObjectStore store) {
-        List<String> keys = new ArrayList<>();
-        for (var page = store.list("", "", later()); !page.isEmpty(); page = store.list("", keys.getLast(), later())) {
-            page.forEach(entry -> keys.add(entry.key()));
-        }
-        return keys;
+        return store.listAll("", "", StoreClientTest::later)
+                .map(ObjectStore.Entry::key)
+                .toList();
     }
 
     private static byte[] random(int sizeBytes) {

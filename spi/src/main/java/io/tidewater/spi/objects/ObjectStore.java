@@ -9,7 +9,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,9 @@ public interface ObjectStore {
             this(key, sizeBytes, modified, "");
         }
     }
+
+    /** @param next the token of the following page, or null after the last */
+    record Page(List<Entry> entries, @Nullable String next) {}
 
     /** The same store, at another priority. It starts at URGENT. */
     ObjectStore at(Priority priority);
@@ -105,8 +110,28 @@ public interface ObjectStore {
      */
     Optional<String> putIf(String key, byte[] bytes, @Nullable String etag, Deadline deadline);
 
-    /** One page of the keys with this prefix that sort after {@code startAfter}. It is empty at the end. */
+    /** The first few keys with this prefix that sort after {@code startAfter}, if there are any. {@link #pages} gives all. */
     List<Entry> list(String prefix, String startAfter, Deadline deadline);
+
+    /** One request of {@link #pages}, whose first has no token. A store without tokens of its own goes on from the last key. */
+    default Page page(String prefix, String startAfter, @Nullable String token, Deadline deadline) {
+        List<Entry> entries = list(prefix, token == null ? startAfter : token, deadline);
+        return new Page(entries, entries.isEmpty() ? null : entries.getLast().key());
+    }
+
+    /**
+     * All the keys with this prefix that sort after {@code startAfter}, unless that is empty. No page is empty.
+     *
+     * @param deadlines is asked before each request, and may fail
+     */
+    default Stream<List<Entry>> pages(String prefix, String startAfter, Supplier<Deadline> deadlines) {
+        return StreamSupport.stream(new Listing(this, prefix, startAfter, deadlines), false);
+    }
+
+    /** The keys of {@link #pages}, one by one. */
+    default Stream<Entry> listAll(String prefix, String startAfter, Supplier<Deadline> deadlines) {
+        return pages(prefix, startAfter, deadlines).flatMap(List::stream);
+    }
 
     /** Deletes all the keys but those that the store refuses one by one, which it returns. */
     FailedDeletes delete(Collection<String> keys, Deadline deadline);

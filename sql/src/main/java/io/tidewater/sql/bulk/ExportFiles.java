@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ public record ExportFiles(StoreAddress folder, String id, List<ResultColumn> col
     /** Of rows as they are in memory. The file is mostly a few times smaller. */
     private static final long FILE_BYTES = 512 << 20;
 
+    private static final Pattern NAME = Pattern.compile("part-\\p{XDigit}{16}-\\d{6,}\\.parquet");
     private static final long GROUP_BYTES = 16 << 20;
     private static final int MIN_GROUP_ROWS = 2_048;
     private static final int MAX_GROUP_ROWS = 128 * MIN_GROUP_ROWS;
@@ -68,7 +70,11 @@ public record ExportFiles(StoreAddress folder, String id, List<ResultColumn> col
         return String.format(Locale.ROOT, "%s%06d.parquet", prefixOf(id), number);
     }
 
-    /** A listing has it after the mark of an unfinished export. */
+    static boolean isName(String name) {
+        return NAME.matcher(name).matches();
+    }
+
+    /** A listing has it after the export's marks. */
     static String prefixOf(String id) {
         return "part-" + id + "-";
     }

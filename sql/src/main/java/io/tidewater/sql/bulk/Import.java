@@ -10,7 +10,6 @@ import io.tidewater.spi.table.EditLog;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +33,7 @@ public final class Import {
     private static final int MAX_WRITTEN_FILES = 20_000;
     private static final int MAX_READ_FILES = 500_000;
     private static final int FOOTERS_AHEAD = 16;
+    private static final long LIST_MILLIS = 60_000;
 
     /**
      * @param files those that it has read
@@ -98,8 +98,10 @@ public final class Import {
         long files = 0;
         long bytes = 0;
         long skipped = 0;
-        for (Iterator<ObjectStore.Entry> entries = pattern.list(folder, ""); entries.hasNext(); check.run()) {
-            SourceFile file = SourceFile.of(pattern.folder(), entries.next());
+        FileListing.requirePlainFolder(pattern, services.external(), requests(check, deadline));
+        FileListing listing = new FileListing(pattern, folder, "", requests(check, deadline));
+        for (ObjectStore.Entry entry = listing.next(); entry != null; entry = listing.next()) {
+            SourceFile file = SourceFile.of(pattern.folder(), entry);
             if (known.contains(file)) {
                 skipped++;
             } else {
@@ -128,7 +130,8 @@ public final class Import {
         long share = progress.bytesLeft / ((long) nodes.size() * width);
         long largest = isIncremental ? STEP_JOB_BYTES : Math.max(STEP_JOB_BYTES, progress.bytesLeft / MAX_JOBS);
         long jobBytes = Math.max(MIN_JOB_BYTES, share / Math.max(1, Math.ceilDiv(share, largest)));
-        jobs.runAll(new ImportJobs(filesOf(step, check), target, options, jobBytes), nodes, check, (job, result) -> {
+        ImportJobs cut = new ImportJobs(filesOf(step, check, deadline), target, options, jobBytes);
+        jobs.runAll(cut, nodes, check, (job, result) -> {
             step.written.addAll(result.files());
             onRows.accept(job.rows());
             if (!isIncremental && step.written.size() > MAX_WRITTEN_FILES) {
@@ -163,15 +166,26 @@ public final class Import {
         }
     }
 
+    private static Supplier<Deadline> requests(Runnable check, Deadline deadline) {
+        return () -> {
+            check.run();
+            return deadline.atMostMillis(LIST_MILLIS);
+        };
+    }
+
     /** Notes in the step each file that it gives. */
-    private Supplier<ImportJobs.@Nullable Surveyed> filesOf(Step step, Runnable check) {
-        Iterator<ObjectStore.Entry> entries = pattern.list(folder, lastKey);
+    private Supplier<ImportJobs.@Nullable Surveyed> filesOf(Step step, Runnable check, Deadline deadline) {
+        FileListing listing = new FileListing(pattern, folder, lastKey, requests(check, deadline));
         Queue<CompletableFuture<ImportJobs.Surveyed>> ahead = new ArrayDeque<>();
         Deadline full = Deadline.afterMillis(services.node().settings().get(Imports.STEP_TIME));
         return () -> {
-            while (ahead.size() < FOOTERS_AHEAD && entries.hasNext()) {
+            while (ahead.size() < FOOTERS_AHEAD) {
+                ObjectStore.Entry entry = listing.next();
+                if (entry == null) {
+                    break;
+                }
                 check.run();
-                SourceFile file = SourceFile.of(pattern.folder(), entries.next());
+                SourceFile file = SourceFile.of(pattern.folder(), entry);
                 if (!known.contains(file)) {
                     ahead.add(CompletableFuture.supplyAsync(
                             () -> new ImportJobs.Surveyed(

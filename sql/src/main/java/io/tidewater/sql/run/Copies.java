@@ -116,23 +116,20 @@ final class Copies implements AutoCloseable {
         parts.leaveRoom(ONE_FILE_BYTES, 0);
         new Destination(null, List.of(), export).tell(parts);
         AtomicLong ownFiles = new AtomicLong();
-        AuditLog.run(query.access(), "export a query's rows to " + command.address(), () -> {
-            folder.claim();
-            try {
-                query.addRows(export.write(
-                        select.startWithin(sql -> sql, parts),
-                        () -> parts.count() + ownFiles.getAndIncrement(),
-                        () -> parts.count() == 0,
-                        services,
-                        query.deadline()));
-                query.addRows(Destination.Report.sumOf(parts).rows());
-                check(query);
-                folder.finish();
-            } catch (RuntimeException e) {
-                folder.abandon(!parts.mayStartOver());
-                throw e;
-            }
-        });
+        Runnable writing = () -> {
+            query.addRows(export.write(
+                    select.startWithin(sql -> sql, parts),
+                    () -> parts.count() + ownFiles.getAndIncrement(),
+                    () -> parts.count() == 0,
+                    services,
+                    query.deadline()));
+            query.addRows(Destination.Report.sumOf(parts).rows());
+            check(query);
+        };
+        AuditLog.run(
+                query.access(),
+                "export a query's rows to " + command.address(),
+                () -> folder.fill(writing, () -> ownFiles.get() > 0 || !parts.mayStartOver()));
         return finished(
                 "COPY TO",
                 EXPORT_COLUMNS,
