@@ -17,6 +17,7 @@ import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.EditStore;
 import io.tidewater.spi.lake.TableEdits;
+import io.tidewater.spi.log.ProducerState;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.stage.EditCommits;
 import io.tidewater.spi.table.AddedRows;
@@ -46,7 +47,7 @@ import org.junit.jupiter.api.Test;
 /** Runs the production code of an edit's steps in seeded orders, without turns. {@code -Dedits.seeds=N} runs more. */
 class EditCommitterTest {
     private static final long TABLE = 1;
-    private static final int SEQUENCES = 4;
+    private static final int ROUNDS = 5;
     private static final Background BACKGROUND = new Background();
     private static final TableDefinition DEFINITION = TableDefinition.builder(
                     TABLE, "t", 1, new Schema(1, List.of(new Column(3, "id", ColumnType.BIGINT, true)), 3))
@@ -109,11 +110,16 @@ class EditCommitterTest {
                     Catalog.class,
                     Map.of(
                             "whenCurrent", _ -> CompletableFuture.runAsync(this::learn, Runnable::run),
+                            "isStoreDown", _ -> false,
                             "edits",
                                     _ -> fake(
                                             EditStore.class,
                                             Map.of(
                                                     "known", _ -> known,
+                                                    "atLeast",
+                                                            _ -> CompletableFuture.supplyAsync(
+                                                                    () -> known = logs.request(() -> stored),
+                                                                    Runnable::run),
                                                     "pages", _ -> (EditLog.Pages) pages::get,
                                                     "change",
                                                             arguments -> known = logs.request(
@@ -218,11 +224,11 @@ class EditCommitterTest {
             }
         }
 
-        /** It sends each statement twice at once, and settles those that fail. */
+        /** It sends each statement twice at once, and mostly settles those that fail. */
         private void produce(String producer) {
             int[] generation = {0};
             int[] sequence = {0};
-            for (int round = 0; round < 3 * SEQUENCES && sequence[0] < SEQUENCES; round++) {
+            for (int round = 0; round < ROUNDS; round++) {
                 Edit.Origin origin = new Edit.Origin(producer, sequence[0], generation[0], 1 + sequence[0]);
                 long incarnation = logs.incarnation;
                 // A fence need not be durable, since an attempt names its incarnation.
@@ -231,16 +237,24 @@ class EditCommitterTest {
                         attempt(node -> edit(node, origin));
                     }
                 });
-                if (order.random.nextInt(4) > 0 && attempt(node -> edit(node, origin))) {
-                    sequence[0]++;
-                    continue;
+                boolean isAnswered = order.random.nextInt(4) > 0 && attempt(node -> edit(node, origin));
+                boolean goesOn = order.random.nextInt(3) == 0;
+                if (goesOn) {
+                    attempt(_ -> logs.request(() -> stream(producer, origin.generation())));
                 }
-                attempt(node -> {
-                    WriteStatus status = settle(node, origin);
-                    generation[0] = status.generation();
-                    sequence[0] += status.written() ? 1 : 0;
-                });
+                if (!isAnswered && (!goesOn || order.random.nextBoolean())) {
+                    attempt(node -> generation[0] = settle(node, origin).generation());
+                }
+                sequence[0] = logs.writtenBy(producer).size();
             }
+        }
+
+        /** More batches than a log remembers, from whichever sequence is next. */
+        private int stream(String producer, int generation) {
+            for (int batch = 0; batch <= ProducerState.REMEMBERED_BATCHES; batch++) {
+                logs.write(producer, logs.writtenBy(producer).size(), new ModelLogs.Written(1, 0, generation), false);
+            }
+            return generation;
         }
 
         private WriteStatus settle(Node node, Edit.Origin origin) {
@@ -286,8 +300,7 @@ class EditCommitterTest {
                 }
                 if (origin != null && order.random.nextInt(5) == 0) {
                     node.commits.commitNoRows(TABLE, origin, never());
-                    assertThat(stored.log()
-                                    .findLast(edit -> edit.isOf(origin.producer(), origin.sequence()), pages::get))
+                    assertThat(stored.log().find(edit -> edit.isOf(origin.producer(), origin.sequence()), pages::get))
                             .isEmpty();
                     return;
                 }

@@ -8,6 +8,8 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.spi.log.OriginalBatch;
+import io.tidewater.spi.log.ProducerState;
+import io.tidewater.spi.log.ReceiptNames;
 import io.tidewater.spi.table.Edit;
 import java.util.HashMap;
 import java.util.List;
@@ -82,17 +84,32 @@ final class ModelLogs implements ProducerLogs {
                                 record.generation,
                                 Stream.concat(producer.written.stream(), Stream.of(record))
                                         .toList()));
+                archive(name, next - ProducerState.REMEMBERED_BATCHES);
             }
             return !onlyLooks;
         }
-        Written original = sequence < next ? producer.written.get((int) sequence) : null;
+        Written original =
+                sequence < next && !isForgotten(name, sequence) ? producer.written.get((int) sequence) : null;
         if (original != null && original.rows == record.rows && original.checksum == record.checksum) {
             return true;
         }
         ErrorCode code = record.generation < producer.generation
                 ? ErrorCode.FENCED
-                : sequence > next ? ErrorCode.SEQUENCE_GAP : ErrorCode.SEQUENCE_REUSED;
+                : sequence > next
+                        ? ErrorCode.SEQUENCE_GAP
+                        : original == null ? ErrorCode.ALREADY_WRITTEN : ErrorCode.SEQUENCE_REUSED;
         throw Problem.of(code, "Refused").withNextSequence(next).toException();
+    }
+
+    private boolean isForgotten(String name, long sequence) {
+        return writtenBy(name).size() - sequence > ProducerState.REMEMBERED_BATCHES;
+    }
+
+    private void archive(String name, int sequence) {
+        String receipt = ReceiptNames.of(name, sequence);
+        if (sequence >= 0 && writtenBy(name).get(sequence).rows == 0 && producer(receipt).generation == 0) {
+            write(receipt, 0, new Written(0, writtenBy(name).get(sequence).checksum, 0), false);
+        }
     }
 
     @Override
@@ -117,7 +134,7 @@ final class ModelLogs implements ProducerLogs {
         return call(() -> {
             Producer producer = producer(name);
             int next = producer.written.size();
-            boolean isWritten = sequence >= 0
+            boolean isWritten = next > 0
                     && sequence < next
                     && (generation == null || producer.written.get((int) sequence).generation <= generation);
             if (sequence >= next && generation != null && generation >= producer.generation) {
@@ -138,6 +155,11 @@ final class ModelLogs implements ProducerLogs {
     @Override
     public CompletableFuture<OriginalBatch> recall(long tableId, String name, long sequence, Deadline deadline) {
         return call(() -> {
+            if (isForgotten(name, sequence)) {
+                throw Problem.of(ErrorCode.ALREADY_WRITTEN, "Forgotten")
+                        .withNextSequence(writtenBy(name).size())
+                        .toException();
+            }
             Written original = writtenBy(name).get((int) sequence);
             return new OriginalBatch(1, original.rows, original.checksum);
         });

@@ -92,7 +92,7 @@ record LakeEdits(
 
     @Override
     public EditLog.Pages pages(Deadline deadline) {
-        return page -> versions.definitionObjects().editPages().get(page, deadline);
+        return versions.definitionObjects().editPages().reader(() -> deadline);
     }
 
     @Override

@@ -10,11 +10,13 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
+import io.tidewater.core.PartitionId;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.core.batch.BatchIdentity;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
@@ -23,6 +25,11 @@ import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.log.wal.FileDisk;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
+import io.tidewater.spi.log.OriginalBatch;
+import io.tidewater.spi.log.PartitionLogs;
+import io.tidewater.spi.log.ProducerState;
+import io.tidewater.spi.log.ReceiptNames;
+import io.tidewater.spi.table.Edit;
 import io.tidewater.spi.task.Threads;
 import io.tidewater.spi.testing.Waiting;
 import java.io.IOException;
@@ -38,6 +45,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -80,6 +88,28 @@ class LogPartTest {
         assertThat(cluster.log("a").hotTier().ledPositions(TABLE)).containsExactly(at(2 * ROWS));
         assertThat(cluster.log("b").hotTier().ledPositions(TABLE)).containsExactly(-1);
         assertThat(problem(write("b", 2)).code()).isEqualTo(ErrorCode.NOT_LEADER);
+    }
+
+    @Test
+    void aStatementsRecordIsCopiedBeforeItIsForgottenUnlessItHasItsReceipt() {
+        PartitionLogs logs = cluster.log("a").logs();
+        PartitionId partition = new PartitionId(TABLE, 0);
+        for (int sequence = 0; sequence < 2 + ProducerState.REMEMBERED_BATCHES; sequence++) {
+            if (sequence == 2) {
+                logs.status(new StatusRequest(
+                                TABLE, ReceiptNames.of("job", 1), StatusRequest.UNUSED_SEQUENCE, 0, 30_000))
+                        .join();
+            }
+            logs.takeSequence(partition, new Edit.Origin("job", sequence, 0, 100 + sequence), 0, false, 30_000)
+                    .join();
+        }
+        Function<Integer, OriginalBatch> copyOf =
+                sequence -> logs.recall(new StatusRequest(TABLE, ReceiptNames.of("job", sequence), 0, null, 30_000))
+                        .join();
+
+        assertThat(copyOf.apply(0).identity()).isEqualTo(new BatchIdentity(0, 100));
+        assertThat(copyOf.apply(1)).isEqualTo(OriginalBatch.NONE);
+        assertThat(copyOf.apply(2)).as("still remembered").isEqualTo(OriginalBatch.NONE);
     }
 
     /** A follower refuses them within the turn, and each refusal takes as long as on a starved core. */

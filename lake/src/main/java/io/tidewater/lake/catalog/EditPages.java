@@ -11,8 +11,11 @@ import io.tidewater.lake.format.Root;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.StoredObject;
+import io.tidewater.spi.task.Threads;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Stores and reads the pages of the tables' {@linkplain EditLog logs of edits}, which never change. Any thread may call, and calls block. */
 public final class EditPages {
@@ -52,10 +55,25 @@ public final class EditPages {
         return known;
     }
 
+    /** @param deadlines gives one for each page */
+    public EditLog.Pages reader(Supplier<Deadline> deadlines) {
+        return new EditLog.Pages() {
+            @Override
+            public EditLog read(StoredObject page) {
+                return get(page, deadlines.get());
+            }
+
+            @Override
+            public List<EditLog> readAll(List<StoredObject> pages) {
+                return Threads.inParallel(pages, this::read);
+            }
+        };
+    }
+
     /** Every object of a version's edits, each once. */
     public Set<StoredObject> objectsOf(Root root, long pageTimeoutMillis) {
         Set<StoredObject> objects = new HashSet<>();
-        root.editsOrNone().forEachObject(page -> get(page, Deadline.afterMillis(pageTimeoutMillis)), objects::add);
+        root.editsOrNone().forEachObject(reader(() -> Deadline.afterMillis(pageTimeoutMillis)), objects::add);
         return objects;
     }
 }

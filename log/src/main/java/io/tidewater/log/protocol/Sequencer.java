@@ -462,7 +462,10 @@ final class Sequencer {
             Origin origin,
             MemorySegment batch) {
         TenureArchive archive = new TenureArchive(leadership, origin.producer(), writer.producer);
+        StatementArchive statements = new StatementArchive(leadership, origin.producer(), writer.producer);
         return archive.makeRoomFor(origin, context.wal().incarnation())
+                && (kind != LogRecord.Kind.ROWS
+                        || statements.makeRoom(context.wal().incarnation()))
                 && leadership.append(kind, position, origin, batch);
     }
 

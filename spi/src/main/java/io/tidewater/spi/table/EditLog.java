@@ -26,6 +26,9 @@ public record EditLog(List<Run> runs, List<Edit> recent) {
     /** This many edits make a run, and this many runs one of the next level. */
     private static final int FAN_IN = 8;
 
+    /** A search or a sweep asks for so many pages at once. */
+    private static final int PAGES_AT_ONCE = 64;
+
     /** Edits of a table with thousands of partitions are folded sooner, since every version of the catalog repeats the recent ones. */
     private static final int MAX_RECENT_BYTES = 16 << 10;
 
@@ -46,6 +49,11 @@ public record EditLog(List<Run> runs, List<Edit> recent) {
     /** Reads the page of a run: its parts, as a log of their own. It may block. */
     public interface Pages {
         EditLog read(StoredObject page);
+
+        /** In their order. */
+        default List<EditLog> readAll(List<StoredObject> pages) {
+            return pages.stream().map(this::read).toList();
+        }
     }
 
     /** Makes the objects of a new run. Calls may block. */
@@ -181,25 +189,37 @@ public record EditLog(List<Run> runs, List<Edit> recent) {
         return passed;
     }
 
-    /** The latest edit that passes a test. It reads every page that has later ones. */
-    public Optional<Edit> findLast(Predicate<Edit> test, Pages pages) {
-        Optional<Edit> found = recent.reversed().stream().filter(test).findFirst();
-        for (int index = runs.size() - 1; found.isEmpty() && index >= 0; index--) {
-            found = pages.read(runs.get(index).page).findLast(test, pages);
-        }
-        return found;
+    /** An edit that passes a test. It may read all pages, and begins with the latest. */
+    public Optional<Edit> find(Predicate<Edit> test, Pages pages) {
+        return withPages(pages)
+                .flatMap(part -> part.recent.stream())
+                .filter(test)
+                .findFirst();
     }
 
     /** Gives every object that it needs, some more than once. It reads all pages. */
     public void forEachObject(Pages pages, Consumer<StoredObject> action) {
-        objectsOfFreshReads().forEach(action);
-        recent.forEach(edit -> Optional.ofNullable(edit.imported())
-                .map(DeletedPositions::object)
-                .ifPresent(action));
-        for (Run run : runs) {
-            action.accept(run.page);
-            pages.read(run.page).forEachObject(pages, action);
-        }
+        withPages(pages).forEach(part -> {
+            part.objectsOfFreshReads().forEach(action);
+            part.recent.forEach(edit -> Optional.ofNullable(edit.imported())
+                    .map(DeletedPositions::object)
+                    .ifPresent(action));
+            part.runs.forEach(run -> action.accept(run.page));
+        });
+    }
+
+    /** This and all its pages, which are read several at a time as the stream gets to them. */
+    private Stream<EditLog> withPages(Pages pages) {
+        List<StoredObject> unread = new ArrayList<>();
+        return Stream.iterate(List.of(this), parts -> !parts.isEmpty(), parts -> {
+                    parts.forEach(part -> part.runs.forEach(run -> unread.add(run.page)));
+                    List<StoredObject> latest =
+                            unread.subList(Math.max(0, unread.size() - PAGES_AT_ONCE), unread.size());
+                    List<StoredObject> next = List.copyOf(latest);
+                    latest.clear();
+                    return pages.readAll(next);
+                })
+                .flatMap(List::stream);
     }
 
     /** No row that it has removed or added has a later value in the time column. Empty if there is no such row. */

@@ -78,7 +78,7 @@ class EditLogTest implements EditLog.Folder, EditLog.Pages {
             long[] reached = {position};
             assertThat(log.countWhile(edit -> edit.liesWithin(reached, 1), COUNT, this))
                     .isEqualTo(position);
-            assertThat(log.findLast(edit -> edit.id() == reached[0], this)
+            assertThat(log.find(edit -> edit.id() == reached[0], this)
                             .map(Edit::number)
                             .orElse(0))
                     .isEqualTo(position);
