@@ -175,7 +175,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     /**
      * Definitions and the epoch ceiling reach the store only through the leader. So a leader hands over if it alone
      * cannot reach the store, or if it needs the store before it can serve and cannot reach it. It does so too if its own
-     * disk or network holds up the changes.
+     * disk or network holds up the changes, but only to a voter that is better off, so that two never pass the lead back and forth.
      */
     void yieldIfCutOff() {
         boolean isCutOff = dependencies.store().isKnownDown()
@@ -183,11 +183,17 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         if (nowMillis() - yieldedAtMillis < YIELD_INTERVAL_MILLIS) {
             return;
         }
-        Member self = controller.state().members().get(dependencies.context().nodeId());
-        boolean isStuck = self != null && self.slowAt() != null && self.slowAt() != Member.Work.ANSWERS;
-        if (isCutOff || isStuck || invitesRestore()) {
+        Map<String, Member> members = controller.state().members();
+        Member self = members.get(dependencies.context().nodeId());
+        if (isCutOff || invitesRestore()) {
             yieldedAtMillis = nowMillis();
             Thread.startVirtualThread(dependencies.voter()::yieldLead);
+        } else if (self != null && handicapOf(self) > 0) {
+            yieldedAtMillis = nowMillis();
+            Thread.startVirtualThread(() -> dependencies.voter().yieldLeadTo(id -> {
+                Member voter = members.get(id);
+                return voter != null && voter.state() == Member.State.UP && handicapOf(voter) < handicapOf(self);
+            }));
         } else if (dependencies.storeMonitor().isLost() || (controller.isInDoubt() && storeTrouble != null)) {
             yieldedAtMillis = nowMillis();
             // A new leader grants leases before it reads the record. Handing over to just any voter could therefore
@@ -196,6 +202,17 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                     .voter()
                     .yieldLeadTo(voter -> dependencies.storeMonitor().isReachedBy(voter) && !ended));
         }
+    }
+
+    /** How badly it would lead. A slow disk delays changes, a lost store stops those of definitions, and a broken network stops any. */
+    private static int handicapOf(Member voter) {
+        return switch (voter.slowAt()) {
+            case null -> 0;
+            case ANSWERS -> 0;
+            case DISK -> 1;
+            case STORE -> 2;
+            case NETWORK -> 3;
+        };
     }
 
     /** Adds why the store is not answering, if it is not. */

@@ -206,6 +206,30 @@ class StaleVotersTest extends ClusterFixture {
     }
 
     @Test
+    void aNodeThatWasRemovedInAnOutageIsNotWaitedFor() {
+        startWithTable();
+        nodes.start("n4");
+        await("the record lists it", () -> nodes.record().ingestNodes().contains("n4"));
+        nodes.store.setDown(true);
+        nodes.drain("n4");
+        nodes.awaitState(
+                "it holds nothing",
+                state -> state.table(11).assignments().stream()
+                        .allMatch(held -> held.isActive() && !held.replicas().contains("n4")));
+        nodes.kill("n4");
+        nodes.awaitState(
+                "it is down", state -> !state.members().get("n4").state().isRunning());
+        get(nodes.part("n1").remove("n4", soon()));
+        get(nodes.part("n1").declareGone("n4", soon()));
+        nodes.killAll();
+        nodes.store.setDown(false);
+
+        nodes.start(VOTERS);
+
+        assertThat(nodes.awaitLeaders().members()).containsOnlyKeys(VOTERS);
+    }
+
+    @Test
     void aRollingRestartNeedsNoStoreAndSkipsNoEpochs() {
         ClusterState before = startWithTable();
         nodes.store.setDown(true);

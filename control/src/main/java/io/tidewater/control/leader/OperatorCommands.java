@@ -20,7 +20,7 @@ record OperatorCommands(StateDraft draft, HeartbeatManager heartbeats, List<Stri
     VoterResponse declareGone(String nodeId) {
         Member member = draft.members().get(nodeId);
         if (member == null) {
-            return noSuchNode(nodeId);
+            return draft.metadata().removed().contains(nodeId) ? null : noSuchNode(nodeId);
         }
         if (heartbeats.isAnswering(nodeId)) {
             return invalid("Node %s is running. Drain it or stop it first".formatted(nodeId));

@@ -115,6 +115,12 @@ public final class PlacementSurvey {
                 awaited.remove(member.id());
             }
         }
+        if (record.version() <= own.version()) {
+            // They were removed while the store was down, with no replica left. One that has joined again is a member.
+            own.metadata().removed().stream()
+                    .filter(id -> newest.members().stream().map(Member::id).noneMatch(id::equals))
+                    .forEach(awaited::remove);
+        }
         awaited.removeAll(declaredGone);
         registrations.registrations().forEach(registration -> {
             ControlProtocol.Logs logs = registration.logs();
