@@ -497,7 +497,11 @@ def test_a_retry_after_a_swap_of_names_stays_with_its_table(cluster, client, tab
     if not is_transient:
         with pytest.raises(TidewaterError, match="Lost"):
             retrying.query(f"DELETE FROM {table}", producer="p", sequence=0)
+        with pytest.raises(TidewaterError, match="still in doubt") as refusal:
+            retrying.query(f"DELETE FROM {table}", producer="p", sequence=0)
         assert retrying.status(table, "p", 0)["state"] == "written"
 
-    assert retrying.query(f"DELETE FROM {table}", producer="p", sequence=0).to_dicts()[0]["rows"] == 2
+    table_id = None if is_transient else refusal.value.table_id
+    answer = retrying.query(f"DELETE FROM {table}", producer="p", sequence=0, table_id=table_id)
+    assert answer.to_dicts()[0]["rows"] == 2
     assert client.query(f"FROM {table}").to_dicts() == [{"n": 7}]

@@ -144,11 +144,13 @@ class Client:
         deadline = time.monotonic() + seconds
         key = (sql, producer, sequence, generation)
         earlier = self._unsettled.get(key)
-        target = ("", table_id) if table_id else earlier or self._target_of(sql, seconds)
+        if table_id and earlier and earlier[1] != table_id:
+            earlier = None
+        target = (earlier or ("", table_id)) if table_id else self._target_of(sql, earlier, seconds)
         options |= {"producer": producer, "sequence": sequence, "generation": generation, "table_id": str(target[1])}
         outcomes: list[str | None] = ["unknown"] if earlier else []
         # It is kept beforehand, since the caller may be interrupted.
-        self._unsettled[key] = earlier or target
+        self._unsettled[key] = target
         try:
             result = self._run(options, params, deadline - time.monotonic(), True, outcomes.append)
         except TidewaterError as error:
@@ -161,11 +163,23 @@ class Client:
         self._unsettled.pop(key, None)
         return result
 
-    def _target_of(self, sql: str, seconds: float) -> tuple[str, int]:
+    def _target_of(self, sql: str, earlier: tuple[str, int] | None, seconds: float) -> tuple[str, int]:
         try:
             (target,) = self.query(f"SHOW TARGET OF {sql}", timeout=seconds).to_dicts()
+            if earlier and earlier[1] != target["table_id"]:
+                # A retry and the next run of a job that makes its table anew look the same.
+                raise TidewaterError(
+                    "INVALID_REQUEST",
+                    f"This statement is still in doubt, and another table now has the name {target['name']}. Settle it"
+                    f" with status(), or pass table_id={earlier[1]} to retry it, or {target['table_id']} to run it anew",
+                )
         except TidewaterError as error:
-            error.outcome = "not_written"
+            if not earlier:
+                error.outcome = "not_written"
+                raise
+            if error.code == "NOT_FOUND":
+                return earlier
+            error.outcome, error.table_id = "unknown", earlier[1]
             raise
         return target["name"], target["table_id"]
 
@@ -214,13 +228,27 @@ class Client:
         After `not_written` no earlier attempt takes effect, and the producer goes on with the answer's `generation`.
         """
         body: dict[str, object] = {"producer": producer, "sequence": sequence, "generation": generation}
-        for key, (name, first_id) in list(self._unsettled.items()):
-            if key[1:] == (producer, sequence, generation) and name.lower() == table.lower():
-                table_id = table_id or first_id
+        in_doubt = {key: target for key, target in self._unsettled.copy().items() if key[1:3] == (producer, sequence)}
+        named = {key[3]: first_id for key, (name, first_id) in in_doubt.items() if name.lower() == table.lower()}
+        table_id = table_id or named.get(generation)
+        path, seconds = _path(table), timeout or self._timeout
+        if in_doubt and not table_id:
+            table_id = int(self._transport.call(path, seconds)["table_id"])
         if table_id:
             body["table_id"] = str(table_id)
-        path = f"{_path(table)}/status"
-        answer: dict[str, Any] = self._transport.call(path, timeout or self._timeout, body)
+
+        def forget() -> None:
+            for key, (_, first_id) in in_doubt.items():
+                if first_id == table_id and key[3] <= generation:
+                    self._unsettled.pop(key, None)
+
+        try:
+            answer: dict[str, Any] = self._transport.call(f"{path}/status", seconds, body)
+        except TidewaterError as error:
+            if error.code == "NOT_FOUND":  # The table has been dropped, so no later call would say more.
+                forget()
+            raise
+        forget()
         return answer
 
     def follow(

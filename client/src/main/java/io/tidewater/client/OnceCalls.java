@@ -1,5 +1,12 @@
 package io.tidewater.client;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongFunction;
+import java.util.Optional;
+import java.util.HashMap;
+import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.core.Problem;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.TidewaterException;
@@ -15,12 +22,15 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Sends the statements that have a sequence. Each goes to the table that its name meant before the first attempt, since no other knows
- * that sequence. The table of one whose outcome stayed unknown is kept, for the caller's own retry or status call.
+ * that sequence. The table of one whose outcome stayed unknown is kept, until the caller's own retry or status call settles it.
  */
 final class OnceCalls {
     private record Key(String sql, ProducerSequence sequence) {}
 
     private record Target(String name, long tableId) {}
+
+    /** It names no table that must exist. */
+    private static final String ANY_STATEMENT = "CREATE TABLE t AS SELECT 1";
 
     private final Nodes nodes;
     private final Map<Key, Target> unsettled = new ConcurrentHashMap<>();
@@ -31,9 +41,12 @@ final class OnceCalls {
 
     CompletableFuture<QueryResult> run(Query query, ProducerSequence sequence, Duration timeout) {
         Deadline deadline = Deadline.afterMillis(timeout.toMillis());
-        Key key = new Key(query.sql(), sequence);
-        Target earlier = unsettled.get(key);
-        return (earlier != null ? CompletableFuture.completedFuture(earlier) : targetOf(key, timeout))
+        Key key = new Key(query.sql(), sequence.inTable(0));
+        long givenId = sequence.tableId();
+        Target earlier = Optional.ofNullable(unsettled.get(key))
+                .filter(known -> givenId == 0 || givenId == known.tableId)
+                .orElse(null);
+        return targetOf(query.sql(), givenId, earlier, timeout)
                 .thenCompose(target -> nodes.call(
                                 ClientProtocol.QUERY,
                                 millis -> query.toRequest(millis).withSequence(sequence.inTable(target.tableId)),
@@ -53,37 +66,74 @@ final class OnceCalls {
                         }));
     }
 
-    /** The table that a status call for this name must ask. */
-    long tableFor(String name, long tableId, String producer, long sequence) {
-        return unsettled.entrySet().stream()
-                .filter(entry -> entry.getKey().sequence.producer().equals(producer)
-                        && entry.getKey().sequence.sequence() == sequence
-                        && entry.getValue().name.equalsIgnoreCase(name))
+    /**
+     * Makes a status call for the table of this name and ID, or for the one that had the name when a statement was left in doubt.
+     *
+     * @param generation the last of the attempts that the call settles
+     */
+    CompletableFuture<WriteStatus> settle(
+            Table table,
+            String producer,
+            long sequence,
+            int generation,
+            LongFunction<CompletableFuture<WriteStatus>> ask) {
+        Map<Key, Target> inDoubt = new HashMap<>(unsettled);
+        inDoubt.keySet()
+                .removeIf(key -> !key.sequence.producer().equals(producer) || key.sequence.sequence() != sequence);
+        long tableId = inDoubt.entrySet().stream()
+                .filter(entry -> entry.getValue().name.equalsIgnoreCase(table.name()))
                 .max(Comparator.comparingInt(entry -> entry.getKey().sequence.generation()))
                 .map(entry -> entry.getValue().tableId)
-                .orElse(tableId);
+                .orElse(table.id());
+        return ask.apply(tableId).whenComplete((_, failure) -> {
+            // No later call would say more of a table that has been dropped.
+            if (failure == null || TidewaterException.from(failure).code() == ErrorCode.NOT_FOUND) {
+                inDoubt.forEach((key, target) -> {
+                    if (target.tableId == tableId && key.sequence.generation() <= generation) {
+                        unsettled.remove(key, target);
+                    }
+                });
+            }
+        });
     }
 
-    private CompletableFuture<Target> targetOf(Key key, Duration timeout) {
-        if (key.sequence.tableId() != 0) {
-            return CompletableFuture.completedFuture(new Target("", key.sequence.tableId()));
-        }
+    /** It asks even if it has the ID. Nodes of 0.5.0 would ignore the sequence, and no answer comes while one can be a member. */
+    private CompletableFuture<Target> targetOf(String sql, long givenId, @Nullable Target earlier, Duration timeout) {
         return nodes.call(
                         ClientProtocol.QUERY,
-                        Query.of("SHOW TARGET OF " + key.sql)::toRequest,
+                        Query.of("SHOW TARGET OF " + (givenId == 0 ? sql : ANY_STATEMENT))::toRequest,
                         Nodes.Retry.ALWAYS,
                         timeout)
                 .handle((answer, failure) -> {
                     if (failure != null) {
-                        throw TidewaterException.from(failure)
-                                .problem()
-                                .withOutcome(Outcome.NOT_WRITTEN)
+                        Problem problem = TidewaterException.from(failure).problem();
+                        if (earlier != null && problem.code() == ErrorCode.NOT_FOUND) {
+                            return earlier;
+                        }
+                        throw problem.withOutcome(earlier == null ? Outcome.NOT_WRITTEN : Outcome.UNKNOWN)
                                 .toException();
                     }
+                    if (givenId != 0) {
+                        return earlier != null ? earlier : new Target("", givenId);
+                    }
                     ColumnBatch row = answer.value().batches().getFirst();
-                    return new Target(
+                    Target now = new Target(
                             (String) Objects.requireNonNull(row.column(0).valueAt(0)),
                             row.column(1).longAt(0));
+                    if (earlier != null && earlier.tableId != now.tableId) {
+                        throw ambiguous(earlier, now);
+                    }
+                    return now;
                 });
+    }
+
+    /** A retry and the next run of a job that makes its table anew look the same. */
+    private static TidewaterException ambiguous(Target earlier, Target now) {
+        return Problem.of(
+                        ErrorCode.INVALID_REQUEST,
+                        "This statement is still in doubt, and another table now has the name %s. Settle it with Table.status, or pass onTable(%s) to retry it, or %s to run it anew"
+                                .formatted(now.name, earlier.tableId, now.tableId))
+                .withOutcome(Outcome.UNKNOWN)
+                .toException();
     }
 }

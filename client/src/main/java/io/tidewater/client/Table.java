@@ -118,9 +118,10 @@ public final class Table {
                 .filter(hold -> generation == 0 || generation == hold.generation())
                 .map(hold -> status(producerId, sequence, hold, level))
                 .reduce((earlier, later) -> earlier.thenCombine(later, Table::requireAlike))
-                .orElseGet(() -> askStatus(millis -> new ProducerClaim(0, generation, 0)
-                        .ask(idFor(producerId, sequence), producerId, sequence, millis)
-                        .at(level)));
+                .orElseGet(() -> session.onceCalls()
+                        .settle(this, producerId, sequence, generation, tableId -> askStatus(millis -> new ProducerClaim(0, generation, 0)
+                                .ask(tableId, producerId, sequence, millis)
+                                .at(level))));
     }
 
     /**
@@ -133,8 +134,8 @@ public final class Table {
 
     /** The same, but answers only once the batch, or else its fence, has reached a level. */
     public CompletableFuture<WriteStatus> status(String producerId, long sequence, @Nullable Level level) {
-        return askStatus(
-                millis -> new StatusRequest(idFor(producerId, sequence), producerId, sequence, null, millis).at(level));
+        return session.onceCalls().settle(this, producerId, sequence, Integer.MAX_VALUE, tableId -> askStatus(
+                millis -> new StatusRequest(tableId, producerId, sequence, null, millis).at(level)));
     }
 
     /** One of a producer's last 32 batches, to compare with one that is about to be skipped. */
@@ -148,11 +149,6 @@ public final class Table {
 
     CompletableFuture<WriteStatus> status(String producerId, long sequence, ProducerClaim hold, @Nullable Level level) {
         return askStatus(millis -> hold.ask(id(), producerId, sequence, millis).at(level));
-    }
-
-    /** A statement in doubt may have gone to a table that had this name before. */
-    private long idFor(String producerId, long sequence) {
-        return session.onceCalls().tableFor(name(), id(), producerId, sequence);
     }
 
     private CompletableFuture<WriteStatus> askStatus(IntFunction<StatusRequest> request) {

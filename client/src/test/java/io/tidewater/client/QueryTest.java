@@ -106,9 +106,10 @@ class QueryTest {
     }
 
     @Test
-    void aStatementWithASequenceKeepsItsTableAndItsDoubt() {
+    void aStatementInDoubtReachesNoOtherTableUntilItIsSettled() {
         AtomicLong namedTable = new AtomicLong(1);
         List<Long> asked = new CopyOnWriteArrayList<>();
+        Table table = client.table("t");
         cluster.queries = request -> {
             if (request.sql().equals("SHOW TARGET OF DELETE FROM t")) {
                 List<Column> columns = List.of(
@@ -117,24 +118,49 @@ class QueryTest {
                 return new QueryPage(
                         HEAD,
                         List.of(new BatchBuilder(columns)
-                                .addRow("t", namedTable.getAndIncrement())
+                                .addRow(table.name(), namedTable.getAndSet(2))
                                 .build()),
                         0);
             }
             asked.add(Objects.requireNonNull(request.sequence()).tableId());
+            if (asked.size() > 2) {
+                return page(0, 0);
+            }
             throw (asked.size() == 1
                             ? Problem.of(ErrorCode.UNAVAILABLE, "Lost").withOutcome(Outcome.UNKNOWN)
                             : Problem.of(ErrorCode.NOT_FOUND, "Renamed").withOutcome(Outcome.NOT_WRITTEN))
                     .toException();
         };
+        Query delete = Query.of("DELETE FROM t").once("p", 0);
 
-        for (int call = 0; call < 2; call++) {
-            assertThatThrownBy(() -> client.query(Query.of("DELETE FROM t").once("p", 0)))
+        for (String reason : List.of("Renamed", "still in doubt", "still in doubt")) {
+            assertThatThrownBy(() -> client.query(delete))
+                    .hasMessageContaining(reason)
                     .isInstanceOfSatisfying(
                             TidewaterException.class,
                             failure -> assertThat(failure.problem().outcome()).isEqualTo(Outcome.UNKNOWN));
         }
-        assertThat(asked).containsExactly(1L, 1L, 1L);
+        table.status("p", 0, 0).join();
+        client.query(delete).close();
+
+        assertThat(asked).containsExactly(1L, 1L, 2L);
+    }
+
+    @Test
+    void aStatementWithASequenceIsNotSentWhileANodeCouldIgnoreThat() {
+        List<String> run = new CopyOnWriteArrayList<>();
+        cluster.queries = request -> {
+            if (request.sql().startsWith("SHOW TARGET OF")) {
+                throw new TidewaterException(ErrorCode.INVALID_SQL, "Unknown to this release");
+            }
+            run.add(request.sql());
+            return page(0, 0);
+        };
+
+        assertThatThrownBy(() -> client.query(
+                        Query.of("INSERT INTO t VALUES (1)").once("p", 0).onTable(1)))
+                .hasMessageContaining("Unknown to this release");
+        assertThat(run).isEmpty();
     }
 
     @Test
